@@ -60,7 +60,11 @@ final class Pace {
         share = Math.min(share, CARRIED_SHARE);
     }
 
+    /** Under a cap the share grows without being tried, so lifting the cap would otherwise start with a burst. */
     void limit(Throttle next) {
+        if (next.maxRecordsPerSecond() != limits.maxRecordsPerSecond()) {
+            share = Math.min(share, FIRST_SHARE);
+        }
         limits = next;
     }
 

@@ -75,6 +75,15 @@ class PaceTest {
     }
 
     @Test
+    void startsSmallWhenACapIsLifted() {
+        pace.limit(new Throttle(20, 1000));
+        intervals(20, 0, 1);
+        assertThat(pace.streams()).isEqualTo(Pace.STREAMS);
+        pace.limit(Throttle.DEFAULT);
+        assertThat(pace.streams()).isEqualTo(1);
+    }
+
+    @Test
     void ignoresEverythingWhenOff() {
         pace.limit(new Throttle(0, 0));
         intervals(20, 50, 500);
