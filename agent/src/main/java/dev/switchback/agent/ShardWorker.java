@@ -117,7 +117,8 @@ final class ShardWorker implements AutoCloseable {
                 seen.ordersEpoch(),
                 look.map(Look::facts).orElse(null),
                 look.isEmpty() && blind.isEmpty(),
-                progress));
+                progress,
+                null));
     }
 
     private void look() {

@@ -43,7 +43,7 @@ class ShardWorkerTest {
     @Test
     void aCopyThatGoesOnAgainNoLongerReportsItsFailure() {
         MigrationOrders migration = new MigrationOrders(
-                null, NEW, MigrationOrders.Stage.MIRRORING, false, Throttle.DEFAULT, 1, null, false, false);
+                null, NEW, MigrationOrders.Stage.MIRRORING, false, Throttle.DEFAULT, 1, null, false, false, null);
         shard.facts = facts(SECOND, new MirrorFacts(NEW.id(), false, false, false, 0, List.of(), List.of()));
         shard.diskFull = true;
         try (ShardWorker worker = start(orders(Stage.ACTIVE, SECOND, migration))) {
@@ -105,11 +105,13 @@ class ShardWorkerTest {
                 null,
                 OLD,
                 migration,
-                List.of(new ShardOrders("agent", epoch, List.of(new Route(epoch, OLD.id())), null)));
+                List.of(new ShardOrders("agent", epoch, List.of(new Route(epoch, OLD.id())), null, false)),
+                Epoch.NONE,
+                null);
     }
 
     private static ShardFacts facts(Epoch epoch, MirrorFacts mirror) {
-        return new ShardFacts("boot", true, epoch, List.of(new Route(epoch, OLD.id())), OLD.id(), mirror);
+        return new ShardFacts("boot", true, epoch, List.of(new Route(epoch, OLD.id())), OLD.id(), mirror, null);
     }
 
     /** Its adoption can be held, and its copy never ends. */

@@ -35,7 +35,7 @@ final class CopyVerbs {
             Throttle limits = throttle.overDefault();
             Plan plan = PlanFile.read(file);
             migration = plan.migration();
-            return new Command.Start(plan, limits, paused);
+            return new Command.Start(plan, limits, paused, null);
         }
 
         @Override

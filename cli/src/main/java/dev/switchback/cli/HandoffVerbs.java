@@ -57,7 +57,7 @@ final class HandoffVerbs {
 
         @Override
         Command command() {
-            return new Command.Rollback(name, all, close, cancelBlockers);
+            return new Command.Rollback(name, all, close, cancelBlockers, false, false);
         }
 
         @Override

@@ -136,7 +136,7 @@ final class StatusText {
                     case CANARY, WINDOW ->
                         " " + slices(status)
                                 + (status.busy() && status.recordsPerSecond() > 0 ? "  verify " + verifying : "");
-                    case EXPAND, CONTRACT, CONTRACTED, ROLLED_BACK -> "";
+                    case EXPAND, DETACHED, CONTRACT, CONTRACTED, ROLLED_BACK -> "";
                 };
     }
 

@@ -28,9 +28,11 @@ class ArgumentsTest extends CliFixture {
                 Arguments.of("repair split --from new", new Command.Repair("split", MigrationOrders.RepairSource.NEW)),
                 Arguments.of("cutover split", new Command.Cutover("split", 100)),
                 Arguments.of("cutover split --percent 12.5%", new Command.Cutover("split", 12.5)),
-                Arguments.of("rollback split --all", new Command.Rollback("split", true, false, false)),
-                Arguments.of("rollback split --close", new Command.Rollback("split", false, true, false)),
-                Arguments.of("rollback split --cancel-blockers", new Command.Rollback("split", false, false, true)),
+                Arguments.of("rollback split --all", new Command.Rollback("split", true, false, false, false, false)),
+                Arguments.of("rollback split --close", new Command.Rollback("split", false, true, false, false, false)),
+                Arguments.of(
+                        "rollback split --cancel-blockers",
+                        new Command.Rollback("split", false, false, true, false, false)),
                 Arguments.of("approve split", new Command.Approve("split")),
                 Arguments.of("contract split", new Command.Contract("split")),
                 Arguments.of("routers retire router-1", new Command.RetireRouter("router-1")));

@@ -52,8 +52,20 @@ class ControllerNodeTest {
                     null),
             STORE);
     private static final Plan PLAN = new Plan(
-            "split", "people", Duration.ZERO, "main", List.of("people"), List.of(), null, List.of(), null, null, null);
-    private static final Command START = new Command.Start(PLAN, Throttle.DEFAULT, false);
+            "split",
+            "people",
+            Duration.ZERO,
+            "main",
+            List.of("people"),
+            List.of(),
+            null,
+            List.of(),
+            null,
+            null,
+            null,
+            null,
+            null);
+    private static final Command START = new Command.Start(PLAN, Throttle.DEFAULT, false, null);
 
     private Trio trio;
     private ApiClient client;

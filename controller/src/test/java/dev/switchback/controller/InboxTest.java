@@ -81,13 +81,14 @@ class InboxTest {
 
     private boolean take(String boot, long look, long verifiedRound) {
         MirrorFacts mirror = new MirrorFacts(new LayoutId(2), true, true, false, verifiedRound, List.of(), List.of());
-        ShardFacts facts = new ShardFacts(boot, true, new Epoch(2), List.of(), new LayoutId(1), mirror);
+        ShardFacts facts = new ShardFacts(boot, true, new Epoch(2), List.of(), new LayoutId(1), mirror, null);
         return take(look, 2, facts, new ShardProgress(0, 0, 0, 0, 0, null, null));
     }
 
     private boolean take(long look, long ordersEpoch, ShardFacts facts, ShardProgress progress) {
         return inbox.take(new AgentReport(
                 "agent",
-                List.of(new ShardReport("people", 0, look, new Epoch(ordersEpoch), facts, facts == null, progress))));
+                List.of(new ShardReport(
+                        "people", 0, look, new Epoch(ordersEpoch), facts, facts == null, progress, null))));
     }
 }

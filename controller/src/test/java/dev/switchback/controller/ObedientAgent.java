@@ -53,14 +53,14 @@ final class ObedientAgent implements AutoCloseable {
             router.post(Inspection.OfDataset.PATH).handler(server.blocking(_ -> {
                 inspections.incrementAndGet();
                 return new Slicing(
-                        List.of("id"), 0, Slicing.ValueType.INTEGER, Placement.Rule.MODULO, List.of(), SHARDS);
+                        List.of("id"), 0, Slicing.ValueType.INTEGER, Placement.Rule.MODULO, List.of(), SHARDS, null);
             }));
             router.post(Inspection.OfPlan.PATH).handler(server.blocking(_ -> {
                 inspections.incrementAndGet();
                 if (!planBlockers.isEmpty()) {
                     throw new ProblemException(Problem.refused(planBlockers));
                 }
-                return new PlanPreview("split", List.of(), 7, 7, 0, 0, List.of(), List.of());
+                return new PlanPreview("split", List.of(), 7, 7, 0, 0, List.of(), List.of(), null);
             }));
         });
         ApiClient any = trio.any();
@@ -109,7 +109,8 @@ final class ObedientAgent implements AutoCloseable {
                             shard.epoch(),
                             released ? null : facts(dataset, shard),
                             released,
-                            new ShardProgress(10, 10, 10, 0, 0, null, null)));
+                            new ShardProgress(10, 10, 10, 0, 0, null, null),
+                            null));
                 }
             }
         }
@@ -124,7 +125,7 @@ final class ObedientAgent implements AutoCloseable {
                 ? new MirrorFacts(
                         migration.layout().id(), true, true, false, migration.verifyRound(), faults, List.of())
                 : null;
-        return new ShardFacts("boot", true, shard.epoch(), shard.routes(), layout.id(), mirror);
+        return new ShardFacts("boot", true, shard.epoch(), shard.routes(), layout.id(), mirror, null);
     }
 
     @Override

@@ -56,7 +56,8 @@ final class Migrations {
                     1,
                     null,
                     false,
-                    false);
+                    false,
+                    null);
             draft.emit(new Event.MigrationSet(new Migration(orders, null, null)));
             return Commands.changed(
                     "starting " + plan.migration() + " on " + plan.dataset() + (start.paused() ? ", paused" : ""),
@@ -226,6 +227,6 @@ final class Migrations {
         }
         Gates.require(Gates.health(dataset));
         return new Outcome.InspectPlan(
-                new Inspection.OfPlan(dataset.store(), dataset.slicing(), dataset.layout(), plan));
+                new Inspection.OfPlan(dataset.store(), dataset.slicing(), dataset.layout(), plan, null));
     }
 }

@@ -56,7 +56,7 @@ final class Milestones {
                     end(draft, dataset, true);
                 }
             }
-            case DISCARDING -> {
+            case DISCARDING, DETACHED -> {
                 // A shard that has lost our schema has no mirror either, and must not bar the way to a release.
                 if (dataset.shards().stream()
                         .allMatch(shard -> shard.holdsOnly(dataset.layout().id()) || shard.released())) {

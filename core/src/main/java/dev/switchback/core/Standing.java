@@ -63,7 +63,7 @@ final class Standing {
                 case CONTRACTING ->
                     !shard.holdsOnly(migration.layoutId())
                             && (mirror.faults().isEmpty() || (!orders.paused() && verifying(mirror)));
-                case DISCARDING -> true;
+                case DISCARDING, DETACHED -> true;
             };
         });
     }

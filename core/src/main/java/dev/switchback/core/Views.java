@@ -4,6 +4,7 @@ import dev.switchback.core.state.Agent;
 import dev.switchback.core.state.Dataset;
 import dev.switchback.core.state.Intent;
 import dev.switchback.core.state.State;
+import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.orders.DatasetOrders;
 import dev.switchback.protocol.orders.Orders;
 import dev.switchback.protocol.orders.ShardOrders;
@@ -33,7 +34,7 @@ public final class Views {
     public static RoutingTable routing(State state) {
         Map<String, DatasetRoutes> datasets = new TreeMap<>();
         routed(state).forEach(dataset -> datasets.put(dataset.name(), routes(state, dataset)));
-        return new RoutingTable(state.revisions().routing(), datasets);
+        return new RoutingTable(state.revisions().routing(), datasets, Map.of());
     }
 
     static Stream<Dataset> routed(State state) {
@@ -55,7 +56,8 @@ public final class Views {
                             agents.isEmpty() ? null : agents.getFirst().name(),
                             intent.epoch(),
                             intent.routes(),
-                            intent.readmit() == null ? null : intent.readmit().boot());
+                            intent.readmit() == null ? null : intent.readmit().boot(),
+                            false);
                 })
                 .toList();
         return new DatasetOrders(
@@ -65,7 +67,9 @@ public final class Views {
                 dataset.slicing(),
                 dataset.layout(),
                 dataset.migration() == null ? null : dataset.migration().orders(),
-                shards);
+                shards,
+                Epoch.NONE,
+                null);
     }
 
     private static DatasetRoutes routes(State state, Dataset dataset) {
@@ -73,7 +77,7 @@ public final class Views {
                 dataset.reported().epoch(),
                 dataset.slicing(),
                 layouts(dataset).stream()
-                        .map(layout -> new DatasetRoutes.LayoutName(layout.id(), layout.name()))
+                        .map(layout -> new DatasetRoutes.LayoutName(layout.id(), layout.name(), "main"))
                         .toList(),
                 dataset.shards().stream()
                         .map(shard -> new DatasetRoutes.ShardRoutes(
@@ -82,6 +86,7 @@ public final class Views {
                                         .map(Agent::url)
                                         .toList(),
                                 shard.seen().routes()))
-                        .toList());
+                        .toList(),
+                Epoch.NONE);
     }
 }

@@ -119,7 +119,7 @@ class CommandsTest {
     @Test
     void rollbackFlagsWorkWithNothingCutOverAndLastUntilACutover() {
         Scenario scenario = Scenario.verified();
-        Command closing = new Command.Rollback(SPLIT, false, true, true);
+        Command closing = new Command.Rollback(SPLIT, false, true, true, false, false);
         assertThat(scenario.reply(ROLLBACK).changed()).isFalse();
 
         Epoch epoch = scenario.reply(closing).epoch();
@@ -138,8 +138,8 @@ class CommandsTest {
     void closingAfterARollbackRaisesEveryFence() {
         Scenario scenario = Scenario.approved().run(ROLLBACK).settle();
 
-        Epoch epoch =
-                scenario.reply(new Command.Rollback(SPLIT, false, true, false)).epoch();
+        Epoch epoch = scenario.reply(new Command.Rollback(SPLIT, false, true, false, false, false))
+                .epoch();
 
         assertThat(scenario.orders().shards().stream().flatMap(shard -> shard.routes().stream()))
                 .allMatch(route -> route.epoch().equals(epoch));
@@ -147,7 +147,7 @@ class CommandsTest {
 
     @Test
     void leaveToCancelTransactionsEndsWithTheStepThatItWasGivenFor() {
-        Command cancelling = new Command.Rollback(SPLIT, false, false, true);
+        Command cancelling = new Command.Rollback(SPLIT, false, false, true, false, false);
         Scenario scenario = Scenario.approved().run(cancelling).fence(0).fence(1);
         assertThat(scenario.orders().migration().cancelBlockers()).isTrue();
 

@@ -115,7 +115,8 @@ final class ModelShard {
                         mirror == null
                                 ? null
                                 : new MirrorFacts(
-                                        mirror, copied, built, false, verifiedRound, faults, contractBlockers));
+                                        mirror, copied, built, false, verifiedRound, faults, contractBlockers),
+                        null);
         return new ShardReport(
                 orders.name(),
                 number,
@@ -123,7 +124,8 @@ final class ModelShard {
                 orders.shards().get(number).epoch(),
                 facts,
                 facts == null,
-                new ShardProgress(0, 0, 0, 0, 0, null, null));
+                new ShardProgress(0, 0, 0, 0, 0, null, null),
+                null);
     }
 
     String bootName() {

@@ -39,15 +39,15 @@ final class Scenario {
     static final Command ADOPT = adopt(DATASET, "people");
     static final Command START = start(SPLIT, "main", WINDOW);
     static final Command CUTOVER = new Command.Cutover(SPLIT, 100);
-    static final Command ROLLBACK = new Command.Rollback(SPLIT, false, false, false);
-    static final Command ROLLBACK_ALL = new Command.Rollback(SPLIT, true, false, false);
+    static final Command ROLLBACK = new Command.Rollback(SPLIT, false, false, false, false, false);
+    static final Command ROLLBACK_ALL = new Command.Rollback(SPLIT, true, false, false, false, false);
     static final Command VERIFY = new Command.Verify(SPLIT);
     static final Command REPAIR = new Command.Repair(SPLIT, MigrationOrders.RepairSource.AUTHORITY);
     static final Command APPROVE = new Command.Approve(SPLIT);
     static final Command CONTRACT = new Command.Contract(SPLIT);
     static final Command RELEASE = new Command.Release(DATASET);
     private static final Slicing SLICING =
-            new Slicing(List.of("id"), 0, Slicing.ValueType.INTEGER, Placement.Rule.MODULO, List.of(), 3);
+            new Slicing(List.of("id"), 0, Slicing.ValueType.INTEGER, Placement.Rule.MODULO, List.of(), 3, null);
 
     final List<ModelShard> shards = List.of(new ModelShard(0), new ModelShard(1), new ModelShard(2));
     final List<Event> log = new ArrayList<>();
@@ -79,9 +79,12 @@ final class Scenario {
                         List.of(),
                         null,
                         null,
+                        null,
+                        null,
                         null),
                 Throttle.DEFAULT,
-                false);
+                false,
+                null);
     }
 
     static Scenario adopted() {

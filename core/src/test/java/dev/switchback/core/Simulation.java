@@ -125,7 +125,8 @@ final class Simulation {
                     Scenario.CUTOVER,
                     Scenario.ROLLBACK,
                     new Command.Cutover(SPLIT, 1 + random.nextInt(99)),
-                    new Command.Rollback(SPLIT, random.nextBoolean(), random.nextBoolean(), random.nextBoolean()),
+                    new Command.Rollback(
+                            SPLIT, random.nextBoolean(), random.nextBoolean(), random.nextBoolean(), false, false),
                     new Command.Pause(SPLIT),
                     new Command.Resume(SPLIT)));
         }

@@ -94,7 +94,8 @@ final class Exchange {
                     return new DataRequest(
                             target.dataset(),
                             slice.shard(),
-                            actions.stream().map(action -> action.at(epoch)).toList());
+                            actions.stream().map(action -> action.at(epoch)).toList(),
+                            new dev.switchback.protocol.LayoutId(0));
                 });
         return forwarder.forward(call, share).transform(outcome -> {
             if (outcome.succeeded()) {

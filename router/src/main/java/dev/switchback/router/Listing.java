@@ -1,5 +1,6 @@
 package dev.switchback.router;
 
+import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.ProblemException;
 import dev.switchback.protocol.Route;
 import dev.switchback.protocol.data.ListRequest;
@@ -51,7 +52,8 @@ final class Listing {
                         from.shard(),
                         routes.stream().map(Route::epoch).toList(),
                         from.after(),
-                        wanted));
+                        wanted,
+                        Epoch.NONE));
         return forwarder.forward(call, share).compose(this::add);
     }
 

@@ -15,7 +15,7 @@ import java.util.Map;
 
 /** What a router routes by: the controllers' latest table, and whatever newer routes the stores have shown it since. */
 final class Routes {
-    private volatile RoutingTable table = new RoutingTable(0, Map.of());
+    private volatile RoutingTable table = new RoutingTable(0, Map.of(), Map.of());
     private volatile boolean aheadOfControllers;
 
     long revision() {
@@ -81,8 +81,9 @@ final class Routes {
         List<ShardRoutes> shards = new ArrayList<>(routes.shards());
         shards.set(shard, new ShardRoutes(held.agents(), merged));
         Map<String, DatasetRoutes> datasets = new HashMap<>(table.datasets());
-        datasets.put(dataset, new DatasetRoutes(routes.epoch(), routes.slicing(), routes.layouts(), shards));
-        table = new RoutingTable(table.revision(), datasets);
+        datasets.put(
+                dataset, new DatasetRoutes(routes.epoch(), routes.slicing(), routes.layouts(), shards, Epoch.NONE));
+        table = new RoutingTable(table.revision(), datasets, Map.of());
         aheadOfControllers = true;
     }
 }

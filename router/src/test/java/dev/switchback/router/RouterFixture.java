@@ -100,15 +100,20 @@ abstract class RouterFixture {
 
     RoutingTable table(long revision, long epoch, LayoutId authority) {
         ShardRoutes shard = new ShardRoutes(List.of(agent.url(), spareAgent.url()), routes(epoch, authority));
-        List<LayoutName> names = List.of(new LayoutName(ORIGINAL, "original"), new LayoutName(SPLIT, "split"));
-        Slicing people = new Slicing(List.of("id"), 0, Slicing.ValueType.INTEGER, Placement.Rule.MODULO, List.of(), 3);
-        Slicing files =
-                new Slicing(List.of("owner", "path"), 0, Slicing.ValueType.TEXT, Placement.Rule.HASH, List.of(), 1);
+        List<LayoutName> names =
+                List.of(new LayoutName(ORIGINAL, "original", "main"), new LayoutName(SPLIT, "split", "main"));
+        Slicing people =
+                new Slicing(List.of("id"), 0, Slicing.ValueType.INTEGER, Placement.Rule.MODULO, List.of(), 3, null);
+        Slicing files = new Slicing(
+                List.of("owner", "path"), 0, Slicing.ValueType.TEXT, Placement.Rule.HASH, List.of(), 1, null);
         return new RoutingTable(
                 revision,
                 Map.of(
-                        "people", new DatasetRoutes(new Epoch(epoch), people, names, Collections.nCopies(3, shard)),
-                        "files", new DatasetRoutes(new Epoch(epoch), files, names, List.of(shard))));
+                        "people",
+                                new DatasetRoutes(
+                                        new Epoch(epoch), people, names, Collections.nCopies(3, shard), Epoch.NONE),
+                        "files", new DatasetRoutes(new Epoch(epoch), files, names, List.of(shard), Epoch.NONE)),
+                Map.of());
     }
 
     static List<Route> routes(long epoch, LayoutId authority) {

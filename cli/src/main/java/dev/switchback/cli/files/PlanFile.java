@@ -37,7 +37,9 @@ public final class PlanFile {
                 inEither(file, to, "normalize").map(YamlValue::query).orElse(null),
                 inEither(file, to, "from")
                         .map(from -> from.fields("add").required("add").sql())
-                        .orElse(null));
+                        .orElse(null),
+                null,
+                null);
     }
 
     static boolean isPlan(YamlValue document) {

@@ -66,6 +66,8 @@ class PlanFileTest {
                         new TableSpec("heads", List.of("id"), TableSpec.Source.COLUMNS, null)),
                 "SELECT id -- the key\nFROM heads",
                 null,
+                null,
+                null,
                 null);
 
         assertThat(read(SPLIT)).isEqualTo(expected);
@@ -84,6 +86,8 @@ class PlanFileTest {
                         List.of(),
                         null,
                         List.of(),
+                        null,
+                        null,
                         null,
                         null,
                         null));

@@ -96,7 +96,8 @@ public record Migration(
                 orders.verifyRound(),
                 orders.repair(),
                 orders.closeNewTables(),
-                orders.cancelBlockers()));
+                orders.cancelBlockers(),
+                null));
     }
 
     public Migration withPace(boolean paused, Throttle throttle) {
@@ -109,7 +110,8 @@ public record Migration(
                 orders.verifyRound(),
                 orders.repair(),
                 orders.closeNewTables(),
-                orders.cancelBlockers()));
+                orders.cancelBlockers(),
+                null));
     }
 
     public Migration withNextRound(MigrationOrders.@Nullable RepairSource repair) {
@@ -122,7 +124,8 @@ public record Migration(
                 orders.verifyRound() + 1,
                 repair,
                 orders.closeNewTables(),
-                orders.cancelBlockers()));
+                orders.cancelBlockers(),
+                null));
     }
 
     public Migration withRollbackFlags(boolean closeNewTables, boolean cancelBlockers) {
@@ -135,7 +138,8 @@ public record Migration(
                 orders.verifyRound(),
                 orders.repair(),
                 closeNewTables,
-                cancelBlockers));
+                cancelBlockers,
+                null));
     }
 
     public Migration withoutCancelling() {

@@ -47,8 +47,8 @@ public record Checker(IntToLongFunction firstContent, int records, int shards) {
                 .flatMap(List::stream)
                 .toList());
 
-        Slicing slicing =
-                new Slicing(List.of("id"), 0, Slicing.ValueType.INTEGER, Placement.Rule.MODULO, List.of(), shards);
+        Slicing slicing = new Slicing(
+                List.of("id"), 0, Slicing.ValueType.INTEGER, Placement.Rule.MODULO, List.of(), shards, null);
         Map<SliceId, List<Exchange>> bySlice = new HashMap<>();
         byKey.forEach((key, ofKey) -> ofKey.stream()
                 .filter(Exchange::succeeded)

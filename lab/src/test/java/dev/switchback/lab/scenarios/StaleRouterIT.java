@@ -58,7 +58,10 @@ class StaleRouterIT extends QuillmarkScenario {
             for (Operation.Kind kind : Operation.Kind.values()) {
                 String body = kind == Operation.Kind.PUT || kind == Operation.Kind.PATCH ? employee(history(2)) : null;
                 DataRequest stale = new DataRequest(
-                        DATASET, 0, List.of(new Operation(kind, key, before.epoch(), body, null, null)));
+                        DATASET,
+                        0,
+                        List.of(new Operation(kind, key, before.epoch(), body, null, null)),
+                        new dev.switchback.protocol.LayoutId(0));
                 assertThat(cluster.client(List.of(agent)).post(DataRequest.PATH, stale, DataReply.class, PATIENCE))
                         .isInstanceOfSatisfying(
                                 DataReply.Stale.class,

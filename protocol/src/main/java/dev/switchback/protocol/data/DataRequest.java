@@ -1,8 +1,13 @@
 package dev.switchback.protocol.data;
 
+import dev.switchback.protocol.LayoutId;
 import java.util.List;
 
-/** One {@code GET}, or one or more writes that are applied in order, all or none. The reply is a {@link DataReply}. */
-public record DataRequest(String dataset, int shard, List<Operation> operations) {
+/**
+ * One {@code GET}, or one or more writes that are applied in order, all or none. The reply is a {@link DataReply}.
+ *
+ * @param authority of the route that the router used
+ */
+public record DataRequest(String dataset, int shard, List<Operation> operations, LayoutId authority) {
     public static final String PATH = "/v1/data";
 }

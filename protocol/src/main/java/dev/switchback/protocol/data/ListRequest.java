@@ -9,12 +9,14 @@ import org.jspecify.annotations.Nullable;
  * which may be fewer than {@code limit} to bound its size; only an empty one means that the shard has no more.
  *
  * @param epochs the router's epoch for each of the shard's slices
+ * @param shapedAt names the numbering that {@code shard} is of
  */
 public record ListRequest(
         String dataset,
         int shard,
         List<Epoch> epochs,
         @Nullable List<String> after,
-        int limit) {
+        int limit,
+        Epoch shapedAt) {
     public static final String PATH = "/v1/list";
 }

@@ -35,7 +35,12 @@ public sealed interface Command {
 
     record Release(String dataset) implements Command {}
 
-    record Start(Plan plan, Throttle throttle, boolean paused) implements Command {}
+    /** {@code store} is present where the plan file defines the store that it moves to. */
+    record Start(
+            Plan plan,
+            Throttle throttle,
+            boolean paused,
+            @Nullable StoreSpec store) implements Command {}
 
     record Pause(String migration) implements Command {}
 
@@ -54,7 +59,20 @@ public sealed interface Command {
     /** Afterwards at least {@code percent} of the slices have the new layout as their authority. */
     record Cutover(String migration, double percent) implements Command {}
 
-    record Rollback(String migration, boolean all, boolean closeNewTables, boolean cancelBlockers) implements Command {}
+    /**
+     * Hands every slice back.
+     *
+     * @param detach go on without the new store
+     * @param oldStoreLostNothing the operator's statement, which a detach needs if the old store has restarted
+     */
+    record Rollback(
+            String migration,
+            boolean all,
+            boolean closeNewTables,
+            boolean cancelBlockers,
+            boolean detach,
+            boolean oldStoreLostNothing)
+            implements Command {}
 
     record Approve(String migration) implements Command {}
 

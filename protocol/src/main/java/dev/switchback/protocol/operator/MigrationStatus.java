@@ -53,6 +53,8 @@ public record MigrationStatus(
         WINDOW,
         /** Slices are being handed back, or the migration is being removed. */
         ROLLBACK,
+        /** The old store serves alone, so each write has one copy. */
+        DETACHED,
         CONTRACT,
         CONTRACTED,
         /** {@code rollback --all} has finished. The name can be started again. */

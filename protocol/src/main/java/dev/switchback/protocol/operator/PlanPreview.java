@@ -1,7 +1,9 @@
 package dev.switchback.protocol.operator;
 
 import dev.switchback.protocol.Blocker;
+import dev.switchback.protocol.spec.MoveDesign;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a plan would do. {@code POST} a {@link Plan} to {@link #PATH} for it.
@@ -9,6 +11,7 @@ import java.util.List;
  * @param records an estimate from the stores' statistics
  * @param estimatedBytes the disk that the new tables will take, scaled from the sample
  * @param warnings misfits in the sample, and dependents that will block contract
+ * @param design for a move; the controller keeps it, and leaves it out of what it shows an operator
  */
 public record PlanPreview(
         String migration,
@@ -18,7 +21,8 @@ public record PlanPreview(
         long estimatedBytes,
         long estimatedSeconds,
         List<Blocker> warnings,
-        List<String> notes) {
+        List<String> notes,
+        @Nullable MoveDesign design) {
     public static final String PATH = "/v1/plans";
 
     /** One rung of the migration, with the locks that it takes and its SQL. */

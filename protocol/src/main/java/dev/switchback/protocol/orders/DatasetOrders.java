@@ -1,5 +1,6 @@
 package dev.switchback.protocol.orders;
 
+import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.spec.Layout;
 import dev.switchback.protocol.spec.Slicing;
 import dev.switchback.protocol.spec.StoreSpec;
@@ -10,6 +11,9 @@ import org.jspecify.annotations.Nullable;
  * The desired state of one dataset.
  *
  * @param layout the layout that the dataset has; during a migration, the old one
+ * @param shards during a move, one for each of the slicing's links
+ * @param shapedAt the epoch since which {@code shards} have been numbered as they are: a move's start or end changes that
+ * @param leftovers present, with no migration, from a move's end until the other store has been cleared
  */
 public record DatasetOrders(
         String name,
@@ -18,7 +22,9 @@ public record DatasetOrders(
         Slicing slicing,
         Layout layout,
         @Nullable MigrationOrders migration,
-        List<ShardOrders> shards) {
+        List<ShardOrders> shards,
+        Epoch shapedAt,
+        @Nullable Leftovers leftovers) {
     /** A dataset is {@code ADOPTING} until every shard has reported, and gone once every shard is released. */
     public enum Stage {
         ADOPTING,

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param repair present if this round begins by mending the differences and retrying the misfits
  * @param closeNewTables refuse plain SQL on the new tables again, on shards where no slice is cut over
  * @param cancelBlockers end the sessions whose transactions hold up the current intent
+ * @param move present if the new layout is in another store
  */
 public record MigrationOrders(
         Plan plan,
@@ -22,15 +23,18 @@ public record MigrationOrders(
         long verifyRound,
         @Nullable RepairSource repair,
         boolean closeNewTables,
-        boolean cancelBlockers) {
+        boolean cancelBlockers,
+        @Nullable MoveOrders move) {
     /** Which of the two layouts the stores should hold. */
     public enum Stage {
         /** Both. */
         MIRRORING,
-        /** Only the new one. */
+        /** Only the new one. In a move: the new store stops mirroring, and nothing is dropped yet. */
         CONTRACTING,
         /** Only the old one: {@code rollback --all}. */
-        DISCARDING
+        DISCARDING,
+        /** In a move, and in place of {@code DISCARDING}: the old store serves alone, and the new is never read again. */
+        DETACHED
     }
 
     /** The layout that a repair takes to be right. */

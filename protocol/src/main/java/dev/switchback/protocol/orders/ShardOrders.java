@@ -11,10 +11,13 @@ import org.jspecify.annotations.Nullable;
  * @param agent who does its background work and reports on it; any agent serves its reads and writes
  * @param epoch the epoch of its latest intent; a store applies orders only if this is past what it last applied
  * @param routes the intent for each slice. Adoption, expand, contract, discard, release and readmit raise them all.
- * @param boot the {@link ShardFacts#boot} that the latest readmit admits, if there has been one
+ * @param boot the {@link ShardFacts#boot} that the latest readmit admits, if there has been one. In a detached move it names the
+ *     run of the old server that is trusted to hold every acknowledged write.
+ * @param readmit the latest intent is that readmit. In a move, every other intent is a handoff or the contract.
  */
 public record ShardOrders(
         @Nullable String agent,
         Epoch epoch,
         List<Route> routes,
-        @Nullable String boot) {}
+        @Nullable String boot,
+        boolean readmit) {}

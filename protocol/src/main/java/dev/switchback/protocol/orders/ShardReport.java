@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param facts absent if the store did not answer, or does not hold the dataset
  * @param released the store answered, and holds nothing of ours for this dataset
  * @param ordersEpoch the {@link ShardOrders#epoch} that the agent held when it looked
+ * @param oldBoot for a link whose old server answered, the name of that server's run, also when {@code facts} is absent
  */
 public record ShardReport(
         String dataset,
@@ -18,4 +19,5 @@ public record ShardReport(
         Epoch ordersEpoch,
         @Nullable ShardFacts facts,
         boolean released,
-        ShardProgress progress) {}
+        ShardProgress progress,
+        @Nullable String oldBoot) {}

@@ -10,11 +10,14 @@ import java.util.List;
  * A dataset's alias, as the stores have reported it.
  *
  * @param epoch every intent up to this epoch shows in {@code shards}
- * @param layouts each layout that is or may become an authority
+ * @param layouts each layout that is or may become an authority, the old one first
+ * @param shards during a move, one for each of the slicing's links
+ * @param shapedAt the epoch since which {@code shards} have been numbered as they are
  */
-public record DatasetRoutes(Epoch epoch, Slicing slicing, List<LayoutName> layouts, List<ShardRoutes> shards) {
+public record DatasetRoutes(
+        Epoch epoch, Slicing slicing, List<LayoutName> layouts, List<ShardRoutes> shards, Epoch shapedAt) {
     /** The name goes in the {@code Switchback-Layout} header. */
-    public record LayoutName(LayoutId id, String name) {}
+    public record LayoutName(LayoutId id, String name, String store) {}
 
     /**
      * One shard's part of the alias.

@@ -1,5 +1,6 @@
 package dev.switchback.protocol.routing;
 
+import dev.switchback.protocol.spec.ServiceSpec;
 import java.util.Map;
 
 /**
@@ -7,4 +8,4 @@ import java.util.Map;
  *
  * @param revision grows with each change, and is the same on every controller
  */
-public record RoutingTable(long revision, Map<String, DatasetRoutes> datasets) {}
+public record RoutingTable(long revision, Map<String, DatasetRoutes> datasets, Map<String, ServiceSpec> services) {}

@@ -27,6 +27,8 @@ public record Layout(
     public Layout successor(LayoutId successorId, Plan plan) {
         List<TableSpec> all = Stream.concat(tables.stream().filter(plan::keeps), plan.tables().stream())
                 .toList();
-        return new Layout(successorId, plan.migration(), plan.store(), all, plan.record(), plan.normalize());
+        return plan.keepsEverything()
+                ? new Layout(successorId, plan.migration(), plan.store(), all, record, normalize)
+                : new Layout(successorId, plan.migration(), plan.store(), all, plan.record(), plan.normalize());
     }
 }

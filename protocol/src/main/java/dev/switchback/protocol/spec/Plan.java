@@ -15,6 +15,8 @@ import org.jspecify.annotations.Nullable;
  * @param record the query that reads records from the new layout
  * @param normalize a query over {@code record}, applied to both sides of every comparison
  * @param addToOld SQL that gives new-only columns a home in the old layout
+ * @param placement in a move, how the new store's shards share the records; by default as the old ones do
+ * @param detachAfter in a move, how long the new store may be out of reach before it is detached unasked
  */
 public record Plan(
         String migration,
@@ -27,9 +29,16 @@ public record Plan(
         List<TableSpec> tables,
         @Nullable String record,
         @Nullable String normalize,
-        @Nullable String addToOld) {
+        @Nullable String addToOld,
+        @Nullable Placement placement,
+        @Nullable Duration detachAfter) {
 
     public boolean keeps(TableSpec table) {
-        return keep.stream().anyMatch(table::isNamed);
+        return keepsEverything() || keep.stream().anyMatch(table::isNamed);
+    }
+
+    /** It names no table, so it moves them all as they are. */
+    public boolean keepsEverything() {
+        return keep.isEmpty() && tables.isEmpty();
     }
 }

@@ -2,22 +2,32 @@ package dev.switchback.protocol.spec;
 
 import dev.switchback.protocol.ProblemException;
 import dev.switchback.protocol.SliceId;
+import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
+import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import java.util.UUID;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * How a key finds its slice, fixed at adoption. A store computes the same in its own language.
  *
  * @param column the position of the placement column in {@code keyColumns}
+ * @param target during a move, the new store's slicing. Each {@link Link} then counts as a shard, with slices of its own.
  */
 public record Slicing(
-        List<String> keyColumns, int column, ValueType type, Placement.Rule rule, List<Long> bounds, int shards) {
+        List<String> keyColumns,
+        int column,
+        ValueType type,
+        Placement.Rule rule,
+        List<Long> bounds,
+        int shards,
+        @Nullable Slicing target) {
     public static final int BUCKETS = 16;
 
     private static final Pattern INTEGER = Pattern.compile("[+-]?[0-9]+");
@@ -49,8 +59,52 @@ public record Slicing(
         };
     }
 
+    public Slicing towards(@Nullable Slicing next) {
+        return new Slicing(keyColumns, column, type, rule, bounds, shards, next);
+    }
+
+    /** How many values {@link SliceId#shard} can take. */
+    public int routedShards() {
+        return shards * linksPerShard();
+    }
+
+    /** Outside a move, both of its ends are the shard itself. */
+    public Link link(int routedShard) {
+        int from = routedShard / linksPerShard();
+        return new Link(from, target == null ? from : routedShard % linksPerShard() * stride() + from % stride());
+    }
+
+    public int linksPerShard() {
+        return target == null ? 1 : target.shards() / stride();
+    }
+
+    /** Where both stores take a remainder of one number, shards that differ modulo this can share no record. */
+    public int stride() {
+        return target == null || rule != target.rule() || rule == Placement.Rule.RANGES
+                ? 1
+                : BigInteger.valueOf(shards)
+                        .gcd(BigInteger.valueOf(target.shards()))
+                        .intValue();
+    }
+
     public SliceId sliceOf(List<String> key) {
-        String value = placementValue(key);
+        return sliceOfValue(placementValue(key));
+    }
+
+    /** Takes the placement column's value alone, in any spelling. */
+    public SliceId sliceOfPlacement(String value) {
+        return sliceOf(Collections.nCopies(keyColumns.size(), value));
+    }
+
+    private SliceId sliceOfValue(String value) {
+        SliceId own = inOwnStore(value);
+        return target == null
+                ? own
+                : new SliceId(
+                        own.shard() * linksPerShard() + target.inOwnStore(value).shard() / stride(), own.bucket());
+    }
+
+    private SliceId inOwnStore(String value) {
         if (type == ValueType.OPAQUE) {
             return new SliceId(0, 0);
         }

@@ -26,7 +26,7 @@ record AddedColumns(Site site, Installed installed, LockAttempt attempt) {
         if (column == null) {
             return false;
         }
-        String used = TriggerCode.isNotDefault(column);
+        String used = TriggerCode.isNotDefault("", column);
         String constraint = Sql.identifier(
                 "switchback_unused_" + Integer.toHexString(column.name().hashCode()));
         String unseal = "ALTER TABLE " + added.table() + " DROP CONSTRAINT IF EXISTS " + constraint + ";";
@@ -35,7 +35,7 @@ record AddedColumns(Site site, Installed installed, LockAttempt attempt) {
                     added,
                     unseal
                             + "ALTER TABLE %s ADD CONSTRAINT %s CHECK (NOT (%s)) NOT VALID;"
-                                    .formatted(added.table(), constraint, used.substring("t.".length())));
+                                    .formatted(added.table(), constraint, used));
             if (sealed && !holdsData(added, used)) {
                 return true;
             }
@@ -47,7 +47,7 @@ record AddedColumns(Site site, Installed installed, LockAttempt attempt) {
     private boolean holdsData(Doomed added, String used) {
         try (Session session = site.server().background()) {
             return session.plainQuery(
-                            "SELECT EXISTS (SELECT FROM " + added.table() + " t WHERE " + used + ")",
+                            "SELECT EXISTS (SELECT FROM " + added.table() + " WHERE " + used + ")",
                             row -> row.getBoolean(1))
                     .getFirst();
         }

@@ -37,6 +37,14 @@ record Blueprint(
         return new Blueprint(keys, generation, only, Field.of(only, remembered), null);
     }
 
+    /** A move's new layout, alone in its database, whose record has the fields and types of the old store's. */
+    static Blueprint transplanted(Session session, Keys keys, long generation, Layout layout, Transplant transplant) {
+        Mapping own = Resolver.plain(session, keys.names(), keys.slicing().keyColumns())
+                .resolve(layout, transplant.record());
+        Mapping only = new Mapping(layout, own.tables(), own.root(), own.query(), transplant.record());
+        return new Blueprint(keys, generation, only, Field.of(only, transplant.fields()), null);
+    }
+
     Blueprint beside(Session session, Layout layout, Expansion expansion, boolean attached) {
         Mapping next = new Resolver(
                         session, keys.names(), keys.slicing().keyColumns(), expansion.doomed(), expansion.heldBack())
@@ -52,6 +60,11 @@ record Blueprint(
     List<String> tableNames() {
         return Stream.concat(old.tableNames().stream(), newTables().stream().map(MappedTable::name))
                 .toList();
+    }
+
+    /** Tells this table's generated types and functions from the others'. */
+    int numberOf(MappedTable table) {
+        return tableNames().indexOf(table.name());
     }
 
     /** The tables that only the new layout has. */

@@ -128,7 +128,7 @@ record DatasetCheck(DatasetSpec dataset, StoreSpec store) {
                     "ranges needs " + (shards - 1) + " ascending bounds for " + shards + " shards",
                     "give the lowest value of each shard after the first");
         }
-        return new Slicing(Table.names(key), column, type, rule, bounds, shards);
+        return new Slicing(Table.names(key), column, type, rule, bounds, shards, null);
     }
 
     private static void requirePlacement(Session session, MappedTable root, Slicing slicing, int shard) {

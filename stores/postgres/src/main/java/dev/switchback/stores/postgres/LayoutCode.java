@@ -164,7 +164,7 @@ final class LayoutCode {
     }
 
     private Scope scopeOf(MappedTable table) {
-        return scope.with("n", number(table))
+        return scope.with("n", blueprint.numberOf(table))
                 .with("table", table.name())
                 .with("tableName", Sql.literal(table.name()))
                 .with("rowType", rowType(table))
@@ -197,10 +197,6 @@ final class LayoutCode {
     }
 
     private String rowType(MappedTable table) {
-        return keys.names().code() + ".row_" + number(table);
-    }
-
-    private int number(MappedTable table) {
-        return blueprint.tableNames().indexOf(table.name());
+        return keys.names().code() + ".row_" + blueprint.numberOf(table);
     }
 }

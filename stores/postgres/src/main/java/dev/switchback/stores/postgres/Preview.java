@@ -69,7 +69,8 @@ record Preview(Plan plan, List<Rehearsal.Outcome> rehearsals, long records, int 
                 bytes,
                 (long) Math.ceil(seconds),
                 warnings,
-                notes());
+                notes(),
+                null);
     }
 
     private List<PlanPreview.Step> steps() {

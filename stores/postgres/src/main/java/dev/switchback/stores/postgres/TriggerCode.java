@@ -109,7 +109,7 @@ final class TriggerCode {
     }
 
     private String afterWrites(MappedTable table) {
-        String function = "written_" + number(table) + "()";
+        String function = "written_" + blueprint.numberOf(table) + "()";
         return trigger(
                         table,
                         "switchback_insert",
@@ -138,7 +138,7 @@ final class TriggerCode {
     }
 
     private String releases(MappedTable table) {
-        String function = "release_" + number(table) + "()";
+        String function = "release_" + blueprint.numberOf(table) + "()";
         String changed = Sql.join(
                 " OR ",
                 referencedColumns(table),
@@ -191,8 +191,8 @@ final class TriggerCode {
                     : scope.fill(
                             "EXISTS (SELECT FROM unnest(_keys) k, LATERAL (SELECT FROM ${root} t WHERE ${rootMatches} OFFSET 0) kept)");
         } else if (!oldOnly.isEmpty()) {
-            inserted = "EXISTS (SELECT FROM new_rows t WHERE " + Sql.join(" OR ", oldOnly, TriggerCode::isNotDefault)
-                    + ")";
+            inserted = "EXISTS (SELECT FROM new_rows t WHERE "
+                    + Sql.join(" OR ", oldOnly, column -> isNotDefault("t.", column)) + ")";
             String row = "SELECT ROW(" + Sql.columns("t.", table.identity()) + ", "
                     + Sql.columns("t.", Table.names(oldOnly)) + ")::text";
             updated = "EXISTS (" + row + " FROM new_rows t EXCEPT " + row + " FROM old_rows t)";
@@ -215,14 +215,14 @@ final class TriggerCode {
                         .render("triggers#key_change_check");
     }
 
-    /** A condition: the column of {@code t} holds something other than what an insert that left it out would give. */
-    static String isNotDefault(Column column) {
+    /** A condition: the column holds something other than what an insert that left it out would give. */
+    static String isNotDefault(String prefix, Column column) {
         String value = column.defaultValue() == null || column.defaultValue().contains("nextval(")
                 ? "NULL"
                 : column.defaultValue();
-        return "t.%s::text IS DISTINCT FROM (%s)::%s::text"
+        return "%s::text IS DISTINCT FROM (%s)::%s::text"
                 .formatted(
-                        column.quoted(),
+                        prefix + column.quoted(),
                         value,
                         column.baseType().equals("numeric") ? column.type() : column.baseType());
     }
@@ -265,10 +265,6 @@ final class TriggerCode {
     }
 
     private Scope scopeOf(MappedTable table) {
-        return scope.with("table", table.name()).with("n", number(table));
-    }
-
-    private int number(MappedTable table) {
-        return blueprint.tableNames().indexOf(table.name());
+        return scope.with("table", table.name()).with("n", blueprint.numberOf(table));
     }
 }

@@ -70,7 +70,9 @@ final class Fixtures {
                 tables,
                 optional(to, "record"),
                 optional(to, "normalize"),
-                optional(to, "add"));
+                optional(to, "add"),
+                null,
+                null);
     }
 
     private static List<String> names(JsonNode list) {

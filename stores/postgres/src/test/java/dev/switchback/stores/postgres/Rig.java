@@ -70,7 +70,7 @@ final class Rig implements AutoCloseable {
     }
 
     PlanPreview rehearse(Plan rehearsed) {
-        return driver.rehearse(new Inspection.OfPlan(store, slicing, layout, rehearsed));
+        return driver.rehearse(new Inspection.OfPlan(store, slicing, layout, rehearsed, null));
     }
 
     Rig expand(Plan started) {
@@ -108,7 +108,9 @@ final class Rig implements AutoCloseable {
                 slicing,
                 layout,
                 migration(MigrationOrders.Stage.MIRRORING, source),
-                orders.shards());
+                orders.shards(),
+                Epoch.NONE,
+                null);
         shard.mirror().beginRound(orders, PATIENT);
         for (int size = 1; shard.mirror().verify(size) != Mirror.NOTHING_FREE; ) {
             afterEachChunk.run();
@@ -180,8 +182,8 @@ final class Rig implements AutoCloseable {
         List<Epoch> epochs = Collections.nCopies(slicing.bucketsPerShard(), epoch);
         List<String> after = null;
         while (true) {
-            List<RecordResult> page =
-                    served(shard.authority().list(new ListRequest(dataset.name(), 0, epochs, after, 2 + all.size())));
+            List<RecordResult> page = served(shard.authority()
+                    .list(new ListRequest(dataset.name(), 0, epochs, after, 2 + all.size(), Epoch.NONE)));
             if (page.isEmpty()) {
                 return all;
             }
@@ -233,14 +235,16 @@ final class Rig implements AutoCloseable {
                 slicing,
                 layout,
                 migrationStage == null ? null : migration(migrationStage, null),
-                List.of(new ShardOrders(null, epoch, routes, null)));
+                List.of(new ShardOrders(null, epoch, routes, null, false)),
+                Epoch.NONE,
+                null);
         shard = driver.open(orders, 0);
         shard.apply(orders, PATIENT);
         return this;
     }
 
     private MigrationOrders migration(MigrationOrders.Stage stage, MigrationOrders.RepairSource repair) {
-        return new MigrationOrders(plan, next, stage, false, Throttle.DEFAULT, round, repair, false, false);
+        return new MigrationOrders(plan, next, stage, false, Throttle.DEFAULT, round, repair, false, false, null);
     }
 
     @Override

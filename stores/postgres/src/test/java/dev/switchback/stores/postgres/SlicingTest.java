@@ -30,7 +30,7 @@ class SlicingTest {
     private static void agree(Database database, ValueType type, Rule rule, int shards, String values)
             throws SQLException {
         Slicing slicing =
-                new Slicing(List.of("id"), 0, type, rule, List.of(-5L, 0L, 33L).subList(0, shards - 1), shards);
+                new Slicing(List.of("id"), 0, type, rule, List.of(-5L, 0L, 33L).subList(0, shards - 1), shards, null);
         String from = " FROM (" + values + ") v(id) ORDER BY id";
         assertThat(database.texts("SELECT concat(" + Keys.shardOf(slicing, "id") + ", '/', "
                         + Keys.bucketOf(slicing, "id") + ")" + from))

@@ -1,0 +1,20 @@
+package dev.switchback.protocol.data;
+
+import dev.switchback.protocol.LayoutId;
+
+/**
+ * Asks, after an SQL transaction has committed, that all it read and wrote of one link be in both stores. It is safe to
+ * repeat. The reply is a {@link DataReply}:
+ *
+ * <ul>
+ *   <li>{@code Served}, with no results: it is settled.
+ *   <li>422 {@code misfit}: the other store rejected its writes, which have been undone.
+ *   <li>409 {@code stale_read}: it wrote nothing, and what it read may not be shown. Run it again.
+ *   <li>503: ask again. 504: it will never be known.
+ * </ul>
+ *
+ * @param transaction {@code pg_current_xact_id_if_assigned()}, or 0 if it wrote nothing
+ */
+public record SettleRequest(String dataset, LayoutId layout, long mark, SqlTicket.Part part, long transaction) {
+    public static final String PATH = "/v1/settle";
+}

@@ -1,0 +1,33 @@
+package dev.switchback.protocol.data;
+
+import dev.switchback.protocol.Epoch;
+import dev.switchback.protocol.LayoutId;
+import java.util.List;
+
+/**
+ * What a shard gives an SQL transaction that begins while its records are kept in two stores. Until the ticket has been
+ * settled, nothing that the transaction read or wrote may be shown or acknowledged.
+ *
+ * <p>The transaction's first statement is {@link #beginStatement}. Its parameter is the placement value of the records
+ * that it will use, as text, or null for all of this server's. It holds the fence until the transaction ends, and
+ * returns a ticket as JSON, or null if there is nothing to settle. It fails with {@link #NOT_AUTHORITY} if this server is
+ * not open as the authority for all of them. So does a write to any other record that it is not the authority for.
+ *
+ * @param layout the authority
+ * @param mark counts the writes that had been undone when the transaction began
+ */
+public record SqlTicket(LayoutId layout, long mark, List<Part> parts) {
+    /** An SQLSTATE. The transaction had no effect, and may be tried again, perhaps on the other store. */
+    public static final String NOT_AUTHORITY = "SB421";
+
+    /**
+     * One link.
+     *
+     * @param epochs one for each slice; 0 for a slice that is not this server's to serve
+     */
+    public record Part(int shard, List<Epoch> epochs) {}
+
+    public static String beginStatement(String dataset) {
+        return "SELECT \"switchbacksql_" + dataset.replace("\"", "\"\"") + "\".begin(?)";
+    }
+}

@@ -1,0 +1,13 @@
+package dev.switchback.protocol.orders;
+
+import java.util.List;
+
+/**
+ * What a shard's facts add while it is a link of a move, or has leftovers to clear.
+ *
+ * @param alone its authority serves every slice with no mirror: before it is attached, after a detach, and at contract
+ * @param leftovers its share of {@link DatasetOrders#leftovers} has not yet been dropped
+ * @param writers the roles and applications that have just written the old store by unwrapped SQL. Cutover would fence
+ *     them out.
+ */
+public record MoveFacts(boolean alone, boolean leftovers, List<String> writers) {}

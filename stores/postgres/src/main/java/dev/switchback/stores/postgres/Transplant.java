@@ -1,0 +1,68 @@
+package dev.switchback.stores.postgres;
+
+import dev.switchback.protocol.Json;
+import dev.switchback.protocol.spec.MoveDesign;
+import dev.switchback.stores.api.StoreException;
+import java.util.List;
+
+/**
+ * The structures of a move: all that the new store must be given, and the little that the old one must change. It is
+ * kept in the controllers' log, as {@link MoveDesign#structures}.
+ *
+ * @param keyColumns as the old store's version table has them
+ * @param record the record's fields, with the old layout's types, in which records travel between the stores
+ * @param fields how clients may write each of those
+ * @param create run on each new shard, in one transaction, before the copy. It has every constraint that can make a
+ *     record a misfit.
+ * @param createOnShard for each new shard, what follows {@code create} there
+ * @param indexes built after the copy
+ * @param atContract run on each new shard as it leaves the move
+ * @param guardOld run on each old shard, with its tables locked, before mirroring starts
+ * @param unguardOld undoes that. It is safe to run where the objects that it names have gone.
+ */
+record Transplant(
+        int format,
+        List<Table.Column> keyColumns,
+        List<Table.Column> record,
+        List<Field> fields,
+        String create,
+        List<String> createOnShard,
+        List<Index> indexes,
+        String atContract,
+        String guardOld,
+        String unguardOld,
+        List<Sequence> sequences) {
+
+    static final int FORMAT = 1;
+
+    /** A setting that is {@code on} while a record from the other store is being stored. */
+    static final String LANDING = "switchback.landing";
+
+    /**
+     * A secondary index.
+     *
+     * @param name qualified and quoted
+     * @param create a {@code CREATE INDEX CONCURRENTLY}
+     */
+    record Index(String name, String create) {}
+
+    /**
+     * A rising sequence that both stores have under one name. The new store's values lie above all of the old one's.
+     *
+     * @param floor an old shard whose sequence is past this could reach the new store's values, so it jumps over them when
+     *     the move is removed
+     */
+    record Sequence(String name, long floor) {}
+
+    static Transplant of(MoveDesign design) {
+        int format = Json.MAPPER.readTree(design.structures()).path("format").asInt(0);
+        if (format != FORMAT) {
+            throw new StoreException(
+                    StoreException.Kind.FAILED,
+                    "unknown_format",
+                    "the move's design has format " + format + ", and this release knows only " + FORMAT,
+                    null);
+        }
+        return Json.read(design.structures(), Transplant.class);
+    }
+}
