@@ -21,15 +21,20 @@ import java.util.stream.Stream;
  *
  * @param firstContent each key's {@link Content} before the load
  * @param records keys up to this one were loaded; the load inserts those above
+ * @param newShards those of the store that the dataset moves to, or 0. Each link then has slices of its own.
  */
-public record Checker(IntToLongFunction firstContent, int records, int shards) {
+public record Checker(IntToLongFunction firstContent, int records, int shards, int newShards) {
+    /** For a dataset that stays in its store. */
+    public Checker(IntToLongFunction firstContent, int records, int shards) {
+        this(firstContent, records, shards, 0);
+    }
+
     public List<Violation> check(List<Exchange> exchanges, List<Snapshot> snapshots) {
         Map<Integer, List<Exchange>> byKey = exchanges.stream().collect(Collectors.groupingBy(Exchange::key));
-        Map<Integer, List<Snapshot>> byShard = snapshots.stream().collect(Collectors.groupingBy(Snapshot::shard));
         int lastKey = Stream.of(
                         Stream.of(records),
                         byKey.keySet().stream(),
-                        snapshots.stream().map(snapshot -> snapshot.contents().length * shards))
+                        snapshots.stream().map(Snapshot::lastKey))
                 .flatMap(Function.identity())
                 .reduce(0, Math::max);
 
@@ -42,13 +47,12 @@ public record Checker(IntToLongFunction firstContent, int records, int shards) {
         }
         violations.addAll(IntStream.rangeClosed(1, lastKey)
                 .parallel()
-                .mapToObj(key -> checkKey(
-                        key, byKey.getOrDefault(key, List.of()), byShard.getOrDefault(key % shards, List.of())))
+                .mapToObj(key -> Register.check(key, firstContent.applyAsLong(key), byKey.getOrDefault(key, List.of()),
+ snapshots.stream().filter(snapshot -> snapshot.covers(key)).toList(), newShards > 0))
                 .flatMap(List::stream)
                 .toList());
 
-        Slicing slicing = new Slicing(
-                List.of("id"), 0, Slicing.ValueType.INTEGER, Placement.Rule.MODULO, List.of(), shards, null);
+        Slicing slicing = byId(shards).towards(newShards > 0 ? byId(newShards) : null);
         Map<SliceId, List<Exchange>> bySlice = new HashMap<>();
         byKey.forEach((key, ofKey) -> ofKey.stream()
                 .filter(Exchange::succeeded)
@@ -62,11 +66,7 @@ public record Checker(IntToLongFunction firstContent, int records, int shards) {
         return violations;
     }
 
-    private List<Violation> checkKey(int key, List<Exchange> exchanges, List<Snapshot> snapshots) {
-        List<Glimpse> stored = snapshots.stream()
-                .<Glimpse>map(snapshot -> new Glimpse.Stored(
-                        snapshot.step(), snapshot.from(), snapshot.to(), snapshot.content(key / shards)))
-                .toList();
-        return Register.check(key, firstContent.applyAsLong(key), exchanges, stored);
+    private static Slicing byId(int shards) {
+        return new Slicing(List.of("id"), 0, Slicing.ValueType.INTEGER, Placement.Rule.MODULO, List.of(), shards, null);
     }
 }

@@ -1,6 +1,10 @@
 package dev.switchback.lab.check;
 
 import dev.switchback.lab.history.Exchange;
+import dev.switchback.lab.history.Content;
+import dev.switchback.lab.history.Content.Part;
+import java.util.List;
+import java.util.stream.Stream;
 
 /** A look at a record that names no version, so that only its content and its time say which state it saw. */
 sealed interface Glimpse {
@@ -27,7 +31,7 @@ sealed interface Glimpse {
             return switch (effect()) {
                 case REMOVED -> !state.exists();
                 case CREATED -> state.exists();
-                case CHANGED ->
+                case CHANGED, UNDONE ->
                     exchange.condition() != Exchange.ALWAYS
                             && (!state.exists() || state.version != exchange.condition());
             };
@@ -47,6 +51,24 @@ sealed interface Glimpse {
         @Override
         public boolean fits(State state) {
             return state.content == content;
+        }
+
+        /** Whether it can have come from the state by some of these writes. */
+        boolean follows(State before, List<Exchange> writes) {
+            List<Part> changed = Stream.of(Part.values())
+                    .filter(part -> part.of(content) != part.of(before.content))
+                    .toList();
+            // A PUT brings a name of its own, so it cannot be behind a content that kept its name.
+            return changed.stream()
+                    .allMatch(part -> writes.stream()
+                            .filter(write -> part.of(content) != 0 && part.of(write.written()) == part.of(content))
+                            .anyMatch(write -> changed.contains(Part.NAME) || Part.NAME.of(write.written()) == 0));
+        }
+
+        Violation cannotFollow(int key, State known) {
+            String held = content == Content.ABSENT ? "nothing" : "other content";
+            return Violation.ofKey(
+                    Violation.Promise.P1, key, "at '%s' the tables held %s, after %s".formatted(step, held, known));
         }
     }
 }

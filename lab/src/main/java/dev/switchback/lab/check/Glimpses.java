@@ -7,6 +7,7 @@ import dev.switchback.lab.history.Content;
 import dev.switchback.lab.history.Content.Part;
 import java.util.Comparator;
 import java.util.List;
+import dev.switchback.lab.history.Exchange;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.function.Supplier;
@@ -66,26 +67,16 @@ final class Glimpses {
     }
 
     private static boolean unseenWritesExplain(Glimpse.Stored stored, State before, int gap, Doubts doubts) {
-        List<Part> changed = Stream.of(Part.values())
-                .filter(part -> part.of(stored.content()) != part.of(before.content))
-                .toList();
-        // A PUT brings a name of its own, so it cannot be behind a content that kept its name.
-        return changed.stream()
-                .allMatch(part -> doubts.mayHaveBrought(part.of(stored.content()), gap, stored.to())
-                        .anyMatch(write -> changed.contains(Part.NAME) || Part.NAME.of(write.written()) == 0));
+        return stored.follows(
+                before,
+                doubts.mayHaveHeld(gap, stored.from(), stored.to())
+                        .filter(Exchange::inDoubt)
+                        .toList());
     }
 
     private static Violation violation(int key, Glimpse glimpse, State known) {
         return switch (glimpse) {
-            case Glimpse.Stored stored ->
-                Violation.ofKey(
-                        Promise.P1,
-                        key,
-                        "at '%s' the tables held %s, after %s"
-                                .formatted(
-                                        stored.step(),
-                                        stored.content() == Content.ABSENT ? "nothing" : "other content",
-                                        known));
+            case Glimpse.Stored stored -> stored.cannotFollow(key, known);
             case Glimpse.Declined declined -> {
                 boolean acknowledged = known.writer == null || known.writer.done() < glimpse.from();
                 yield Violation.ofKey(

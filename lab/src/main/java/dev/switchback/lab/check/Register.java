@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
+import dev.switchback.lab.history.Snapshot;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
@@ -21,20 +22,22 @@ import java.util.TreeMap;
 final class Register {
     private final int key;
     private final List<Exchange> exchanges;
+    private final boolean moving;
     private final Doubts doubts;
     private final List<Violation> violations = new ArrayList<>();
 
-    private Register(int key, List<Exchange> exchanges) {
+    private Register(int key, List<Exchange> exchanges, boolean moving) {
         this.key = key;
         this.exchanges = exchanges;
-        this.doubts = new Doubts(exchanges);
+        this.moving = moving;
+this.doubts = new Doubts(exchanges, moving);
     }
 
-    static List<Violation> check(int key, long firstContent, List<Exchange> exchanges, List<Glimpse> stored) {
-        return new Register(key, exchanges).check(firstContent, stored);
+    static List<Violation> check(int key, long firstContent, List<Exchange> exchanges, List<Snapshot> snapshots, boolean moving) {
+        return new Register(key, exchanges, moving).check(firstContent, snapshots);
     }
 
-    private List<Violation> check(long firstContent, List<Glimpse> stored) {
+    private List<Violation> check(long firstContent, List<Snapshot> snapshots) {
         List<State> states = statesSeen(firstContent);
         for (int i = states.size() - 1; i > 0; i--) {
             State state = states.get(i);
@@ -47,7 +50,15 @@ final class Register {
         }
         // Once the order itself is broken, a glimpse has no right place, and would only repeat the finding.
         if (violations.isEmpty()) {
-            List<Glimpse> glimpses = new ArrayList<>(stored);
+            List<Glimpse> glimpses = new ArrayList<>();
+            for (Snapshot snapshot : snapshots) {
+                var stored = new Glimpse.Stored(snapshot.step(), snapshot.from(), snapshot.to(), snapshot.content(key));
+                if (snapshot.settled()) {
+                    glimpses.add(stored);
+                } else {
+                    Unsettled.check(key, stored, states, doubts).ifPresent(violations::add);
+                }
+            }
             exchanges.stream()
                     .filter(Exchange::declined)
                     .map(Glimpse.Declined::new)
@@ -95,7 +106,12 @@ final class Register {
             writes.add(writer);
             checkExistence(before, writer, index - 1);
         } else if (state.content == before.content) {
-            report(Promise.P1, state + " has a new version that no write made");
+            Violation unexplained = Violation.ofKey(Promise.P1, key, state + " has a new version that no write made");
+            if (moving) {
+                doubts.need(new Need(Effect.UNDONE, index - 1, index - 1, state.latest(), () -> unexplained));
+            } else {
+                violations.add(unexplained);
+            }
         }
         for (Exchange write : writes) {
             if (write.condition() >= Versions.FIRST && (write.condition() != before.version || !before.exists())) {

@@ -48,14 +48,14 @@ public final class QuillmarkTables {
     }
 
     /** One snapshot of each shard. It holds table locks while it reads, so expand and contract would wait for it. */
-    public static List<Snapshot> read(Shards shards, Layouts layouts, String step) {
+    public static List<Snapshot> read(Shards shards, Layouts layouts, String step, boolean settled) {
         return shards.inParallel(1, (connection, shard, stream) -> {
             connection.setAutoCommit(false);
             connection.setTransactionIsolation(Connection.TRANSACTION_REPEATABLE_READ);
             long from = System.nanoTime();
             long lastId = Shards.number(connection, "SELECT max(id) FROM employees WHERE id < ?", FIRST_FREE_ID);
             long[] contents = new long[(int) (Math.max(0, lastId) / shards.count()) + 1];
-            Snapshot snapshot = new Snapshot(step, shard, from, System.nanoTime(), contents, new ArrayList<>());
+            Snapshot snapshot = new Snapshot(step, shard, shards.count(), settled, from, System.nanoTime(), contents, new ArrayList<>());
             try (Statement statement = connection.createStatement()) {
                 statement.setFetchSize(FETCH_ROWS);
                 String query = Resources.sql("read-" + layouts.name().toLowerCase(Locale.ROOT));

@@ -20,13 +20,19 @@ import java.util.stream.IntStream;
 
 /** Plain SQL on a store's shards, past the product. {@code urls} are libpq URLs with passwords. */
 public record Shards(List<String> urls) {
+    public static final String MAIN = "main";
+
     /** Work on one connection, which is stream {@code stream} of those to shard {@code shard}. */
     public interface Work<T> {
         T run(Connection connection, int shard, int stream) throws SQLException;
     }
 
     public static Shards of(FleetInfo fleet) {
-        return new Shards(Objects.requireNonNull(fleet.stores().get("main")));
+        return of(fleet, MAIN);
+    }
+
+    public static Shards of(FleetInfo fleet, String store) {
+        return new Shards(Objects.requireNonNull(fleet.stores().get(store), store));
     }
 
     public int count() {

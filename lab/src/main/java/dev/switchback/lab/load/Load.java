@@ -5,7 +5,7 @@ import dev.switchback.lab.check.Checker;
 import dev.switchback.lab.check.Violation;
 import dev.switchback.lab.data.Employees;
 import dev.switchback.lab.data.QuillmarkTables;
-import dev.switchback.lab.data.Shards;
+import dev.switchback.lab.data.Stores;
 import dev.switchback.lab.history.Exchange;
 import dev.switchback.lab.history.Snapshot;
 import dev.switchback.lab.history.Snapshot.Layouts;
@@ -51,7 +51,7 @@ public final class Load implements AutoCloseable {
     private static final int CORES_PER_LANE = 4;
 
     private final Employees employees;
-    private final Shards shards;
+    private final Stores stores;
     private final List<URI> routers;
     private final Workload workload;
     private final Vertx vertx;
@@ -66,9 +66,9 @@ public final class Load implements AutoCloseable {
     private volatile int writesPerSecond;
     private volatile boolean stopped;
 
-    private Load(FleetInfo fleet, Employees employees, String token) {
+    private Load(FleetInfo fleet, Employees employees, Stores stores, String token) {
         this.employees = employees;
-        shards = Shards.of(fleet);
+        this.stores = stores;
         routers = fleet.routers().stream().map(URI::create).toList();
         workload = new Workload(employees);
         int loops = Math.max(1, Runtime.getRuntime().availableProcessors() / CORES_PER_LANE);
@@ -81,7 +81,12 @@ public final class Load implements AutoCloseable {
 
     /** Starts sending to all of the fleet's routers. The employees' seed also chooses the requests. */
     public static Load start(FleetInfo fleet, Employees employees, int writesPerSecond) {
-        Load load = new Load(fleet, employees, Tokens.of(fleet));
+        return start(fleet, employees, writesPerSecond, Stores.one(fleet));
+    }
+
+    /** Like the other {@code start}, for a dataset that may move to another store. */
+    public static Load start(FleetInfo fleet, Employees employees, int writesPerSecond, Stores stores) {
+        Load load = new Load(fleet, employees, stores, Tokens.of(fleet));
         load.setRate(writesPerSecond);
         load.pacer.start();
         return load;
@@ -115,7 +120,7 @@ public final class Load implements AutoCloseable {
 
     /** Reads the tables by SQL while the load goes on, for {@link #check} to hold against the history. */
     public void checkpoint(Layouts layouts) {
-        snapshots.addAll(QuillmarkTables.read(shards, layouts, timeline.current()));
+        snapshots.addAll(stores.read(layouts, timeline.current()));
     }
 
     public void stop() {
@@ -128,8 +133,8 @@ public final class Load implements AutoCloseable {
     public List<Violation> check(Layouts layouts) {
         mark("end");
         stop();
-        checkpoint(layouts);
-        return new Checker(employees::firstContent, employees.count(), shards.count()).check(exchanges(), snapshots);
+        snapshots.addAll(stores.readAtRest(layouts, timeline.current(), PATIENCE));
+        return new Checker(employees::firstContent, employees.count(), stores.oldShards(), stores.newShards()).check(exchanges(), snapshots);
     }
 
     /** The requests that have ended so far. */
@@ -144,7 +149,7 @@ public final class Load implements AutoCloseable {
 
     /** The latencies of the requests that were due in the steps that the test picks, and have ended. */
     public Figures figures(Predicate<String> steps) {
-        return Figures.of(exchanges, timeline.spans(steps, System.nanoTime()), shards.count());
+        return Figures.of(exchanges, timeline.spans(steps, System.nanoTime()), stores.oldShards());
     }
 
     @Override

@@ -45,7 +45,7 @@ class RandomHistoriesTest {
             if (!overwritten.isEmpty()) {
                 long reverted =
                         overwritten.get(random.nextInt(overwritten.size())).seen();
-                snapshots.add(new Snapshot("end", 0, 10_000, 10_001, new long[] {0, reverted}, List.of()));
+                snapshots.add(new Snapshot("end", 0, 1, true, 10_000, 10_001, new long[] {0, reverted}, List.of()));
                 assertThat(violations()).as("seed %d", seed).isNotEmpty();
             }
         }
@@ -67,7 +67,7 @@ class RandomHistoriesTest {
             long sent = at - random.nextInt(overlap);
             long done = at + random.nextInt(overlap);
             if (random.nextInt(10) == 0) {
-                snapshots.add(new Snapshot("step", 0, sent, done, new long[] {0, content}, List.of()));
+                snapshots.add(new Snapshot("step", 0, 1, true, sent, done, new long[] {0, content}, List.of()));
             } else {
                 request(random, request, sent, done, random.nextInt(100) < lostPercent);
             }

@@ -16,6 +16,7 @@ final class Story {
 
     private final List<Step> steps = new ArrayList<>();
     private final List<Snapshot> snapshots = new ArrayList<>();
+    private int newShards;
 
     /** One request, served at epoch 1 by the original layout unless told otherwise. */
     static final class Step {
@@ -113,18 +114,31 @@ final class Story {
         return get(sent, done).answered(200, counter).showing(content(value));
     }
 
+    /** From here on it is the story of a move to another store. */
+    void moving() {
+        newShards = 1;
+    }
+
     void stored(long at, long... contentsFromKeyOne) {
+        stored(true, at, contentsFromKeyOne);
+    }
+
+    void storedUnderLoad(long at, long content) {
+        stored(false, at, content);
+    }
+
+    private void stored(boolean settled, long at, long... contentsFromKeyOne) {
         long[] contents = new long[contentsFromKeyOne.length + 1];
         System.arraycopy(contentsFromKeyOne, 0, contents, 1, contentsFromKeyOne.length);
-        snapshots.add(new Snapshot("test", 0, at, at, contents, List.of()));
+        snapshots.add(new Snapshot("test", 0, 1, settled, at, at, contents, List.of()));
     }
 
     void layoutsDiffered() {
-        snapshots.add(new Snapshot("test", 0, 0, 0, new long[] {0, content(1)}, List.of((long) KEY)));
+        snapshots.add(new Snapshot("test", 0, 1, true, 0, 0, new long[] {0, content(1)}, List.of((long) KEY)));
     }
 
     List<Promise> broken() {
-        return new Checker(key -> key == KEY ? content(1) : Content.ABSENT, 1, 1)
+        return new Checker(key -> key == KEY ? content(1) : Content.ABSENT, 1, 1, newShards)
                 .check(steps.stream().map(Step::exchange).toList(), snapshots).stream()
                         .map(Violation::promise)
                         .toList();

@@ -1,0 +1,88 @@
+package dev.switchback.lab.data;
+
+import dev.switchback.lab.history.Snapshot;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+import dev.switchback.fleet.FleetInfo;
+import dev.switchback.lab.history.Snapshot.Layouts;
+/** Where a dataset's layouts are, and how to read them by plain SQL. Every store places a key by its remainder. */
+public final class Stores {
+    private final Shards old;
+    private final @Nullable Destination destination;
+
+    /** {@code tables} says which of the two shapes of Quillmark's tables the store has. */
+    private record Destination(String name, Shards shards, Layouts tables) {}
+
+    private Stores(FleetInfo fleet, @Nullable Destination destination) {
+        this.old = Shards.of(fleet);
+        this.destination = destination;
+    }
+
+    /** Both layouts are in the store {@code main}. */
+    public static Stores one(FleetInfo fleet) {
+        return new Stores(fleet, null);
+    }
+
+    /** The table moves to that store as it is. */
+    public static Stores movingTo(FleetInfo fleet, String store) {
+        return new Stores(fleet, new Destination(store, Shards.of(fleet, store), Layouts.OLD));
+    }
+
+    /** The table moves to that store, where the pay history has a table of its own. */
+    public static Stores splittingTo(FleetInfo fleet, String store) {
+        return new Stores(fleet, new Destination(store, Shards.of(fleet, store), Layouts.NEW));
+    }
+
+    public int oldShards() {
+        return old.count();
+    }
+
+    /** 0 if the dataset does not move. */
+    public int newShards() {
+        return destination == null ? 0 : destination.shards().count();
+    }
+
+    /** Reads the layouts while writes go on. */
+    public List<Snapshot> read(Layouts layouts, String step) {
+        if (destination == null) {
+            return QuillmarkTables.read(old, layouts, step, true);
+        }
+        return readStores(destination, layouts, step, false);
+    }
+
+    /**
+     * Reads the layouts once every request has ended. Two stores must then become equal, but a write with an unknown
+     * outcome may still be on its way. So they are read at once, for what was acknowledged, and again until they agree.
+     */
+    public List<Snapshot> readAtRest(Layouts layouts, String step, Duration patience) {
+        if (destination == null) {
+            return read(layouts, step);
+        }
+        List<Snapshot> snapshots = new ArrayList<>();
+        long start = System.nanoTime();
+        List<Snapshot> latest = readStores(destination, layouts, step, true);
+        if (!Snapshot.disagreements(latest).isEmpty()) {
+            latest.stream().map(Snapshot::unsettled).forEach(snapshots::add);
+            do {
+                latest = readStores(destination, layouts, step, true);
+            } while (!Snapshot.disagreements(latest).isEmpty() && System.nanoTime() - start < patience.toNanos());
+            latest.getFirst().unequalKeys().addAll(Snapshot.disagreements(latest));
+        }
+        snapshots.addAll(latest);
+        return snapshots;
+    }
+
+    private List<Snapshot> readStores(Destination to, Layouts layouts, String step, boolean settled) {
+        List<Snapshot> snapshots = new ArrayList<>();
+        if (layouts != Layouts.NEW) {
+            snapshots.addAll(QuillmarkTables.read(old, Layouts.OLD, step + ", in " + Shards.MAIN, settled));
+        }
+        if (layouts != Layouts.OLD) {
+            snapshots.addAll(QuillmarkTables.read(to.shards(), to.tables(), step + ", in " + to.name(), settled));
+        }
+        return snapshots;
+    }
+}
