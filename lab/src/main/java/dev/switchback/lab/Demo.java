@@ -11,6 +11,7 @@ import dev.switchback.lab.history.Snapshot.Layouts;
 import dev.switchback.lab.job.Job;
 import dev.switchback.lab.job.Operator;
 import dev.switchback.lab.job.Rig;
+import dev.switchback.lab.job.Steps;
 import dev.switchback.lab.load.Figures;
 import dev.switchback.lab.load.Tokens;
 import dev.switchback.protocol.ApiClient;
@@ -90,7 +91,7 @@ public final class Demo implements Callable<Integer> {
         say("plan: accepted. This copy of the example is reversible for %d s instead of 14 days"
                 .formatted(Job.WINDOW.toSeconds()));
         say("start: copying at most %,d records a second, so that writes race the copy".formatted(copiesPerSecond));
-        Job.Verified verified = job.startPaced(copiesPerSecond, List.of(), status -> watch(job, status));
+        Steps.Verified verified = job.startPaced(copiesPerSecond, List.of(), status -> watch(job, status));
         say("start: verified after %.1f s, with %.1f writes for each record copied"
                 .formatted(verified.seconds(), verified.writesPerCopiedRecord()));
         job.checkpoint(Layouts.BOTH);

@@ -4,6 +4,7 @@ import dev.switchback.lab.data.Shards;
 import dev.switchback.lab.history.Snapshot.Layouts;
 import dev.switchback.lab.job.Job;
 import dev.switchback.lab.job.Rig;
+import dev.switchback.lab.job.Steps;
 import dev.switchback.lab.load.Figures;
 import dev.switchback.lab.load.Load;
 import dev.switchback.lab.load.Waiting;
@@ -39,7 +40,7 @@ final class SplitScenario implements Callable<Integer> {
     }
 
     private record Ours(
-            Job.Verified verified,
+            Steps.Verified verified,
             Volume volume,
             Figures before,
             Figures migrating,
@@ -103,7 +104,7 @@ final class SplitScenario implements Callable<Integer> {
         try (Job job = Job.adopt(rig)) {
             Load load = job.load();
             setup.warmUp(job);
-            Job.Verified verified = start(job);
+            Steps.Verified verified = start(job);
             for (String verb : List.of("cutover", "rollback", "cutover")) {
                 job.step(verb);
                 Waiting.sleep(BETWEEN_STEPS);
@@ -131,7 +132,7 @@ final class SplitScenario implements Callable<Integer> {
         }
     }
 
-    private Job.Verified start(Job job) {
+    private Steps.Verified start(Job job) {
         List<String> flags = throttle == Feedback.OFF ? List.of("--off") : List.of();
         long pace = Math.clamp(setup.records / SHORTEST_PACED_COPY_SECONDS, 1, (long) RECORDS_PER_WRITE * setup.rate);
         return ratio ? job.startPaced(pace, flags, status -> {}) : job.start(flags, status -> {});

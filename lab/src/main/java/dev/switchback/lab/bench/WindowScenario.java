@@ -3,6 +3,7 @@ package dev.switchback.lab.bench;
 import dev.switchback.lab.history.Snapshot.Layouts;
 import dev.switchback.lab.job.Job;
 import dev.switchback.lab.job.Rig;
+import dev.switchback.lab.job.Steps;
 import dev.switchback.lab.load.Figures;
 import dev.switchback.lab.load.Load;
 import dev.switchback.lab.load.Waiting;
@@ -50,7 +51,7 @@ final class WindowScenario implements Callable<Integer> {
             setup.warmUp(plain);
             plain.load().drain();
             setup.warmUp(window);
-            Job.Verified verified = window.start(List.of(), status -> {});
+            Steps.Verified verified = window.start(List.of(), status -> {});
             window.step("cutover");
             Waiting.sleep(Duration.ofSeconds(setup.warmUpSeconds).dividedBy(2));
             window.load().mark("cut over");

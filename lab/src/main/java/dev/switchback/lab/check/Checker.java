@@ -47,8 +47,14 @@ public record Checker(IntToLongFunction firstContent, int records, int shards, i
         }
         violations.addAll(IntStream.rangeClosed(1, lastKey)
                 .parallel()
-                .mapToObj(key -> Register.check(key, firstContent.applyAsLong(key), byKey.getOrDefault(key, List.of()),
- snapshots.stream().filter(snapshot -> snapshot.covers(key)).toList(), newShards > 0))
+                .mapToObj(key -> Register.check(
+                        key,
+                        firstContent.applyAsLong(key),
+                        byKey.getOrDefault(key, List.of()),
+                        snapshots.stream()
+                                .filter(snapshot -> snapshot.covers(key))
+                                .toList(),
+                        newShards > 0))
                 .flatMap(List::stream)
                 .toList());
 

@@ -45,7 +45,9 @@ final class Doubts {
     private final List<Need> needs = new ArrayList<>();
 
     Doubts(List<Exchange> exchanges, boolean moving) {
-        writes = exchanges.stream().filter(write -> write.inDoubt() || (moving && write.misfit())).toList();
+        writes = exchanges.stream()
+                .filter(write -> write.inDoubt() || (moving && write.misfit()))
+                .toList();
         firstSent = writes.stream().mapToLong(Exchange::sent).min().orElse(Long.MAX_VALUE);
         for (Exchange write : writes) {
             for (Part part : Part.values()) {

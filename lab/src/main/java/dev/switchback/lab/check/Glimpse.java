@@ -1,8 +1,8 @@
 package dev.switchback.lab.check;
 
-import dev.switchback.lab.history.Exchange;
 import dev.switchback.lab.history.Content;
 import dev.switchback.lab.history.Content.Part;
+import dev.switchback.lab.history.Exchange;
 import java.util.List;
 import java.util.stream.Stream;
 

@@ -4,15 +4,13 @@ import dev.switchback.lab.check.Doubts.Effect;
 import dev.switchback.lab.check.Doubts.Need;
 import dev.switchback.lab.check.Violation.Promise;
 import dev.switchback.lab.history.Content;
-import dev.switchback.lab.history.Content.Part;
+import dev.switchback.lab.history.Exchange;
 import java.util.Comparator;
 import java.util.List;
-import dev.switchback.lab.history.Exchange;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /**
  * Finds each {@link Glimpse} of a key a state that it can have seen.

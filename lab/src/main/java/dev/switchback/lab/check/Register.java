@@ -5,12 +5,12 @@ import dev.switchback.lab.check.Doubts.Need;
 import dev.switchback.lab.check.Violation.Promise;
 import dev.switchback.lab.history.Content.Part;
 import dev.switchback.lab.history.Exchange;
+import dev.switchback.lab.history.Snapshot;
 import dev.switchback.lab.history.Versions;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
-import dev.switchback.lab.history.Snapshot;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
@@ -30,10 +30,11 @@ final class Register {
         this.key = key;
         this.exchanges = exchanges;
         this.moving = moving;
-this.doubts = new Doubts(exchanges, moving);
+        this.doubts = new Doubts(exchanges, moving);
     }
 
-    static List<Violation> check(int key, long firstContent, List<Exchange> exchanges, List<Snapshot> snapshots, boolean moving) {
+    static List<Violation> check(
+            int key, long firstContent, List<Exchange> exchanges, List<Snapshot> snapshots, boolean moving) {
         return new Register(key, exchanges, moving).check(firstContent, snapshots);
     }
 

@@ -2,10 +2,10 @@ package dev.switchback.lab.check;
 
 import dev.switchback.lab.history.Content;
 import dev.switchback.lab.history.Exchange;
+import dev.switchback.protocol.data.Operation;
 import java.util.List;
 import java.util.Optional;
 
-import dev.switchback.protocol.data.Operation;
 /**
  * P1 for a reading of one store of two, under load. It must hold all that a client had been told when it began. Beyond
  * that the stores owe each other nothing yet, so such a reading says nothing of what a later one may show.
@@ -23,7 +23,8 @@ final class Unsettled {
             if (state.writer != null && state.writer.sent() > stored.to()) {
                 break;
             }
-            List<Exchange> unseen = doubts.mayHaveHeld(index, stored.from(), stored.to()).toList();
+            List<Exchange> unseen =
+                    doubts.mayHaveHeld(index, stored.from(), stored.to()).toList();
             boolean explained = stored.content() == Content.ABSENT
                     ? unseen.stream().anyMatch(write -> write.kind() == Operation.Kind.DELETE)
                     : stored.follows(state, unseen);

@@ -11,7 +11,7 @@ import java.util.SplittableRandom;
  * <p>Each write has a stamp of its own, which shows in the name and in the last period's pay, and may add or remove a
  * period. So no two writes are alike, yet a write leaves most of a history as it was, as a payroll run does.
  */
-public record Employees(int count, long seed) {
+public record Employees(int count, long seed, Shape shape) {
     public static final String RECORDS_PATH = "/v1/datasets/employees/records/";
     public static final int MOST_PERIODS = 240;
 
@@ -25,6 +25,18 @@ public record Employees(int count, long seed) {
     private static final List<String> NAMES =
             List.of("Amara Obi", "Zoë Keller", "Jun Sato", "Pat O'Neill", "Inès Roux", "Ravi Menon", "Olga Novak");
 
+    /** The table that holds them. */
+    public enum Shape {
+        /** The example's: a name and a pay history. */
+        PAY_HISTORY,
+        /** Rows of about 150 bytes in six plain columns, one of them indexed. The stamp shows in the salary. */
+        FLAT
+    }
+
+    public Employees(int count, long seed) {
+        this(count, seed, Shape.PAY_HISTORY);
+    }
+
     /** The {@link Content} that the key has before any write. */
     public long firstContent(int id) {
         return id < 1 || id > count
@@ -32,22 +44,39 @@ public record Employees(int count, long seed) {
                 : Content.of(id, record(id, FIRST_STAMP).getBytes(StandardCharsets.UTF_8));
     }
 
-    /** The id, name and history as a line of {@code COPY}'s text format; none of them has anything to escape. */
+    /** The row as a line of {@code COPY}'s text format; no field has anything to escape. */
     String copyLine(int id) {
-        return id + "\t" + name(id, FIRST_STAMP) + "\t" + history(id, FIRST_STAMP, 0) + "\n";
+        String rest = shape == Shape.FLAT ? flat(id, FIRST_STAMP).copyFields() : history(id, FIRST_STAMP, 0);
+        return id + "\t" + name(id, FIRST_STAMP) + "\t" + rest + "\n";
     }
 
     public String record(int id, long stamp) {
-        return "{\"id\":" + id + ",\"name\":\"" + name(id, stamp) + "\",\"pay_history\":" + history(id, stamp, 0) + "}";
+        return "{\"id\":" + id + ",\"name\":\"" + name(id, stamp) + "\"," + rest(id, stamp, 0) + "}";
     }
 
     public String namePatch(int id, long stamp) {
         return "{\"name\":\"" + name(id, stamp) + "\"}";
     }
 
-    /** It has at least one period, to carry the stamp. */
-    public String historyPatch(int id, long stamp) {
-        return "{\"pay_history\":" + history(id, stamp, 1) + "}";
+    /** A patch of all but the name. A history in it has at least one period, to carry the stamp. */
+    public String restPatch(int id, long stamp) {
+        return "{" + rest(id, stamp, 1) + "}";
+    }
+
+    private String rest(int id, long stamp, int fewestPeriods) {
+        return shape == Shape.FLAT
+                ? flat(id, stamp).jsonFields()
+                : "\"pay_history\":" + history(id, stamp, fewestPeriods);
+    }
+
+    private FlatFields flat(int id, long stamp) {
+        SplittableRandom random = random(id);
+        long usualCents = random.nextLong(150_000, STAMPED_CENTS);
+        return FlatFields.draw(random, stamp == FIRST_STAMP ? usualCents : STAMPED_CENTS + stamp);
+    }
+
+    private SplittableRandom random(int id) {
+        return new SplittableRandom(new SplittableRandom(seed + id).nextLong() ^ seed);
     }
 
     private static String name(int id, long stamp) {
@@ -55,7 +84,7 @@ public record Employees(int count, long seed) {
     }
 
     private String history(int id, long stamp, int fewestPeriods) {
-        SplittableRandom random = new SplittableRandom(new SplittableRandom(seed + id).nextLong() ^ seed);
+        SplittableRandom random = random(id);
         long usual = (long) Math.exp(SIZE_MU + random.nextGaussian());
         long change = stamp == FIRST_STAMP ? 0 : stamp % 3 - 1;
         int periods = Math.clamp(usual + change, fewestPeriods, MOST_PERIODS);

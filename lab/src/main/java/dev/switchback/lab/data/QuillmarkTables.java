@@ -2,7 +2,6 @@ package dev.switchback.lab.data;
 
 import dev.switchback.lab.history.Content;
 import dev.switchback.lab.history.Snapshot;
-import dev.switchback.lab.history.Snapshot.Layouts;
 import java.nio.charset.StandardCharsets;
 import java.sql.Connection;
 import java.sql.ResultSet;
@@ -22,11 +21,20 @@ public final class QuillmarkTables {
     private static final int COPY_BUFFER_CHARS = 1 << 16;
     private static final int FETCH_ROWS = 2000;
 
+    /** What the tables are like: before the split, with both layouts, after it, or {@link Employees.Shape#FLAT}. */
+    enum Query {
+        OLD,
+        BOTH,
+        NEW,
+        FLAT
+    }
+
     private QuillmarkTables() {}
 
-    /** Creates the example's table on each shard and fills it. */
+    /** Creates the table on each shard and fills it. */
     public static void load(Shards shards, Employees employees) {
-        shards.execute(Resources.example("quillmark/schema.sql"));
+        boolean flat = employees.shape() == Employees.Shape.FLAT;
+        shards.execute(flat ? Resources.sql("flat-schema") : Resources.example("quillmark/schema.sql"));
         int streams = shards.streamsForAllCores();
         shards.inParallel(streams, (connection, shard, stream) -> {
             CopyIn copy = connection.unwrap(PGConnection.class).getCopyAPI().copyIn("COPY employees FROM STDIN");
@@ -44,22 +52,26 @@ public final class QuillmarkTables {
             }
             return copy.endCopy();
         });
+        if (flat) {
+            shards.execute(Resources.sql("flat-index"));
+        }
         shards.execute("VACUUM (FREEZE, ANALYZE) employees");
     }
 
     /** One snapshot of each shard. It holds table locks while it reads, so expand and contract would wait for it. */
-    public static List<Snapshot> read(Shards shards, Layouts layouts, String step, boolean settled) {
+    static List<Snapshot> read(Shards shards, Query query, String step, boolean settled) {
         return shards.inParallel(1, (connection, shard, stream) -> {
             connection.setAutoCommit(false);
             connection.setTransactionIsolation(Connection.TRANSACTION_REPEATABLE_READ);
             long from = System.nanoTime();
             long lastId = Shards.number(connection, "SELECT max(id) FROM employees WHERE id < ?", FIRST_FREE_ID);
             long[] contents = new long[(int) (Math.max(0, lastId) / shards.count()) + 1];
-            Snapshot snapshot = new Snapshot(step, shard, shards.count(), settled, from, System.nanoTime(), contents, new ArrayList<>());
+            Snapshot snapshot = new Snapshot(
+                    step, shard, shards.count(), settled, from, System.nanoTime(), contents, new ArrayList<>());
             try (Statement statement = connection.createStatement()) {
                 statement.setFetchSize(FETCH_ROWS);
-                String query = Resources.sql("read-" + layouts.name().toLowerCase(Locale.ROOT));
-                try (ResultSet rows = statement.executeQuery(query)) {
+                try (ResultSet rows = statement.executeQuery(
+                        Resources.sql("read-" + query.name().toLowerCase(Locale.ROOT)))) {
                     while (rows.next()) {
                         take(rows, snapshot, shards.count());
                     }

@@ -1,20 +1,20 @@
 package dev.switchback.lab.data;
 
+import dev.switchback.fleet.FleetInfo;
+import dev.switchback.lab.data.QuillmarkTables.Query;
 import dev.switchback.lab.history.Snapshot;
+import dev.switchback.lab.history.Snapshot.Layouts;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-import dev.switchback.fleet.FleetInfo;
-import dev.switchback.lab.history.Snapshot.Layouts;
 /** Where a dataset's layouts are, and how to read them by plain SQL. Every store places a key by its remainder. */
 public final class Stores {
     private final Shards old;
     private final @Nullable Destination destination;
 
-    /** {@code tables} says which of the two shapes of Quillmark's tables the store has. */
-    private record Destination(String name, Shards shards, Layouts tables) {}
+    private record Destination(String name, Shards shards, Query oldTables, Query tables) {}
 
     private Stores(FleetInfo fleet, @Nullable Destination destination) {
         this.old = Shards.of(fleet);
@@ -28,12 +28,17 @@ public final class Stores {
 
     /** The table moves to that store as it is. */
     public static Stores movingTo(FleetInfo fleet, String store) {
-        return new Stores(fleet, new Destination(store, Shards.of(fleet, store), Layouts.OLD));
+        return movingTo(fleet, store, Employees.Shape.PAY_HISTORY);
+    }
+
+    public static Stores movingTo(FleetInfo fleet, String store, Employees.Shape shape) {
+        Query tables = shape == Employees.Shape.FLAT ? Query.FLAT : Query.OLD;
+        return new Stores(fleet, new Destination(store, Shards.of(fleet, store), tables, tables));
     }
 
     /** The table moves to that store, where the pay history has a table of its own. */
     public static Stores splittingTo(FleetInfo fleet, String store) {
-        return new Stores(fleet, new Destination(store, Shards.of(fleet, store), Layouts.NEW));
+        return new Stores(fleet, new Destination(store, Shards.of(fleet, store), Query.OLD, Query.NEW));
     }
 
     public int oldShards() {
@@ -48,7 +53,7 @@ public final class Stores {
     /** Reads the layouts while writes go on. */
     public List<Snapshot> read(Layouts layouts, String step) {
         if (destination == null) {
-            return QuillmarkTables.read(old, layouts, step, true);
+            return QuillmarkTables.read(old, Query.valueOf(layouts.name()), step, true);
         }
         return readStores(destination, layouts, step, false);
     }
@@ -78,7 +83,7 @@ public final class Stores {
     private List<Snapshot> readStores(Destination to, Layouts layouts, String step, boolean settled) {
         List<Snapshot> snapshots = new ArrayList<>();
         if (layouts != Layouts.NEW) {
-            snapshots.addAll(QuillmarkTables.read(old, Layouts.OLD, step + ", in " + Shards.MAIN, settled));
+            snapshots.addAll(QuillmarkTables.read(old, to.oldTables(), step + ", in " + Shards.MAIN, settled));
         }
         if (layouts != Layouts.OLD) {
             snapshots.addAll(QuillmarkTables.read(to.shards(), to.tables(), step + ", in " + to.name(), settled));

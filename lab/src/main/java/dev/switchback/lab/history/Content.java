@@ -20,7 +20,8 @@ public final class Content {
     /** What a merge patch can replace by itself. */
     public enum Part {
         NAME(32),
-        PAY_HISTORY(0);
+        /** All other fields: the pay history, where the record has one. */
+        REST(0);
 
         private final int shift;
 
@@ -44,25 +45,23 @@ public final class Content {
     public static long of(long key, byte[] json) {
         try (JsonParser parser = Json.MAPPER.createParser(json)) {
             long content = 0;
+            long rest = 0;
             parser.nextToken();
             for (String field = parser.nextName(); field != null; field = parser.nextName()) {
                 parser.nextToken();
                 if (field.equals("name")) {
-                    content |= Part.NAME.holding(digest(parser));
-                } else if (field.equals("pay_history")) {
-                    content |= Part.PAY_HISTORY.holding(digest(parser));
-                } else if (!field.equals("id") || parser.getLongValue() != key) {
+                    content |= Part.NAME.holding(Long.hashCode(value(parser)));
+                } else if (!field.equals("id")) {
+                    rest += mix(field.hashCode() * 31L + value(parser));
+                } else if (parser.getLongValue() != key) {
                     return GARBLED;
                 }
             }
+            content |= rest == 0 ? 0 : Part.REST.holding(Long.hashCode(rest));
             return content == 0 ? GARBLED : content;
         } catch (JacksonException notJson) {
             return GARBLED;
         }
-    }
-
-    private static int digest(JsonParser parser) {
-        return Long.hashCode(value(parser));
     }
 
     private static long value(JsonParser parser) {

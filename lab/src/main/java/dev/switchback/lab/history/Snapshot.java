@@ -13,7 +13,15 @@ import java.util.stream.IntStream;
  * @param unequalKeys records that the two layouts held differently, and rows that belonged to no record of this shard
  */
 @SuppressWarnings("ArrayRecordComponent") // Millions of boxed values would dwarf the history.
-public record Snapshot(String step, int shard, int shards, boolean settled, long from, long to, long[] contents, List<Long> unequalKeys) {
+public record Snapshot(
+        String step,
+        int shard,
+        int shards,
+        boolean settled,
+        long from,
+        long to,
+        long[] contents,
+        List<Long> unequalKeys) {
     /** Which layouts should hold every record. */
     public enum Layouts {
         /** Before the copy has ended, and after a detach or {@code rollback --all}. */
@@ -28,7 +36,12 @@ public record Snapshot(String step, int shard, int shards, boolean settled, long
         int lastKey = snapshots.stream().mapToInt(Snapshot::lastKey).max().orElse(0);
         return IntStream.rangeClosed(1, lastKey)
                 .parallel()
-                .filter(key -> snapshots.stream().filter(snapshot -> snapshot.covers(key)).map(snapshot -> snapshot.content(key)).distinct().count() > 1)
+                .filter(key -> snapshots.stream()
+                                .filter(snapshot -> snapshot.covers(key))
+                                .map(snapshot -> snapshot.content(key))
+                                .distinct()
+                                .count()
+                        > 1)
                 .mapToObj(Long::valueOf)
                 .toList();
     }

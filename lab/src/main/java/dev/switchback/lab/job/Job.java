@@ -1,184 +1,42 @@
 package dev.switchback.lab.job;
 
-import dev.switchback.lab.check.ContractGates;
-import dev.switchback.lab.check.Violation;
 import dev.switchback.lab.data.Resources;
-import dev.switchback.lab.history.OperatorCall;
-import dev.switchback.lab.history.Snapshot.Layouts;
+import dev.switchback.lab.data.Stores;
 import dev.switchback.lab.load.Load;
-import dev.switchback.lab.load.Waiting;
-import dev.switchback.protocol.ProblemException;
-import dev.switchback.protocol.operator.MigrationStatus;
-import dev.switchback.protocol.operator.MigrationStatus.Phase;
-import java.time.Duration;
-import java.util.List;
-import java.util.Optional;
-import java.util.Set;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
-import java.util.stream.Stream;
 
-/** Quillmark's split under load, a step at a time. Each step marks the load's timeline with its command's verb. */
-public final class Job implements AutoCloseable {
+/** A migration of Quillmark's employees, under load on the routers' record API. */
+public final class Job extends Steps {
+    /** The split's name. */
     public static final String MIGRATION = "split-pay-history";
 
-    /** Stands in for the example's 14 days. */
-    public static final Duration WINDOW = Duration.ofSeconds(3);
-
-    /** The steps across which the stall is measured. */
-    public static final Set<String> HANDOVERS = Set.of("cutover", "rollback");
-
-    private static final int RAMP_STEPS = 10;
-    private static final Duration STATUS_INTERVAL = Duration.ofMillis(100);
-    private static final Duration CONTRACT_PATIENCE = Duration.ofMinutes(1);
-
-    /**
-     * How {@code start} went. The copy's end is seen by polling, so it may be up to 100 ms late.
-     *
-     * @param writesDuringCopy those acknowledged between the command and the copy's end
-     */
-    public record Verified(double seconds, double copySeconds, long copiedRecords, long writesDuringCopy) {
-        public double writesPerCopiedRecord() {
-            return (double) writesDuringCopy / copiedRecords;
-        }
-    }
-
-    private final Operator operator;
     private final Load load;
-    private final String planFile;
 
-    private Job(Rig rig, Operator operator) {
-        this.operator = operator;
-        String plan = Resources.example("quillmark/" + MIGRATION + ".yaml");
-        planFile = rig.file(
-                MIGRATION + ".yaml",
-                plan.replaceFirst("reversible_for: .*", "reversible_for: " + WINDOW.toSeconds() + "s"));
-        load = Load.start(rig.fleet(), rig.employees(), 0);
+    private Job(Rig rig, Operator operator, Load load, String plan) {
+        super(rig, operator, load, plan);
+        this.load = load;
     }
 
-    /** Adopts the dataset. The load is paused until {@link #warmUp} or {@link Load#setRate}. */
+    /** Adopts the dataset, for the split. The load is paused until {@link #warmUp} or {@link Load#setRate}. */
     public static Job adopt(Rig rig) {
+        return adopt(rig, Resources.example("quillmark/" + MIGRATION + ".yaml"), Stores.one(rig.fleet()));
+    }
+
+    /** Like {@link #adopt(Rig)}, for a move of the table as it is. */
+    public static Job adoptToMove(Rig rig, String store) {
+        String plan =
+                "migration: move-employees\ndataset: employees\nreversible_for: 14d\nto: {store: " + store + "}\n";
+        return adopt(
+                rig, plan, Stores.movingTo(rig.fleet(), store, rig.employees().shape()));
+    }
+
+    private static Job adopt(Rig rig, String plan, Stores stores) {
         Operator operator = new Operator(rig.fleetFolder());
         operator.run("adopt", rig.file("dataset.yaml", Resources.example("quillmark/dataset.yaml")), "--wait");
-        return new Job(rig, operator);
-    }
-
-    /** Raises the load to its rate in the first half of the time, because new JVMs cannot take all of it at once. */
-    public void warmUp(int writesPerSecond, Duration time) {
-        for (int step = 1; step <= 2 * RAMP_STEPS; step++) {
-            load.setRate(Math.max(1, writesPerSecond * Math.min(step, RAMP_STEPS) / RAMP_STEPS));
-            Waiting.sleep(time.dividedBy(2 * RAMP_STEPS));
-        }
-    }
-
-    public Operator operator() {
-        return operator;
-    }
-
-    public Load load() {
-        return load;
-    }
-
-    public String planFile() {
-        return planFile;
-    }
-
-    /**
-     * Runs {@code start --wait} with the flags.
-     *
-     * @param watcher gets each status meanwhile, on the caller's thread
-     */
-    public Verified start(List<String> flags, Consumer<MigrationStatus> watcher) {
-        load.mark("start");
-        long writesBefore = load.acknowledgedWrites();
-        CompletableFuture<OperatorCall> command = CompletableFuture.supplyAsync(
-                () -> operator.run(waiting("start", planFile, flags)),
-                task -> Thread.ofPlatform().daemon().start(task));
-        long copyEnd = System.nanoTime();
-        long writesAtCopyEnd = writesBefore;
-        boolean copying = true;
-        while (!command.isDone()) {
-            Waiting.sleep(STATUS_INTERVAL);
-            Optional<MigrationStatus> status = statusOnceKnown();
-            if (copying) {
-                copyEnd = System.nanoTime();
-                writesAtCopyEnd = load.acknowledgedWrites();
-                copying = status.map(now -> now.phase().compareTo(Phase.BACKFILL) <= 0)
-                        .orElse(true);
-            }
-            status.ifPresent(watcher);
-        }
-        OperatorCall call = command.join();
-        load.mark("verified");
-        return new Verified(
-                (call.done() - call.sent()) / 1e9,
-                (Math.min(copyEnd, call.done()) - call.sent()) / 1e9,
-                operator.status(MIGRATION).copiedRecords(),
-                writesAtCopyEnd - writesBefore);
-    }
-
-    /** Like {@link #start}, with a cap on the copy alone: it is lifted once verification begins. */
-    public Verified startPaced(long recordsPerSecond, List<String> flags, Consumer<MigrationStatus> watcher) {
-        List<String> capped = Stream.concat(flags.stream(), Stream.of("--max-rate", Long.toString(recordsPerSecond)))
-                .toList();
-        return start(capped, status -> {
-            if (status.phase().compareTo(Phase.BACKFILL) > 0
-                    && status.throttle().maxRecordsPerSecond() != 0) {
-                operator.run("throttle", MIGRATION, "--max-rate", "unlimited");
-            }
-            watcher.accept(status);
-        });
-    }
-
-    /** Runs {@code VERB split-pay-history FLAGS --wait}. */
-    public OperatorCall step(String verb, String... flags) {
-        load.mark(verb);
-        return operator.run(waiting(verb, MIGRATION, List.of(flags)));
-    }
-
-    /** Reads the tables under load. It is a step of its own, since it is the lab's work and not the product's. */
-    public void checkpoint(Layouts layouts) {
-        load.mark("checkpoint");
-        load.checkpoint(layouts);
-    }
-
-    /** Contracts as soon as the gates allow, since the window may still be running. */
-    public void contract() {
-        load.mark("contract");
-        String[] dryRun = {"contract", MIGRATION, "--yes", "--dry-run"};
-        long start = System.nanoTime();
-        while (operator.attempt(dryRun).exitCode() == Operator.REFUSED
-                && System.nanoTime() - start < CONTRACT_PATIENCE.toNanos()) {
-            Waiting.sleep(STATUS_INTERVAL);
-        }
-        step("contract", "--yes");
-    }
-
-    /** Stops the load, and holds all that happened against the promises. */
-    public List<Violation> check(Layouts layouts) {
-        return Stream.concat(load.check(layouts).stream(), ContractGates.check(operator.calls(), WINDOW).stream())
-                .toList();
+        return new Job(rig, operator, Load.start(rig.fleet(), rig.employees(), 0, stores), plan);
     }
 
     @Override
-    public void close() {
-        load.close();
-    }
-
-    private Optional<MigrationStatus> statusOnceKnown() {
-        try {
-            return Optional.of(operator.status(MIGRATION));
-        } catch (ProblemException e) {
-            if (e.problem().status() != 404) {
-                throw e;
-            }
-            return Optional.empty();
-        }
-    }
-
-    private static String[] waiting(String verb, String subject, List<String> flags) {
-        return Stream.of(List.of(verb, subject), flags, List.of("--wait"))
-                .flatMap(List::stream)
-                .toArray(String[]::new);
+    public Load load() {
+        return load;
     }
 }

@@ -2,20 +2,26 @@ package dev.switchback.lab.job;
 
 import dev.switchback.fleet.Fleet;
 import dev.switchback.fleet.FleetInfo;
+import dev.switchback.fleet.FleetProcess;
 import dev.switchback.fleet.FleetSpec;
 import dev.switchback.lab.data.Employees;
 import dev.switchback.lab.data.QuillmarkTables;
 import dev.switchback.lab.data.Shards;
+import dev.switchback.lab.load.Waiting;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
 import java.util.Comparator;
+import java.util.Optional;
 import java.util.stream.Stream;
 
 /** A local fleet in a temporary folder, with Quillmark's table loaded. It is stopped on close, and on Ctrl-C. */
 public final class Rig implements AutoCloseable {
+    private static final Duration PATIENCE = Duration.ofMinutes(2);
+
     private final Path folder;
     private final Employees employees;
     private final boolean keepFolder;
@@ -48,6 +54,10 @@ public final class Rig implements AutoCloseable {
         }
     }
 
+    public Path folder() {
+        return folder;
+    }
+
     public Path fleetFolder() {
         return folder.resolve("fleet");
     }
@@ -73,10 +83,48 @@ public final class Rig implements AutoCloseable {
         }
     }
 
+    /** Sends a signal, named as {@code kill} names it, to one of the fleet's processes. Gives its id. */
+    public long signal(String process, String signal) {
+        long pid = pidOf(process).orElseThrow();
+        try {
+            new ProcessBuilder("sh", "-c", "kill -" + signal + " " + pid)
+                    .start()
+                    .onExit()
+                    .join();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        return pid;
+    }
+
+    /** Ends one of the fleet's processes and its children at once, as a crash would. */
+    public void kill(String process) {
+        // A frozen server starts no session that the list of its descendants would miss.
+        ProcessHandle frozen = ProcessHandle.of(signal(process, "STOP")).orElseThrow();
+        frozen.descendants().forEach(ProcessHandle::destroyForcibly);
+        frozen.destroyForcibly();
+        awaitEnd(process);
+    }
+
+    public void awaitEnd(String process) {
+        Waiting.until(process + " has ended", PATIENCE, () -> pidOf(process).isEmpty());
+    }
+
+    public void restartWhatIsDown() {
+        Fleet.up(fleetFolder());
+    }
+
     @Override
     public void close() {
         takeDown();
         Runtime.getRuntime().removeShutdownHook(onExit);
+    }
+
+    private Optional<Long> pidOf(String name) {
+        return fleet().processes().stream()
+                .filter(process -> process.name().equals(name))
+                .map(FleetProcess::pid)
+                .findFirst();
     }
 
     private synchronized void takeDown() {

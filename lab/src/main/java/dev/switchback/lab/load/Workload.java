@@ -68,7 +68,7 @@ final class Workload {
         } else if (percentile < 29) {
             return new Request(Kind.PATCH, key, Exchange.ALWAYS, () -> employees.namePatch(key, stamp));
         } else if (percentile < 54) {
-            return new Request(Kind.PATCH, key, Exchange.ALWAYS, () -> employees.historyPatch(key, stamp));
+            return new Request(Kind.PATCH, key, Exchange.ALWAYS, () -> employees.restPatch(key, stamp));
         }
         return put(key, Exchange.ALWAYS, stamp);
     }

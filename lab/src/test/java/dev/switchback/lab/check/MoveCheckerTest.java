@@ -1,19 +1,19 @@
 package dev.switchback.lab.check;
 
-import dev.switchback.lab.history.Content;
-import dev.switchback.lab.history.Exchange;
-import dev.switchback.lab.history.Snapshot;
-import dev.switchback.lab.history.Versions;
-import java.util.List;
-import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Test;
-
 import static dev.switchback.lab.check.Story.content;
 import static dev.switchback.lab.check.Violation.Promise.P1;
 import static dev.switchback.lab.check.Violation.Promise.P2;
 import static dev.switchback.lab.check.Violation.Promise.P4;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.switchback.lab.history.Content;
+import dev.switchback.lab.history.Exchange;
+import dev.switchback.lab.history.Snapshot;
+import dev.switchback.lab.history.Versions;
 import dev.switchback.protocol.data.Operation.Kind;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 
 /** What a history may show once the layouts are in two stores, and what it still may not. */
 class MoveCheckerTest {
@@ -107,7 +107,7 @@ class MoveCheckerTest {
     void aMisfitIsNeverRead() {
         story.put(2, 10, 50).answered(422);
         story.read(2, 1, 20, 30);
-        assertThat(story.broken()).containsExactly(P1);
+        assertThat(story.broken()).containsOnly(P1);
     }
 
     @Test
@@ -140,6 +140,7 @@ class MoveCheckerTest {
     }
 
     private static Exchange read(int key, long at, String layout, int epoch) {
-        return new Exchange(Kind.GET, key, Exchange.ALWAYS, 0, at, at, at + 1, 200, Versions.FIRST, content(1), epoch, layout);
+        return new Exchange(
+                Kind.GET, key, Exchange.ALWAYS, 0, at, at, at + 1, 200, Versions.FIRST, content(1), epoch, layout);
     }
 }

@@ -78,7 +78,7 @@ class RandomHistoriesTest {
         Kind kind = List.of(Kind.values()).get(random.nextInt(Kind.values().length));
         long written = switch (kind) {
             case PUT -> Story.content(value, random.nextInt(5) == 0 ? EMPTY_HISTORY : value);
-            case PATCH -> (random.nextBoolean() ? Part.NAME : Part.PAY_HISTORY).holding(value);
+            case PATCH -> (random.nextBoolean() ? Part.NAME : Part.REST).holding(value);
             case GET, DELETE -> Content.ABSENT;
         };
         long known =
@@ -121,7 +121,7 @@ class RandomHistoriesTest {
             return 412;
         }
         version = Math.max(version, Versions.of(1, 0)) + 1;
-        Part kept = Part.NAME.of(written) == 0 ? Part.NAME : Part.PAY_HISTORY;
+        Part kept = Part.NAME.of(written) == 0 ? Part.NAME : Part.REST;
         content = kind == Kind.PATCH ? written | kept.of(content) : written;
         return kind == Kind.DELETE ? 204 : existed ? 200 : 201;
     }

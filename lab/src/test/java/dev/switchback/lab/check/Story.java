@@ -87,7 +87,7 @@ final class Story {
     }
 
     static long content(int name, int history) {
-        return Part.NAME.holding(name) | Part.PAY_HISTORY.holding(history);
+        return Part.NAME.holding(name) | Part.REST.holding(history);
     }
 
     static long content(int value) {

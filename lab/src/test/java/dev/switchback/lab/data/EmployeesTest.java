@@ -32,10 +32,10 @@ class EmployeesTest {
     void everyWriteCarriesAValueOfItsOwn() {
         for (int id = 1; id <= 100; id++) {
             List<Long> values = new ArrayList<>(
-                    List.of(Part.NAME.of(employees.firstContent(id)), Part.PAY_HISTORY.of(employees.firstContent(id))));
+                    List.of(Part.NAME.of(employees.firstContent(id)), Part.REST.of(employees.firstContent(id))));
             for (int stamp = 1; stamp <= 30; stamp++) {
                 values.add(content(id, employees.namePatch(id, stamp)));
-                values.add(content(id, employees.historyPatch(id, stamp)));
+                values.add(content(id, employees.restPatch(id, stamp)));
             }
             assertThat(values).doesNotHaveDuplicates();
         }

@@ -1,0 +1,4 @@
+migration: extract-leave
+dataset: leave_requests
+reversible_for: 14d
+to: {store: leave}

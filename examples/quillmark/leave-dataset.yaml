@@ -1,0 +1,5 @@
+dataset: leave_requests
+store: main
+tables:
+  leave_requests: {record_key: [employee_id, id]}
+placement: {column: employee_id, rule: modulo}

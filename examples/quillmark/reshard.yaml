@@ -1,0 +1,6 @@
+migration: reshard
+dataset: employees
+reversible_for: 14d
+to:
+  store: wide   # five shards, where main has three
+  placement: {column: id, rule: modulo}

@@ -1,0 +1,10 @@
+package dev.switchback.lab.history;
+
+import java.util.List;
+
+/**
+ * The leave requests in all shards of one store, read by SQL.
+ *
+ * @param settled as in a {@link Snapshot}
+ */
+public record LeaveReading(String step, boolean settled, long from, long to, List<LeaveRow> rows) {}

@@ -1,0 +1,119 @@
+package dev.switchback.lab.load;
+
+import dev.switchback.lab.check.Violation;
+import dev.switchback.lab.history.Snapshot.Layouts;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Predicate;
+
+/** Requests at a fixed rate whatever the fleet does, with one read for each write, and a record of how they went. */
+public abstract class Traffic implements AutoCloseable {
+    protected static final Duration PATIENCE = Duration.ofMinutes(2);
+
+    private static final long IDLE_NANOS = 1_000_000;
+
+    final Timeline timeline = new Timeline();
+
+    private final Thread pacer = Thread.ofPlatform().name("load-pacer").daemon().unstarted(this::pace);
+    private final Map<String, Long> failures = new ConcurrentSkipListMap<>();
+    private final AtomicLong inFlight = new AtomicLong();
+    private final AtomicLong acknowledgedWrites = new AtomicLong();
+    private volatile int writesPerSecond;
+    private volatile boolean stopped;
+
+    /** Reads the tables by SQL while the load goes on, for {@link #check} to hold against the history. */
+    public abstract void checkpoint(Layouts layouts);
+
+    /** Stops the load, reads the tables a last time, and gives every broken promise. */
+    public abstract List<Violation> check(Layouts layouts);
+
+    /** The latencies of the requests that were due in the steps that the test picks, and have ended. */
+    public abstract Figures figures(Predicate<String> steps);
+
+    /** Starts the next request, without waiting for it. Each must lead to one call of {@link #ended}. */
+    abstract void sendNext(long due);
+
+    /** 0 pauses the load. */
+    public final void setRate(int writesPerSecond) {
+        this.writesPerSecond = writesPerSecond;
+    }
+
+    /** Ends the current step, and begins one that {@link #figures} can be asked about. */
+    public final void mark(String step) {
+        timeline.mark(step, System.nanoTime());
+    }
+
+    public final long acknowledgedWrites() {
+        return acknowledgedWrites.get();
+    }
+
+    /** Returns once that many more writes have been acknowledged. */
+    public final void awaitWrites(long more) {
+        long target = acknowledgedWrites.get() + more;
+        Waiting.until(more + " more writes are acknowledged", PATIENCE, () -> acknowledgedWrites.get() >= target);
+    }
+
+    /** Pauses the load, and returns once every request has its outcome. */
+    public final void drain() {
+        setRate(0);
+        Waiting.until("every request has ended", PATIENCE, () -> inFlight.get() == 0);
+    }
+
+    public final void stop() {
+        stopSending();
+        drain();
+    }
+
+    /** How many requests have failed, by the step in which they did and the reason. */
+    public final Map<String, Long> failures() {
+        return new TreeMap<>(failures);
+    }
+
+    @Override
+    public abstract void close();
+
+    final void startSending(int rate) {
+        setRate(rate);
+        pacer.start();
+    }
+
+    final void stopSending() {
+        stopped = true;
+        Waiting.until("the load has stopped", PATIENCE, () -> !pacer.isAlive());
+    }
+
+    final void ended(boolean acknowledgedWrite) {
+        if (acknowledgedWrite) {
+            acknowledgedWrites.incrementAndGet();
+        }
+        inFlight.decrementAndGet();
+    }
+
+    final void noteFailure(String reason) {
+        failures.merge(timeline.current() + ": " + reason, 1L, Long::sum);
+    }
+
+    private void pace() {
+        long due = System.nanoTime();
+        while (!stopped) {
+            int rate = writesPerSecond;
+            long early = due - System.nanoTime();
+            if (rate == 0) {
+                LockSupport.parkNanos(IDLE_NANOS);
+                due = System.nanoTime();
+            } else if (early > 0) {
+                LockSupport.parkNanos(early);
+            } else {
+                inFlight.incrementAndGet();
+                sendNext(due);
+                due += TimeUnit.SECONDS.toNanos(1) / (2L * rate);
+            }
+        }
+    }
+}

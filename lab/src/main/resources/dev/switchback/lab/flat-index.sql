@@ -1,0 +1,1 @@
+CREATE INDEX employees_by_department ON employees (department)
