@@ -1,7 +1,10 @@
 package dev.switchback.router;
 
+import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.Json;
+import dev.switchback.protocol.LayoutId;
 import dev.switchback.protocol.ProblemException;
+import dev.switchback.protocol.routing.DatasetRoutes;
 import dev.switchback.protocol.spec.Slicing;
 import java.util.Base64;
 import java.util.List;
@@ -9,23 +12,38 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 
-/** A place in a listing. It names no epoch or layout, so it stays good across a cutover and on any router. */
+/**
+ * A place in a listing. It names no route, so it stays good across a cutover and on any router.
+ *
+ * @param shapedAt names the numbering that {@code shard} is of
+ */
 record Cursor(
-        int format, String dataset, int shard, @Nullable List<String> after) {
-    private static final int FORMAT = 1;
+        int format,
+        String dataset,
+        Epoch shapedAt,
+        int shard,
+        @Nullable List<String> after) {
+    private static final int FORMAT = 2;
 
-    Cursor(String dataset, int shard, @Nullable List<String> after) {
-        this(FORMAT, dataset, shard, after);
+    /** Format 1 has no {@code shapedAt}. It dates from before moves, so it is of the numbering that adoption gave. */
+    Cursor {
+        shapedAt = Objects.requireNonNullElse(shapedAt, Epoch.NONE);
     }
 
-    static Cursor parse(String text, String dataset, Slicing slicing) {
+    static Cursor parse(String text, String dataset, DatasetRoutes routes) {
         if (text.isEmpty()) {
-            return new Cursor(dataset, 0, null);
+            return new Cursor(FORMAT, dataset, routes.shapedAt(), 0, null);
         }
         try {
             Cursor cursor = Json.read(Base64.getUrlDecoder().decode(text), Cursor.class);
-            if (cursor != null && cursor.fits(dataset, slicing)) {
-                return cursor;
+            if (cursor != null && cursor.format >= 1 && cursor.format <= FORMAT && dataset.equals(cursor.dataset)) {
+                if (cursor.shapedAt.equals(Epoch.NONE) && isAsAdopted(routes)) {
+                    cursor = new Cursor(FORMAT, dataset, routes.shapedAt(), cursor.shard, cursor.after);
+                }
+                cursor.requireNumbering(routes);
+                if (cursor.fits(routes.slicing())) {
+                    return cursor;
+                }
             }
         } catch (IllegalArgumentException | JacksonException malformed) {
             // Refused below, like any other that we did not give out.
@@ -33,15 +51,37 @@ record Cursor(
         throw new ProblemException(400, "bad_cursor", "'after' must be the 'next' of an earlier page of this dataset");
     }
 
+    Cursor at(int nextShard, @Nullable List<String> lastKey) {
+        return new Cursor(FORMAT, dataset, shapedAt, nextShard, lastKey);
+    }
+
+    void requireNumbering(DatasetRoutes routes) {
+        if (routes.shapedAt().isAfter(shapedAt)) {
+            throw new ProblemException(
+                    410,
+                    "cursor_expired",
+                    "a move between stores has started or ended since this listing began; start it again, without 'after'");
+        }
+        if (shapedAt.isAfter(routes.shapedAt())) {
+            throw new ProblemException(
+                    503,
+                    "not_ready",
+                    "the cursor is from a router with newer routes than this one; use another router");
+        }
+    }
+
     String text() {
         return Base64.getUrlEncoder().withoutPadding().encodeToString(Json.bytes(this));
     }
 
-    private boolean fits(String listed, Slicing slicing) {
-        return format == FORMAT
-                && listed.equals(dataset)
-                && shard >= 0
-                && shard < slicing.shards()
+    /** Only adoption adds the first layout and numbers the shards in one epoch. */
+    private static boolean isAsAdopted(DatasetRoutes routes) {
+        return routes.layouts().getFirst().id().equals(LayoutId.addedAt(routes.shapedAt()));
+    }
+
+    private boolean fits(Slicing slicing) {
+        return shard >= 0
+                && shard < slicing.routedShards()
                 && (after == null
                         || (after.size() == slicing.keyColumns().size()
                                 && after.stream().allMatch(Objects::nonNull)));

@@ -1,14 +1,19 @@
 package dev.switchback.router;
 
+import dev.switchback.protocol.Done;
 import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.Json;
 import dev.switchback.protocol.ProblemException;
 import dev.switchback.protocol.Route;
 import dev.switchback.protocol.SliceId;
 import dev.switchback.protocol.data.DataRequest;
+import dev.switchback.protocol.data.Operation;
 import dev.switchback.protocol.data.Operation.Kind;
 import dev.switchback.protocol.data.RecordResult;
+import dev.switchback.protocol.data.SettleRequest;
 import dev.switchback.protocol.spec.Slicing;
+import dev.switchback.router.Forwarder.Safety;
+import dev.switchback.router.Forwarder.Stamped;
 import io.vertx.core.Future;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpHeaders;
@@ -19,6 +24,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JacksonException;
 
 /** One admitted request. Each method sets the reply's status and headers, and gives its body. */
 final class Exchange {
@@ -76,34 +82,74 @@ final class Exchange {
     }
 
     Future<Buffer> list() {
-        Cursor start = Cursor.parse(request.getParam("after", ""), target.dataset(), slicing);
-        Listing listing = new Listing(forwarder, share, slicing.shards(), start, request.getParam("limit", ""));
-        return listing.fill().map(page -> {
-            name(listing.routesUsed());
-            return json(page);
-        });
+        String after = request.getParam("after", "");
+        Cursor start = Cursor.parse(after, target.dataset(), routes.of(target.dataset()));
+        Listing listing = new Listing(forwarder, share, start, request.getParam("limit", ""));
+        return listing.fill()
+                .map(page -> {
+                    name(listing.routesUsed());
+                    return json(page);
+                })
+                // The client has seen nothing of a first page, so the router can start again for it.
+                .recover(failure -> after.isEmpty()
+                                && !start.shapedAt()
+                                        .equals(routes.of(target.dataset()).shapedAt())
+                        ? list()
+                        : Future.failedFuture(failure));
+    }
+
+    Future<Buffer> routes() {
+        return Future.succeededFuture(json(routes.of(target.dataset())));
+    }
+
+    Future<Buffer> settle(byte[] body) {
+        SettleRequest settle = settleRequest(body);
+        Forwarder.ShardCall call = new Forwarder.ShardCall(
+                target.dataset(),
+                SettleRequest.PATH,
+                Safety.SETTLE,
+                // The ticket may be of another numbering than the routes. Only an agent can say what became of it.
+                current -> new Stamped(settle.part().shard() % current.shards().size(), List.of(), settle));
+        return forwarder.forward(call, share).map(_ -> json(new Done()));
+    }
+
+    private SettleRequest settleRequest(byte[] body) {
+        try {
+            SettleRequest settle = Json.read(body, SettleRequest.class);
+            if (settle != null
+                    && target.dataset().equals(settle.dataset())
+                    && settle.layout() != null
+                    && settle.part() != null
+                    && settle.part().shard() >= 0
+                    && settle.part().epochs() != null) {
+                return settle;
+            }
+        } catch (JacksonException malformed) {
+            // Refused below.
+        }
+        throw JsonBody.bad("the body must name this dataset, and one part of a ticket that it gave out");
     }
 
     /** The actions are all in one slice. */
     private Future<List<RecordResult>> perform(List<Action> actions) {
-        SliceId slice = slicing.sliceOf(actions.getFirst().key());
-        boolean write = actions.getFirst().kind() != Kind.GET;
-        Forwarder.ShardCall call =
-                new Forwarder.ShardCall(target.dataset(), slice.shard(), DataRequest.PATH, write, current -> {
-                    Epoch epoch = current.get(slice.bucket()).epoch();
-                    return new DataRequest(
-                            target.dataset(),
-                            slice.shard(),
-                            actions.stream().map(action -> action.at(epoch)).toList(),
-                            new dev.switchback.protocol.LayoutId(0));
-                });
+        Safety safety = actions.getFirst().kind() == Kind.GET ? Safety.READ : Safety.WRITE;
+        Forwarder.ShardCall call = new Forwarder.ShardCall(target.dataset(), DataRequest.PATH, safety, current -> {
+            SliceId slice = current.slicing().sliceOf(actions.getFirst().key());
+            Route route = current.routeOf(slice);
+            List<Operation> operations =
+                    actions.stream().map(action -> action.at(route.epoch())).toList();
+            return new Stamped(
+                    slice.shard(),
+                    List.of(route),
+                    new DataRequest(target.dataset(), slice.shard(), operations, route.authority()));
+        });
         return forwarder.forward(call, share).transform(outcome -> {
             if (outcome.succeeded()) {
-                name(outcome.result().routes().get(slice.bucket()));
+                name(outcome.result().routes().getFirst());
                 return Future.succeededFuture(outcome.result().results());
             }
             if (outcome.cause() instanceof Forwarder.Refused refused) {
-                name(refused.routes.get(slice.bucket()));
+                name(refused.routes.getFirst());
             }
             return Future.failedFuture(outcome.cause());
         });

@@ -1,12 +1,14 @@
 package dev.switchback.router;
 
 import dev.switchback.node.NodeServer;
+import dev.switchback.protocol.Backoff;
+import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.Problem;
 import dev.switchback.protocol.ProblemException;
 import dev.switchback.protocol.Route;
 import dev.switchback.protocol.data.DataReply;
 import dev.switchback.protocol.data.RecordResult;
-import dev.switchback.protocol.routing.DatasetRoutes.ShardRoutes;
+import dev.switchback.protocol.routing.DatasetRoutes;
 import dev.switchback.router.AgentLink.Outcome;
 import io.micrometer.core.instrument.Counter;
 import io.vertx.core.Future;
@@ -17,16 +19,18 @@ import io.vertx.core.http.HttpClient;
 import io.vertx.core.http.HttpClientOptions;
 import io.vertx.core.http.HttpVersion;
 import java.net.URI;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Gets a call served by one of a shard's agents, trying again for as long as that is safe. One for each event loop. */
 final class Forwarder {
-    private static final int MAX_BACKOFF_MILLIS = 100;
     // An agent that says "not now" for this long may be the only one that is cut off from the shard.
-    private static final int REFUSALS_BEFORE_NEXT_AGENT = 6;
+    private static final Duration REFUSING_BEFORE_NEXT_AGENT = Duration.ofMillis(200);
+    private static final String MIRROR_UNAVAILABLE = "mirror_unavailable";
     private static final int HTTP2_WINDOW_BYTES = 1 << 20;
 
     private final Vertx vertx;
@@ -39,14 +43,31 @@ final class Forwarder {
     private final Map<String, AgentLink> links = new HashMap<>();
     private final Map<ShardKey, Integer> inFlight = new HashMap<>();
 
+    /** What may be done when a call's answer is lost. */
+    enum Safety {
+        /** Sent again, also when the agent has lost the store's answer. */
+        READ,
+        /** Sent again, but an agent that says "unknown" has the last word. */
+        SETTLE,
+        /** Never sent again. */
+        WRITE
+    }
+
     /**
      * Something to ask of a shard.
      *
-     * @param message makes what is sent, stamped from the shard's routes at the time of each attempt
+     * @param stamp is run for each attempt, because a move that starts or ends numbers the shards anew
      */
-    record ShardCall(String dataset, int shard, String path, boolean write, Function<List<Route>, Object> message) {}
+    record ShardCall(String dataset, String path, Safety safety, Function<DatasetRoutes, Stamped> stamp) {
+        boolean write() {
+            return safety == Safety.WRITE;
+        }
+    }
 
-    /** The results, and the shard's routes as they were stamped on the attempt that got them. */
+    /** One attempt's message, with the routes of the slices that it concerns. */
+    record Stamped(int shard, List<Route> routes, Object message) {}
+
+    /** The results, and the routes that were stamped on the attempt that got them. */
     record Served(List<RecordResult> results, List<Route> routes) {}
 
     /** The shard's own refusal, such as "not found", which like a success was given under certain routes. */
@@ -82,13 +103,15 @@ final class Forwarder {
 
     /** Fails with {@link Refused}, or with a {@link ProblemException}: 503 if not applied, 504 if it may have been. */
     Future<Served> forward(ShardCall call, Budget.Share share) {
-        ShardKey key = new ShardKey(call.dataset(), call.shard());
+        DatasetRoutes current = routes.of(call.dataset());
+        Stamped first = call.stamp().apply(current);
+        ShardKey key = new ShardKey(call.dataset(), first.shard());
         if (inFlight.getOrDefault(key, 0) >= limits.requestsPerShard()) {
             return Future.failedFuture(Budget.overloaded());
         }
         inFlight.merge(key, 1, Integer::sum);
         Attempts attempts = new Attempts(call, share);
-        attempts.next();
+        attempts.guarded(() -> attempts.send(current, first));
         return attempts.result.future().andThen(_ -> inFlight.merge(key, -1, Integer::sum));
     }
 
@@ -110,11 +133,11 @@ final class Forwarder {
 
     private final class Attempts {
         private final Promise<Served> result = Promise.promise();
-        private final long deadlineNanos = System.nanoTime() + limits.retryFor().toNanos();
+        private final Backoff backoff = new Backoff(limits.retryFor());
         private final ShardCall call;
         private final Budget.Share share;
-        private int backoffMillis = 1;
-        private int refusals;
+        private Duration passOverAfter = REFUSING_BEFORE_NEXT_AGENT;
+        private @Nullable Problem mirrorUnavailable;
         private int agentsSkipped;
 
         /** A read leaves a hanging agent early only once. Where all of them are slow, it would never wait for an answer. */
@@ -125,93 +148,106 @@ final class Forwarder {
             this.share = share;
         }
 
-        void next() {
-            guarded(() -> {
-                ShardRoutes shard = shardRoutes();
-                if (shard.agents().isEmpty()) {
-                    retryLater("no agent serves the shard");
-                    return;
-                }
-                AgentLink agent = choose(shard.agents(), agentsSkipped);
-                boolean believedUp = agent.isBelievedUp();
-                agent.call(call.path(), call.message().apply(shard.routes()), call.write(), !lostOnce, share)
-                        .onSuccess(outcome -> guarded(() -> {
-                            // An agent that has just gone down has left the list, and the next one has its place.
-                            int skip = believedUp && !agent.isBelievedUp() ? 0 : 1;
-                            decide(outcome, shard.routes(), skip);
-                        }));
-            });
+        private void next() {
+            DatasetRoutes current = routes.of(call.dataset());
+            send(current, call.stamp().apply(current));
         }
 
-        private void decide(Outcome outcome, List<Route> stamped, int skip) {
+        void send(DatasetRoutes current, Stamped stamped) {
+            List<String> agents = current.shards().get(stamped.shard()).agents();
+            if (agents.isEmpty()) {
+                retryLater(stamped, "no agent serves the shard");
+                return;
+            }
+            AgentLink agent = choose(agents, agentsSkipped);
+            boolean believedUp = agent.isBelievedUp();
+            agent.call(call.path(), stamped.message(), call.write(), !lostOnce, share)
+                    .onSuccess(outcome -> guarded(() -> {
+                        // An agent that has just gone down has left the list, and the next one has its place.
+                        int skip = believedUp && !agent.isBelievedUp() ? 0 : 1;
+                        decide(outcome, current.shapedAt(), stamped, skip);
+                    }));
+        }
+
+        private void decide(Outcome outcome, Epoch shapedAt, Stamped stamped, int skip) {
             switch (outcome) {
-                case Outcome.Answered(DataReply.Served(var results)) -> result.complete(new Served(results, stamped));
-                case Outcome.Answered(DataReply.Stale(var inStore)) -> followStore(inStore, stamped);
+                case Outcome.Answered(DataReply.Served(var results)) ->
+                    result.complete(new Served(results, stamped.routes()));
+                case Outcome.Answered(DataReply.Stale(var inStore)) -> followStore(inStore, shapedAt, stamped);
                 case Outcome.Answered(DataReply.Failed(var problem)) -> failed(problem, stamped);
                 case Outcome.NotTaken(var why) -> {
                     agentsSkipped += skip;
-                    retryLater(why);
+                    retryLater(stamped, why);
                 }
-                case Outcome.Lost(var why) -> lost(why, skip);
-                case Outcome.NoRoom() when call.write() -> lost("the router had no room for the reply", skip);
+                case Outcome.Lost(var why) -> lost(stamped, why, skip);
+                case Outcome.NoRoom() when call.write() -> lost(stamped, "the router had no room for the reply", skip);
                 // Fetching the reply again would add to the very load that left no room for it.
                 case Outcome.NoRoom() -> result.fail(Budget.overloaded());
             }
         }
 
-        private void followStore(List<Route> inStore, List<Route> stamped) {
+        private void followStore(List<Route> inStore, Epoch shapedAt, Stamped stamped) {
             staleRejections.increment();
-            routes.learn(call.dataset(), call.shard(), inStore);
+            routes.learn(call.dataset(), shapedAt, stamped.shard(), inStore);
+            DatasetRoutes current = routes.of(call.dataset());
+            Stamped again = call.stamp().apply(current);
             // This cannot spin, because each turn needs a newer route.
-            if (!shardRoutes().routes().equals(stamped)) {
+            if (!again.routes().equals(stamped.routes())) {
                 retries.increment();
-                next();
+                send(current, again);
             } else {
-                retryLater("the shard has not yet reached the router's epoch");
+                retryLater(stamped, "the shard has not yet reached the router's epoch");
             }
         }
 
-        private void failed(Problem problem, List<Route> stamped) {
+        private void failed(Problem problem, Stamped stamped) {
             if (problem.status() == 503) {
-                agentsSkipped += ++refusals % REFUSALS_BEFORE_NEXT_AGENT == 0 ? 1 : 0;
-                retryLater(problem.detail());
-            } else if (problem.status() == 504 || (problem.status() >= 500 && call.write())) {
-                lost(problem.detail(), 1);
+                if (problem.code().equals(MIRROR_UNAVAILABLE)) {
+                    mirrorUnavailable = problem;
+                }
+                if (backoff.elapsed().compareTo(passOverAfter) >= 0) {
+                    passOverAfter = backoff.elapsed().plus(REFUSING_BEFORE_NEXT_AGENT);
+                    agentsSkipped++;
+                }
+                retryLater(stamped, problem.detail());
+            } else if (call.write()
+                    ? problem.status() >= 500
+                    : problem.status() == 504 && call.safety() == Safety.READ) {
+                lost(stamped, problem.detail(), 1);
             } else {
-                result.fail(new Refused(problem, stamped));
+                result.fail(new Refused(problem, stamped.routes()));
             }
         }
 
-        private void lost(String why, int skip) {
+        private void lost(Stamped stamped, String why, int skip) {
             if (call.write()) {
                 result.fail(new ProblemException(
                         504, "outcome_unknown", "the write may or may not have been applied: " + why));
             } else {
                 lostOnce = true;
                 agentsSkipped += skip;
-                retryLater(why);
+                retryLater(stamped, why);
             }
         }
 
-        private void retryLater(String why) {
-            if (System.nanoTime() - deadlineNanos >= 0) {
+        private void retryLater(Stamped stamped, String why) {
+            if (!backoff.isOver()) {
+                retries.increment();
+                vertx.setTimer(backoff.pauseMillis(), _ -> guarded(this::next));
+            } else if (mirrorUnavailable != null) {
+                // It tells the operator what to do, so it outranks whatever a spare agent said after it.
+                result.fail(new ProblemException(mirrorUnavailable));
+            } else {
                 result.fail(new ProblemException(
                         503,
                         "unavailable",
-                        "shard " + call.shard() + " is unavailable, and nothing was applied: " + why));
-                return;
+                        "shard " + stamped.shard() + " is unavailable"
+                                + (call.write() ? ", and nothing was applied: " : ": ") + why));
             }
-            retries.increment();
-            vertx.setTimer(backoffMillis, _ -> next());
-            backoffMillis = Math.min(2 * backoffMillis, MAX_BACKOFF_MILLIS);
-        }
-
-        private ShardRoutes shardRoutes() {
-            return routes.of(call.dataset()).shards().get(call.shard());
         }
 
         /** What is thrown in a timer or a callback would otherwise leave the client waiting for ever. */
-        private void guarded(Runnable step) {
+        void guarded(Runnable step) {
             try {
                 step.run();
             } catch (RuntimeException failure) {

@@ -20,17 +20,16 @@ final class Listing {
 
     private final Forwarder forwarder;
     private final Budget.Share share;
-    private final int shards;
     private final int limit;
     private final List<Replies.Listed> records = new ArrayList<>();
     private final Set<Route> routesUsed = new LinkedHashSet<>();
     private Cursor position;
+    private int shards;
     private long pageChars;
 
-    Listing(Forwarder forwarder, Budget.Share share, int shards, Cursor start, String limit) {
+    Listing(Forwarder forwarder, Budget.Share share, Cursor start, String limit) {
         this.forwarder = forwarder;
         this.share = share;
-        this.shards = shards;
         this.position = start;
         this.limit = limit.isEmpty() ? Limits.DEFAULT_PAGE_RECORDS : parseLimit(limit);
     }
@@ -42,25 +41,25 @@ final class Listing {
     Future<Replies.Page> fill() {
         Cursor from = position;
         int wanted = Math.min(limit - records.size() + 1, Limits.PAGE_RECORDS);
-        Forwarder.ShardCall call = new Forwarder.ShardCall(
-                from.dataset(),
-                from.shard(),
-                ListRequest.PATH,
-                false,
-                routes -> new ListRequest(
-                        from.dataset(),
-                        from.shard(),
-                        routes.stream().map(Route::epoch).toList(),
-                        from.after(),
-                        wanted,
-                        Epoch.NONE));
+        Forwarder.ShardCall call =
+                new Forwarder.ShardCall(from.dataset(), ListRequest.PATH, Forwarder.Safety.READ, current -> {
+                    from.requireNumbering(current);
+                    shards = current.slicing().routedShards();
+                    List<Route> routes = current.shards().get(from.shard()).routes();
+                    List<Epoch> epochs = routes.stream().map(Route::epoch).toList();
+                    return new Forwarder.Stamped(
+                            from.shard(),
+                            routes,
+                            new ListRequest(
+                                    from.dataset(), from.shard(), epochs, from.after(), wanted, from.shapedAt()));
+                });
         return forwarder.forward(call, share).compose(this::add);
     }
 
     private Future<Replies.Page> add(Forwarder.Served served) {
         routesUsed.addAll(served.routes());
         if (served.results().isEmpty()) {
-            position = new Cursor(position.dataset(), position.shard() + 1, null);
+            position = position.at(position.shard() + 1, null);
         }
         for (RecordResult found : served.results()) {
             if (records.size() == limit || pageChars >= Limits.PAGE_BYTES) {
@@ -70,7 +69,7 @@ final class Listing {
             String record = Objects.requireNonNull(found.record());
             records.add(new Replies.Listed(key, found.version(), record));
             pageChars += record.length();
-            position = new Cursor(position.dataset(), position.shard(), key);
+            position = position.at(position.shard(), key);
         }
         return position.shard() == shards ? Future.succeededFuture(new Replies.Page(records, null)) : fill();
     }

@@ -70,12 +70,19 @@ final class RecordApi implements Handler<RoutingContext> {
             throw new ProblemException(405, "method_not_allowed", "this path does not take " + method);
         }
         Exchange exchange = new Exchange(context.request(), target, routes, forwarder, share);
-        return switch (method) {
-            case "PUT", "PATCH" ->
-                body(context, share).compose(body -> exchange.write(Kind.valueOf(method), JsonBody.record(body)));
-            case "DELETE" -> exchange.write(Kind.DELETE, null);
-            case "POST" -> body(context, share).compose(exchange::batch);
-            default -> target.resource() == Target.Resource.LIST ? exchange.list() : exchange.get();
+        return switch (target.resource()) {
+            case LIST -> exchange.list();
+            case ROUTES -> exchange.routes();
+            case BATCH -> body(context, share).compose(exchange::batch);
+            case SETTLE -> body(context, share).compose(exchange::settle);
+            case RECORD ->
+                switch (method) {
+                    case "PUT", "PATCH" ->
+                        body(context, share)
+                                .compose(body -> exchange.write(Kind.valueOf(method), JsonBody.record(body)));
+                    case "DELETE" -> exchange.write(Kind.DELETE, null);
+                    default -> exchange.get();
+                };
         };
     }
 

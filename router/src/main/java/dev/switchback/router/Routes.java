@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /** What a router routes by: the controllers' latest table, and whatever newer routes the stores have shown it since. */
 final class Routes {
@@ -43,12 +44,10 @@ final class Routes {
     /** The id stands in for the name of a layout that only a store has told us of. */
     String layoutName(String dataset, LayoutId layout) {
         DatasetRoutes routes = table.datasets().get(dataset);
-        for (LayoutName known : routes == null ? List.<LayoutName>of() : routes.layouts()) {
-            if (known.id().equals(layout)) {
-                return known.name();
-            }
-        }
-        return layout.toString();
+        return Optional.ofNullable(routes)
+                .flatMap(known -> known.layout(layout))
+                .map(LayoutName::name)
+                .orElseGet(layout::toString);
     }
 
     /**
@@ -62,10 +61,12 @@ final class Routes {
         }
     }
 
-    /** Takes those of a shard's routes that are newer in the store than here. */
-    synchronized void learn(String dataset, int shard, List<Route> inStore) {
+    /** Takes those of a shard's routes that are newer in the store than here, unless the shards have been numbered anew. */
+    synchronized void learn(String dataset, Epoch shapedAt, int shard, List<Route> inStore) {
         DatasetRoutes routes = table.datasets().get(dataset);
-        if (routes == null || shard >= routes.shards().size()) {
+        if (routes == null
+                || !routes.shapedAt().equals(shapedAt)
+                || shard >= routes.shards().size()) {
             return;
         }
         ShardRoutes held = routes.shards().get(shard);
@@ -81,9 +82,8 @@ final class Routes {
         List<ShardRoutes> shards = new ArrayList<>(routes.shards());
         shards.set(shard, new ShardRoutes(held.agents(), merged));
         Map<String, DatasetRoutes> datasets = new HashMap<>(table.datasets());
-        datasets.put(
-                dataset, new DatasetRoutes(routes.epoch(), routes.slicing(), routes.layouts(), shards, Epoch.NONE));
-        table = new RoutingTable(table.revision(), datasets, Map.of());
+        datasets.put(dataset, new DatasetRoutes(routes.epoch(), routes.slicing(), routes.layouts(), shards, shapedAt));
+        table = new RoutingTable(table.revision(), datasets, table.services());
         aheadOfControllers = true;
     }
 }

@@ -19,7 +19,9 @@ record Target(String dataset, Resource resource, List<String> key) {
     enum Resource {
         RECORD("GET", "HEAD", "PUT", "PATCH", "DELETE"),
         LIST("GET"),
-        BATCH("POST");
+        BATCH("POST"),
+        ROUTES("GET"),
+        SETTLE("POST");
 
         @SuppressWarnings("ImmutableEnumChecker") // List.of is immutable.
         final List<String> methods;
@@ -41,13 +43,16 @@ record Target(String dataset, Resource resource, List<String> key) {
             return Optional.empty();
         }
         List<String> key = parts.subList(2, parts.size());
-        return switch (parts.get(1)) {
-            case "records" ->
-                Optional.of(new Target(parts.getFirst(), key.isEmpty() ? Resource.LIST : Resource.RECORD, key));
-            case "batch" ->
-                key.isEmpty() ? Optional.of(new Target(parts.getFirst(), Resource.BATCH, key)) : Optional.empty();
-            default -> Optional.empty();
+        Resource resource = switch (parts.get(1)) {
+            case "records" -> key.isEmpty() ? Resource.LIST : Resource.RECORD;
+            case "batch" -> Resource.BATCH;
+            case "routes" -> Resource.ROUTES;
+            case "settle" -> Resource.SETTLE;
+            default -> null;
         };
+        return resource != null && (resource == Resource.RECORD || key.isEmpty())
+                ? Optional.of(new Target(parts.getFirst(), resource, key))
+                : Optional.empty();
     }
 
     /** Returns a part of a key, unless no store could hold it. */

@@ -2,6 +2,7 @@ package dev.switchback.router;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.Json;
 import dev.switchback.protocol.data.DataReply;
 import dev.switchback.protocol.data.RecordResult;
@@ -64,9 +65,9 @@ class ListingTest extends RouterFixture {
                 "!",
                 "bnVsbA",
                 "e30",
-                new Cursor("files", 0, null).text(),
-                new Cursor("people", 3, null).text(),
-                new Cursor(2, "people", 0, null).text())) {
+                new Cursor(2, "files", Epoch.NONE, 0, null).text(),
+                new Cursor(2, "people", Epoch.NONE, 3, null).text(),
+                new Cursor(3, "people", Epoch.NONE, 0, null).text())) {
             assertProblem(get(PEOPLE + "?after=" + cursor), 400, "bad_cursor");
         }
     }

@@ -3,8 +3,11 @@ package dev.switchback.protocol.routing;
 import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.LayoutId;
 import dev.switchback.protocol.Route;
+import dev.switchback.protocol.SliceId;
 import dev.switchback.protocol.spec.Slicing;
 import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
 
 /**
  * A dataset's alias, as the stores have reported it.
@@ -16,6 +19,19 @@ import java.util.List;
  */
 public record DatasetRoutes(
         Epoch epoch, Slicing slicing, List<LayoutName> layouts, List<ShardRoutes> shards, Epoch shapedAt) {
+    /** A controller of the first release leaves {@code shapedAt} out. */
+    public DatasetRoutes {
+        shapedAt = Objects.requireNonNullElse(shapedAt, Epoch.NONE);
+    }
+
+    public Route routeOf(SliceId slice) {
+        return shards.get(slice.shard()).routes().get(slice.bucket());
+    }
+
+    public Optional<LayoutName> layout(LayoutId id) {
+        return layouts.stream().filter(layout -> layout.id().equals(id)).findFirst();
+    }
+
     /** The name goes in the {@code Switchback-Layout} header. */
     public record LayoutName(LayoutId id, String name, String store) {}
 

@@ -2,10 +2,16 @@ package dev.switchback.protocol.routing;
 
 import dev.switchback.protocol.spec.ServiceSpec;
 import java.util.Map;
+import java.util.Objects;
 
 /**
  * All that a router needs.
  *
  * @param revision grows with each change, and is the same on every controller
  */
-public record RoutingTable(long revision, Map<String, DatasetRoutes> datasets, Map<String, ServiceSpec> services) {}
+public record RoutingTable(long revision, Map<String, DatasetRoutes> datasets, Map<String, ServiceSpec> services) {
+    /** A controller of the first release leaves {@code services} out. */
+    public RoutingTable {
+        services = Objects.requireNonNullElse(services, Map.of());
+    }
+}
