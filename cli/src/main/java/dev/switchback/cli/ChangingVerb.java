@@ -41,8 +41,10 @@ abstract class ChangingVerb extends Verb {
 
     abstract Command command();
 
-    /** Watches the committed command to its end, and prints the result. */
-    abstract ExitCode follow(Receipt receipt);
+    /** Watches the committed command to its end, and prints the result. By default the commit is all the work. */
+    ExitCode follow(Receipt receipt) {
+        return print(receipt);
+    }
 
     /** True where a user expects the result rather than a receipt. */
     boolean waitsByDefault() {

@@ -10,7 +10,6 @@ import dev.switchback.protocol.operator.CommandRequest;
 import dev.switchback.protocol.operator.History;
 import dev.switchback.protocol.operator.MigrationStatus;
 import dev.switchback.protocol.operator.PlanPreview;
-import dev.switchback.protocol.spec.Plan;
 import java.net.URI;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
@@ -46,7 +45,7 @@ final class Controllers {
         return persist(!dryRun, () -> api.post(CommandRequest.PATH, request, CommandReply.class, timeout));
     }
 
-    PlanPreview preview(Plan plan) {
+    PlanPreview preview(PlanPreview.Request plan) {
         Duration timeout = forInspection();
         return persist(false, () -> api.post(PlanPreview.PATH, plan, PlanPreview.class, timeout));
     }

@@ -5,7 +5,6 @@ import dev.switchback.protocol.operator.Command;
 import dev.switchback.protocol.operator.MigrationStatus;
 import dev.switchback.protocol.orders.MigrationOrders;
 import dev.switchback.protocol.orders.Throttle;
-import dev.switchback.protocol.spec.Plan;
 import java.nio.file.Path;
 import java.util.Map;
 import picocli.CommandLine;
@@ -17,7 +16,7 @@ import picocli.CommandLine.Parameters;
 final class CopyVerbs {
     private CopyVerbs() {}
 
-    @CommandLine.Command(name = "start", description = "Expand, backfill and verify a plan.")
+    @CommandLine.Command(name = "start", description = "Expand, backfill and verify a plan, or attach its store again.")
     static final class Start extends MigrationVerb {
         @Parameters(paramLabel = "FILE", description = "The plan file.")
         private Path file;
@@ -33,9 +32,9 @@ final class CopyVerbs {
         @Override
         Command command() {
             Throttle limits = throttle.overDefault();
-            Plan plan = PlanFile.read(file);
-            migration = plan.migration();
-            return new Command.Start(plan, limits, paused, null);
+            PlanFile read = PlanFile.read(file);
+            migration = read.plan().migration();
+            return new Command.Start(read.plan(), limits, paused, toSend(read.store()));
         }
 
         @Override

@@ -46,12 +46,9 @@ final class DatasetVerbs {
         @Override
         Command command() {
             DatasetFile read = DatasetFile.read(file);
-            if (read.hadPasswords()) {
-                output().note("note: the passwords in " + file
-                        + " are not sent; agents read theirs from their pgpass file (PGPASSFILE or ~/.pgpass)");
-            }
+
             dataset = read.dataset().name();
-            return new Command.Adopt(read.dataset(), read.store());
+            return new Command.Adopt(read.dataset(), toSend(read.store()));
         }
 
         @Override

@@ -55,9 +55,20 @@ final class HandoffVerbs {
         @Option(names = "--cancel-blockers", description = "End the sessions whose transactions hold it up.")
         private boolean cancelBlockers;
 
+        @Option(names = "--detach", description = "Go on without a move's new store. Writes then have one copy.")
+        private boolean detach;
+
+        @Option(
+                names = "--old-store-lost-nothing",
+                description = "State, for the record, that a restarted old store still has every acknowledged write.")
+        private boolean oldStoreLostNothing;
+
         @Override
         Command command() {
-            return new Command.Rollback(name, all, close, cancelBlockers, false, false);
+            if (oldStoreLostNothing && !detach && !all) {
+                throw misuse("--old-store-lost-nothing goes with --detach or --all");
+            }
+            return new Command.Rollback(name, all, close, cancelBlockers, detach, oldStoreLostNothing);
         }
 
         @Override
@@ -68,7 +79,9 @@ final class HandoffVerbs {
         @Override
         ExitCode judge(MigrationStatus status) {
             boolean back = all ? status.phase() == MigrationStatus.Phase.ROLLED_BACK : status.slicesCutOver() == 0;
-            return doneIf(back && !isBlockedBy(status, "step_failed"));
+            boolean stalled = status.phase() == MigrationStatus.Phase.ROLLBACK
+                    && isBlockedBy(status, "mirror_unavailable", "old_store_restarted");
+            return doneIf(back && !stalled && !isBlockedBy(status, "step_failed"));
         }
     }
 
@@ -87,9 +100,15 @@ final class HandoffVerbs {
                 description = "Skip the question. No flag skips a gate.")
         private boolean yes;
 
+        @Option(
+                names = "--leave-old-store",
+                description =
+                        "Once a move's contract is clearing the old store: give up on that, because the store is gone.")
+        private boolean leaveOldStore;
+
         @Override
         Command command() {
-            return new Command.Contract(name);
+            return leaveOldStore ? new Command.LeaveOldStore(name) : new Command.Contract(name);
         }
 
         @Override
@@ -100,7 +119,7 @@ final class HandoffVerbs {
         /** The dry run puts a refusal before the question, and spares it where nothing is left to drop. */
         @Override
         CommandReply commit(Command command) {
-            if (!yes) {
+            if (!yes && !leaveOldStore) {
                 CommandReply rehearsal = controllers().send(command, true);
                 if (!rehearsal.changed()) {
                     return rehearsal;

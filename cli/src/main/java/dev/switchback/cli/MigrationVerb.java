@@ -10,7 +10,7 @@ import picocli.CommandLine.Parameters;
 /** A verb that changes a migration, and judges the status at which the work comes to rest. */
 abstract class MigrationVerb extends ChangingVerb {
     private static final Set<Phase> SHORT_OF_A_VERDICT =
-            Set.of(Phase.EXPAND, Phase.BACKFILL, Phase.VERIFY, Phase.ROLLED_BACK);
+            Set.of(Phase.EXPAND, Phase.BACKFILL, Phase.VERIFY, Phase.DETACHED, Phase.ROLLED_BACK);
 
     /** One that takes the migration's name as its argument. */
     abstract static class Named extends MigrationVerb {
@@ -45,7 +45,8 @@ abstract class MigrationVerb extends ChangingVerb {
 
     /** These end a wait at once, whether or not the work was done. */
     static boolean isHalted(MigrationStatus status) {
-        return isBlockedBy(status, "step_failed", "schema_lost", "log_behind");
+        return isBlockedBy(
+                status, "step_failed", "schema_lost", "log_behind", "mirror_unavailable", "old_store_restarted");
     }
 
     static ExitCode doneIf(boolean done) {

@@ -10,7 +10,8 @@ final class PlanText {
     private PlanText() {}
 
     static String of(Plan plan, PlanPreview preview) {
-        StringBuilder text = new StringBuilder(preview.migration() + ", a migration of " + plan.dataset() + "\n");
+        StringBuilder text = new StringBuilder(preview.migration() + ", a migration of " + plan.dataset()
+                + ", with the new layout in store " + plan.store() + "\n");
         int number = 1;
         for (PlanPreview.Step step : preview.steps()) {
             text.append("\n" + number++ + ". " + step.name() + (step.reversible() ? "" : " (cannot be undone)") + "\n");
@@ -26,6 +27,10 @@ final class PlanText {
         text.append("time     about " + Durations.brief(Duration.ofSeconds(Math.max(1, preview.estimatedSeconds())))
                 + " until verified\n");
         text.append("window   " + Durations.brief(plan.reversibleFor()) + " from cutover until contract is allowed\n");
+        if (plan.detachAfter() != null) {
+            text.append("detach   unasked, once store " + plan.store() + " has been out of reach for "
+                    + Durations.brief(plan.detachAfter()) + "; writes then have one copy\n");
+        }
         if (!preview.notes().isEmpty() || !preview.warnings().isEmpty()) {
             text.append('\n');
         }

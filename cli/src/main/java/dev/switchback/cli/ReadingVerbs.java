@@ -7,7 +7,6 @@ import dev.switchback.protocol.operator.ClusterStatus.DatasetStatus;
 import dev.switchback.protocol.operator.History;
 import dev.switchback.protocol.operator.MigrationStatus;
 import dev.switchback.protocol.operator.PlanPreview;
-import dev.switchback.protocol.spec.Plan;
 import java.nio.file.Path;
 import java.time.temporal.ChronoUnit;
 import org.jspecify.annotations.Nullable;
@@ -25,9 +24,9 @@ final class ReadingVerbs {
 
         @Override
         ExitCode run() {
-            Plan plan = PlanFile.read(file);
-            PlanPreview preview = controllers().preview(plan);
-            output().result(() -> PlanText.of(plan, preview) + "\nnext: switchback start " + file, preview);
+            PlanFile read = PlanFile.read(file);
+            PlanPreview preview = controllers().preview(new PlanPreview.Request(read.plan(), toSend(read.store())));
+            output().result(() -> PlanText.of(read.plan(), preview) + "\nnext: switchback start " + file, preview);
             return ExitCode.DONE;
         }
     }

@@ -43,11 +43,5 @@ final class Routers extends Verb {
         Command command() {
             return new Command.RetireRouter(router);
         }
-
-        /** The commit is the whole of the work. */
-        @Override
-        ExitCode follow(Receipt receipt) {
-            return print(receipt);
-        }
     }
 }

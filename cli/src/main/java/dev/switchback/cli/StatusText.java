@@ -8,12 +8,14 @@ import dev.switchback.protocol.operator.ClusterStatus.DatasetStatus;
 import dev.switchback.protocol.operator.ClusterStatus.RouterStatus;
 import dev.switchback.protocol.operator.MigrationStatus;
 import dev.switchback.protocol.orders.Throttle;
+import dev.switchback.protocol.spec.ServiceSpec;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -51,6 +53,7 @@ final class StatusText {
         if (status.windowEndsAt() != null) {
             text.append("window ends " + status.windowEndsAt().truncatedTo(ChronoUnit.SECONDS) + "\n");
         }
+        status.notes().forEach(note -> text.append("note: " + note + "\n"));
         text.append(blockers("blocker", status.blockers()));
         if (status.next() != null) {
             text.append("next: " + status.next() + "\n");
@@ -87,7 +90,8 @@ final class StatusText {
         }
         return nodes
                 + section("datasets", cluster.datasets().stream().map(StatusText::dataset))
-                + section("migrations", cluster.migrations().stream().map(StatusText::migration));
+                + section("migrations", cluster.migrations().stream().map(StatusText::migration))
+                + section("services", cluster.services().stream().map(StatusText::service));
     }
 
     static String throttle(Throttle throttle) {
@@ -122,6 +126,15 @@ final class StatusText {
                 Figures.counted(status.shards(), "shard"),
                 "layout " + status.layout(),
                 "epoch " + status.epoch());
+    }
+
+    private static String service(ServiceSpec service) {
+        return String.join("  ", service.name(), service.path(), "dataset " + service.dataset())
+                + new TreeMap<>(service.backends())
+                        .entrySet().stream()
+                                .map(backend -> "  " + backend.getKey() + " " + backend.getValue())
+                                .collect(Collectors.joining())
+                + "\n";
     }
 
     private static String phase(MigrationStatus status) {

@@ -28,8 +28,10 @@ import picocli.CommandLine.Spec;
         subcommands = {
             FleetVerbs.Up.class,
             FleetVerbs.Down.class,
+            DefiningVerbs.Store.class,
             DatasetVerbs.Adopt.class,
             DatasetVerbs.Release.class,
+            DefiningVerbs.Service.class,
             ReadingVerbs.Preview.class,
             CopyVerbs.Start.class,
             ReadingVerbs.Status.class,

@@ -1,5 +1,7 @@
 package dev.switchback.cli;
 
+import dev.switchback.cli.files.StoreDefinition;
+import dev.switchback.protocol.spec.StoreSpec;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Model.CommandSpec;
@@ -33,6 +35,15 @@ abstract class Verb implements Callable<Integer> {
             controllers = new Controllers(root().cluster(), root().surroundings.patience());
         }
         return controllers;
+    }
+
+    /** The store that goes to the controllers, with a word on any passwords that do not. */
+    final @Nullable StoreSpec toSend(@Nullable StoreDefinition store) {
+        if (store != null && store.hadPasswords()) {
+            output().note("note: the passwords of store " + store.spec().name()
+                    + " are not sent; agents read theirs from their pgpass file (PGPASSFILE or ~/.pgpass)");
+        }
+        return store == null ? null : store.spec();
     }
 
     final ParameterException misuse(String message) {

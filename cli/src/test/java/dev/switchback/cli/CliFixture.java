@@ -113,6 +113,8 @@ abstract class CliFixture {
                         .map(code -> new Blocker(code, "because of " + code, List.of("41", "42"), "mend it"))
                         .toList(),
                 busy ? List.of("slowed: main-12 p99 24 ms") : List.of(),
-                busy ? null : "switchback cutover split");
+                busy ? null : "switchback cutover split",
+                List.of(),
+                List.of());
     }
 }

@@ -40,7 +40,9 @@ final class FakeController implements AutoCloseable {
         server.createContext("/", this::handle);
         server.start();
         on(CommandRequest.PATH, new CommandReply(true, "committed", new Epoch(7)));
-        on(ClusterStatus.PATH, new ClusterStatus("controller-0", List.of(), List.of(), List.of(), List.of()));
+        on(
+                ClusterStatus.PATH,
+                new ClusterStatus("controller-0", List.of(), List.of(), List.of(), List.of(), List.of()));
     }
 
     void on(String path, Object... script) {

@@ -1,9 +1,11 @@
 package dev.switchback.controller;
 
 import dev.switchback.core.Progress;
+import dev.switchback.protocol.Blocker;
 import dev.switchback.protocol.orders.AgentReport;
 import dev.switchback.protocol.orders.ShardReport;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -11,6 +13,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -32,11 +35,18 @@ final class Inbox implements Progress {
     /**
      * What is known of one shard.
      *
+     * @param last the report that came last
+     * @param sinceNanos since when unbroken reports have been in the same plight as that one
      * @param look the latest report in which the store answered
      * @param looks how many different looks there have been
      */
     private record Slot(
-            Heard heard, long heardNanos, @Nullable ShardReport look, long lookNanos, long looks) {}
+            ShardReport last,
+            long heardNanos,
+            long sinceNanos,
+            @Nullable ShardReport look,
+            long lookNanos,
+            long looks) {}
 
     Inbox(LongSupplier clockNanos) {
         this.clockNanos = clockNanos;
@@ -53,17 +63,19 @@ final class Inbox implements Progress {
         boolean news = false;
         for (ShardReport shard : report.shards()) {
             Key key = new Key(shard.dataset(), shard.shard());
-            Heard heard = new Heard(shard.ordersEpoch(), shard.progress(), true);
-            Slot slot = slots.getOrDefault(key, new Slot(heard, now, null, now, 0));
+            Slot slot = slots.getOrDefault(key, new Slot(shard, now, now, null, now, 0));
+            boolean unchanged = isRecent(slot.heardNanos()) && isSamePlight(slot.last(), shard);
+            long since = unchanged ? slot.sinceNanos() : now;
+            news |= !unchanged || !Objects.equals(slot.last().oldBoot(), shard.oldBoot());
             ShardReport held = slot.look();
             if (shard.facts() == null && !shard.released()) {
-                slots.put(key, new Slot(heard, now, held, slot.lookNanos(), slot.looks()));
+                slots.put(key, new Slot(shard, now, since, held, slot.lookNanos(), slot.looks()));
             } else if (held == null || !isLate(shard, held, isRecent(slot.lookNanos()))) {
                 news |= held == null
                         || !Objects.equals(held.facts(), shard.facts())
                         || !held.ordersEpoch().equals(shard.ordersEpoch());
                 boolean repeat = held != null && !shard.released() && held.look() == shard.look();
-                slots.put(key, new Slot(heard, now, shard, now, slot.looks() + (repeat ? 0 : 1)));
+                slots.put(key, new Slot(shard, now, since, shard, now, slot.looks() + (repeat ? 0 : 1)));
             }
         }
         notifyAll();
@@ -88,12 +100,24 @@ final class Inbox implements Progress {
                 && !report.facts().epoch().isAfter(held.facts().epoch());
     }
 
+    private static boolean isSamePlight(ShardReport one, ShardReport other) {
+        Function<ShardReport, Optional<String>> waitsFor =
+                report -> Optional.ofNullable(report.progress().waiting()).map(Blocker::code);
+        return Reach.of(one) == Reach.of(other) && waitsFor.apply(one).equals(waitsFor.apply(other));
+    }
+
+    /** Each shard's latest look and, after it, any word that only a link's old server has answered since. */
     synchronized List<ShardReport> looks() {
-        return slots.values().stream()
-                .filter(slot -> isRecent(slot.lookNanos()))
-                .map(Slot::look)
-                .filter(Objects::nonNull)
-                .toList();
+        List<ShardReport> looks = new ArrayList<>();
+        for (Slot slot : slots.values()) {
+            if (slot.look() != null && isRecent(slot.lookNanos())) {
+                looks.add(slot.look());
+            }
+            if (Reach.of(slot.last()) == Reach.OLD_ONLY && isRecent(slot.heardNanos())) {
+                looks.add(slot.last());
+            }
+        }
+        return looks;
     }
 
     /** Waits until each shard has been looked at since this call, but not for a shard whose store has gone quiet. */
@@ -128,8 +152,12 @@ final class Inbox implements Progress {
     @Override
     public synchronized Optional<Heard> of(String dataset, int shard) {
         return Optional.ofNullable(slots.get(new Key(dataset, shard)))
-                .map(slot ->
-                        new Heard(slot.heard().ordersEpoch(), slot.heard().figures(), isRecent(slot.heardNanos())));
+                .map(slot -> new Heard(
+                        slot.last().ordersEpoch(),
+                        slot.last().progress(),
+                        isRecent(slot.heardNanos()),
+                        Reach.of(slot.last()),
+                        Duration.ofNanos(slot.heardNanos() - slot.sinceNanos())));
     }
 
     private long looksAt(Key key) {

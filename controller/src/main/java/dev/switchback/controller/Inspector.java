@@ -32,17 +32,15 @@ final class Inspector {
         try {
             return switch (question) {
                 case Outcome.InspectDataset(Inspection.OfDataset dataset) ->
-                    new Findings(question, ask(Inspection.OfDataset.PATH, dataset, Slicing.class), null);
-                case Outcome.InspectPlan(Inspection.OfPlan plan) -> {
-                    preview(plan);
-                    yield new Findings(question, null, null);
-                }
+                    new Findings(question, ask(Inspection.OfDataset.PATH, dataset, Slicing.class), null, null);
+                case Outcome.InspectPlan(Inspection.OfPlan plan) ->
+                    new Findings(question, null, preview(plan).design(), null);
             };
         } catch (ProblemException failure) {
             if (failure.problem().status() >= 500) {
                 throw failure;
             }
-            return new Findings(question, null, failure.problem());
+            return new Findings(question, null, null, failure.problem());
         }
     }
 

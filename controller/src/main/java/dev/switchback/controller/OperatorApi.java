@@ -12,7 +12,6 @@ import dev.switchback.protocol.operator.CommandRequest;
 import dev.switchback.protocol.operator.History;
 import dev.switchback.protocol.operator.MigrationStatus;
 import dev.switchback.protocol.operator.PlanPreview;
-import dev.switchback.protocol.spec.Plan;
 import io.vertx.ext.web.Router;
 import java.time.Instant;
 import org.jspecify.annotations.Nullable;
@@ -34,7 +33,8 @@ final class OperatorApi {
     void mount(Router router) {
         router.post(CommandRequest.PATH)
                 .handler(server.blocking(context -> command(Bodies.read(context, CommandRequest.class))));
-        router.post(PlanPreview.PATH).handler(server.blocking(context -> preview(Bodies.read(context, Plan.class))));
+        router.post(PlanPreview.PATH)
+                .handler(server.blocking(context -> preview(Bodies.read(context, PlanPreview.Request.class))));
         router.get(ClusterStatus.PATH)
                 .handler(server.blocking(_ -> statuses(null).cluster(quorum.leader())));
         router.get(ClusterStatus.PATH + "/:name")
@@ -64,8 +64,9 @@ final class OperatorApi {
         };
     }
 
-    private PlanPreview preview(Plan plan) {
-        return inspector.preview(((Outcome.InspectPlan) quorum.decide(new Input.Preview(plan), null)).inspection());
+    private PlanPreview preview(PlanPreview.Request request) {
+        Outcome question = quorum.decide(new Input.Preview(request.plan(), request.target()), null);
+        return inspector.preview(((Outcome.InspectPlan) question).inspection()).withoutDesign();
     }
 
     /** A busy status will be asked for again. One that ends a wait is worth a fresh look at the stores. */

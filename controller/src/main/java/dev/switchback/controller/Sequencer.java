@@ -1,6 +1,7 @@
 package dev.switchback.controller;
 
 import dev.switchback.core.Decision;
+import dev.switchback.core.Detaches;
 import dev.switchback.core.Input;
 import dev.switchback.core.Rules;
 import dev.switchback.core.state.Dataset;
@@ -109,6 +110,7 @@ final class Sequencer {
             throw noLeader();
         }
         List<Pending> all = new ArrayList<>(batch);
+        Detaches.due(base, inbox).forEach(detach -> all.add(new Pending(detach, new CompletableFuture<>())));
         all.addFirst(new Pending(
                 new Input.Observe(inbox.looks(), liveness.of(base.agents().keySet())), new CompletableFuture<>()));
         State state = base;

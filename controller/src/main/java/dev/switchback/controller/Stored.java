@@ -7,7 +7,8 @@ import tools.jackson.databind.JsonNode;
 
 /** The forms in which log entries and snapshots are stored: JSON, with the format's version beside the content. */
 final class Stored {
-    private static final int FORMAT = 1;
+    /** Format 2 adds moves and services, so all of format 1 reads as it is. */
+    private static final int FORMAT = 2;
 
     private Stored() {}
 
@@ -26,9 +27,9 @@ final class Stored {
     static <T> T read(byte[] stored, Class<T> type, String what) {
         JsonNode envelope = Json.MAPPER.readTree(stored);
         int format = envelope.path("format").asInt(0);
-        if (format != FORMAT) {
-            throw new IllegalStateException(what + " has format " + format + ", and this release reads only format "
-                    + FORMAT + "; run the release that wrote it");
+        if (format < 1 || format > FORMAT) {
+            throw new IllegalStateException(what + " has format " + format
+                    + ", and this release reads only formats 1 to " + FORMAT + "; run the release that wrote it");
         }
         return Json.MAPPER.treeToValue(envelope.path("content"), type);
     }

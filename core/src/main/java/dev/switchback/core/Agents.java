@@ -45,12 +45,13 @@ final class Agents {
 
     /**
      * Live agents first, and among those the near ones. The rest of the order is a rotation over all agents, live or
-     * not, so that one agent's silence moves only its own shards.
+     * not, so that one agent's silence moves only its own shards. A link ranks them as its old shard does.
      */
     static List<Agent> ranked(State state, Dataset dataset, Shard shard) {
         List<Agent> agents = new ArrayList<>(state.agents().values());
-        String shardName = dataset.nameOf(shard);
-        Collections.rotate(agents, -shard.number());
+        int home = dataset.slicing().link(shard.number()).from();
+        String shardName = dataset.store().shardName(home);
+        Collections.rotate(agents, -home);
         Map<Integer, List<Agent>> byRank = agents.stream()
                 .collect(Collectors.groupingBy(
                         agent -> (agent.live() ? 0 : 2) + (agent.near().contains(shardName) ? 0 : 1),

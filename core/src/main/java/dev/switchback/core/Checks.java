@@ -68,6 +68,12 @@ final class Checks {
                 !plan.reversibleFor().isNegative() && plan.reversibleFor().compareTo(LONGEST_WINDOW) <= 0,
                 "bad_value",
                 "reversible_for must be between 0 and " + LONGEST_WINDOW.toDays() + " days");
+        Duration patience = plan.detachAfter();
+        require(
+                patience == null || (patience.isPositive() && patience.compareTo(LONGEST_WINDOW) <= 0),
+                "bad_value",
+                "detach_after must be above 0 and at most " + LONGEST_WINDOW.toDays()
+                        + " days; leave it out to never detach unasked");
     }
 
     static void throttle(Throttle throttle) {
@@ -87,7 +93,7 @@ final class Checks {
         return new ProblemException(404, "no_such_" + kind, "there is no " + kind + " named " + name);
     }
 
-    private static void require(boolean holds, String code, String detail) {
+    static void require(boolean holds, String code, String detail) {
         if (!holds) {
             throw new ProblemException(400, code, detail);
         }

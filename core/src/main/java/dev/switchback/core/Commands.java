@@ -86,7 +86,7 @@ final class Commands {
 
     private static Outcome run(Draft draft, Command command, @Nullable Findings findings) {
         return switch (command) {
-            case Command.DefineStore define -> Datasets.defineStore(draft, define.store());
+            case Command.DefineStore define -> Stores.define(draft, define.store());
             case Command.Adopt adopt -> Datasets.adopt(draft, adopt, findings);
             case Command.Release release -> Datasets.release(draft, release.dataset());
             case Command.Start start -> Migrations.start(draft, start, findings);
@@ -100,6 +100,9 @@ final class Commands {
             case Command.Approve approve -> Migrations.approve(draft, approve.migration());
             case Command.Contract contract -> Migrations.contract(draft, contract.migration());
             case Command.RetireRouter retire -> Roll.retire(draft, retire.router());
+            case Command.LeaveOldStore leave -> Migrations.leaveOldStore(draft, leave.migration());
+            case Command.DefineService define -> Services.define(draft, define.service());
+            case Command.RemoveService remove -> Services.remove(draft, remove.service());
         };
     }
 
@@ -120,6 +123,10 @@ final class Commands {
             case Command.Approve approve -> new Label("approve", approve.migration());
             case Command.Contract contract -> new Label("contract", contract.migration());
             case Command.RetireRouter retire -> new Label("retire_router", retire.router());
+            case Command.LeaveOldStore leave -> new Label("leave_old_store", leave.migration());
+            case Command.DefineService define ->
+                new Label("define_service", define.service().name());
+            case Command.RemoveService remove -> new Label("remove_service", remove.service());
         };
     }
 

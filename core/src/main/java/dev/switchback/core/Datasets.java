@@ -1,6 +1,7 @@
 package dev.switchback.core;
 
 import dev.switchback.core.state.Dataset;
+import dev.switchback.core.state.Ending;
 import dev.switchback.core.state.Event;
 import dev.switchback.core.state.Intent;
 import dev.switchback.core.state.Shard;
@@ -15,6 +16,7 @@ import dev.switchback.protocol.orders.DatasetOrders;
 import dev.switchback.protocol.orders.Inspection;
 import dev.switchback.protocol.spec.DatasetSpec;
 import dev.switchback.protocol.spec.Layout;
+import dev.switchback.protocol.spec.Placement;
 import dev.switchback.protocol.spec.Slicing;
 import dev.switchback.protocol.spec.StoreSpec;
 import dev.switchback.protocol.spec.TableSpec;
@@ -26,35 +28,18 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Defining stores, and adopting and releasing datasets. */
+/** Adopting and releasing datasets. */
 final class Datasets {
     private Datasets() {}
-
-    static Outcome defineStore(Draft draft, StoreSpec store) {
-        Checks.store(store);
-        if (store.equals(draft.state().stores().get(store.name()))) {
-            return Commands.alreadySo("store " + store.name() + " is already defined", Epoch.NONE);
-        }
-        for (Dataset dataset : draft.state().datasets().values()) {
-            if (dataset.store().name().equals(store.name())) {
-                throw ProblemException.refused(
-                        "store_in_use",
-                        "store " + store.name() + " has other shards, and dataset " + dataset.name() + " uses it",
-                        "release that dataset first, or give this store another name");
-            }
-        }
-        draft.emit(new Event.StoreDefined(store));
-        return Commands.changed(
-                "store " + store.name() + " has " + store.shards().size() + " shards", Epoch.NONE);
-    }
 
     static Outcome adopt(Draft draft, Command.Adopt adopt, @Nullable Findings findings) {
         DatasetSpec spec = adopt.dataset();
         Checks.datasetName(spec.name());
         if (adopt.store() != null) {
-            defineStore(draft, adopt.store());
+            Stores.define(draft, adopt.store());
         }
         State state = draft.state();
         StoreSpec store = state.stores().get(spec.store());
@@ -75,8 +60,8 @@ final class Datasets {
                     Layout layout = Layout.adopted(LayoutId.addedAt(epoch), spec);
                     List<Route> routes = Collections.nCopies(slicing.bucketsPerShard(), new Route(epoch, layout.id()));
                     List<Shard> shards = IntStream.range(0, store.shards().size())
-                            .mapToObj(number -> new Shard(
-                                    number, new Intent(epoch, routes, null), new Sighting(0, null, routes, Epoch.NONE)))
+                            .mapToObj(number ->
+                                    new Shard(number, new Intent(epoch, routes, null), Sighting.awaited(routes, null)))
                             .toList();
                     draft.emit(new Event.Adopted(new Dataset(
                             spec,
@@ -88,7 +73,9 @@ final class Datasets {
                             new Dataset.Reported(Epoch.NONE, draft.now()),
                             layout,
                             null,
-                            shards)));
+                            shards,
+                            epoch,
+                            null)));
                     return Commands.changed("adopting " + spec.name() + " in store " + store.name(), epoch);
                 });
     }
@@ -106,11 +93,35 @@ final class Datasets {
             return Commands.alreadySo(name + " is already being released", dataset.epoch());
         }
         refuseIfMigrating(dataset);
+        Gates.require(Services.againstRelease(draft.state(), dataset));
         draft.emit(new Event.StageEntered(name, DatasetOrders.Stage.RELEASING));
         return Commands.changed("releasing " + name, draft.raiseAll(name));
     }
 
+    /** The dataset of this name, which must be neither coming nor going. */
+    static Dataset active(State state, String name) {
+        Dataset dataset = state.datasets().get(name);
+        if (dataset == null) {
+            throw Checks.unknown("dataset", name);
+        }
+        if (dataset.stage() != DatasetOrders.Stage.ACTIVE) {
+            throw ProblemException.refused(
+                    "dataset_not_active",
+                    name + " is still being "
+                            + (dataset.stage() == DatasetOrders.Stage.ADOPTING ? "adopted" : "released"),
+                    "run: switchback status");
+        }
+        return dataset;
+    }
+
     static void refuseIfMigrating(Dataset dataset) {
+        if (dataset.ending() != null) {
+            String move = dataset.ending().migration();
+            throw ProblemException.refused(
+                    "migration_running",
+                    "migration " + move + " is still ending on " + dataset.name(),
+                    "run: switchback status " + move);
+        }
         if (dataset.migration() != null) {
             String migration = dataset.migration().name();
             throw ProblemException.refused(
@@ -120,11 +131,13 @@ final class Datasets {
         }
     }
 
-    /** Refuses tables that a dataset of this store has, or is migrating to. */
-    private static void refuseTakenTables(State state, String store, List<TableSpec> wanted) {
+    /** Refuses tables that a dataset of this store has, is migrating to, or is about to drop. */
+    static void refuseTakenTables(State state, String store, List<TableSpec> wanted) {
         Set<String> names = wanted.stream().map(Datasets::identity).collect(Collectors.toSet());
         for (Dataset other : state.datasets().values()) {
-            Optional<TableSpec> taken = Views.layouts(other).stream()
+            Optional<TableSpec> taken = Stream.concat(
+                            Views.layouts(other).stream(),
+                            Stream.ofNullable(other.ending()).map(Ending::dropped))
                     .filter(layout -> layout.store().equals(store))
                     .flatMap(layout -> layout.tables().stream())
                     .filter(table -> names.contains(identity(table)))
@@ -143,13 +156,31 @@ final class Datasets {
             throw ProblemException.refused(
                     "dataset_releasing", spec.name() + " is still being released", "adopt it once that has finished");
         }
-        if (!existing.spec().equals(spec)) {
+        if (!existing.spec().equals(spec) && !describes(spec, existing)) {
             throw ProblemException.refused(
                     "dataset_differs",
                     spec.name() + " is already adopted with another definition",
                     "release it first, or use another name");
         }
-        return Commands.alreadySo(spec.name() + " is already adopted", existing.epoch());
+        return Commands.alreadySo(
+                spec.name() + " is already adopted"
+                        + (spec.store().equals(existing.store().name())
+                                ? ""
+                                : ", and has moved to store " + existing.store().name()),
+                existing.epoch());
+    }
+
+    /** Whether the file is the one that the dataset would be adopted with now, after a move. */
+    private static boolean describes(DatasetSpec spec, Dataset dataset) {
+        Slicing slicing = dataset.slicing();
+        Placement placement =
+                new Placement(slicing.keyColumns().get(slicing.column()), slicing.rule(), slicing.bounds());
+        return spec.store().equals(dataset.store().name())
+                && !spec.store().equals(dataset.spec().store())
+                && spec.tables().equals(dataset.layout().tables())
+                && (spec.placement() == null
+                        ? slicing.shards() == 1
+                        : spec.placement().equals(placement));
     }
 
     /** One spelling for the usual ways to write a table's name. Only the store knows its search path. */

@@ -76,7 +76,9 @@ final class Draft {
     }
 
     Decision finish(Outcome outcome) {
-        if (!state.datasets().equals(before.datasets()) || !state.agents().equals(before.agents())) {
+        if (!state.datasets().equals(before.datasets())
+                || !state.agents().equals(before.agents())
+                || !state.services().equals(before.services())) {
             boolean orders = !Views.orders(state).equals(Views.orders(before));
             boolean routing = !Views.routing(state).equals(Views.routing(before));
             if (orders || routing) {

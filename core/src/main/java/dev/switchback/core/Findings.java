@@ -1,6 +1,7 @@
 package dev.switchback.core;
 
 import dev.switchback.protocol.Problem;
+import dev.switchback.protocol.spec.MoveDesign;
 import dev.switchback.protocol.spec.Slicing;
 import org.jspecify.annotations.Nullable;
 
@@ -8,9 +9,11 @@ import org.jspecify.annotations.Nullable;
  * An agent's answer. It counts only if the state still leads to the same question.
  *
  * @param slicing what it found for a dataset
+ * @param design what it found for a move
  * @param refusal why the dataset or plan will not do
  */
 public record Findings(
         Outcome.Question question,
         @Nullable Slicing slicing,
+        @Nullable MoveDesign design,
         @Nullable Problem refusal) {}

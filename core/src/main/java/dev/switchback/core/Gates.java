@@ -49,7 +49,22 @@ final class Gates {
         return blockers;
     }
 
-    static List<Blocker> cutover(Dataset dataset, Predicate<Shard> concerned) {
+    static List<Blocker> cutover(State state, Dataset dataset, Predicate<Shard> concerned) {
+        List<Blocker> blockers = verified(dataset, concerned);
+        blockers.addAll(newStoreLost(dataset, concerned));
+        blockers.addAll(ShardBlockers.of(
+                dataset,
+                concerned.and(shard -> !shard.unwrappedWriters().isEmpty()),
+                shard -> List.of(Blocker.of(
+                        "unwrapped_writers",
+                        "cutover would fence out plain SQL from " + String.join(", ", shard.unwrappedWriters()),
+                        "stop them, or move them to the routers or the DataSource wrapper"))));
+        blockers.addAll(Services.againstCutover(state, dataset));
+        return blockers;
+    }
+
+    /** The part of cutover's gate that is about the copy. */
+    static List<Blocker> verified(Dataset dataset, Predicate<Shard> concerned) {
         Migration migration = dataset.running();
         String next = migration.orders().paused() ? "run: switchback resume " + migration.name() : WAIT;
         List<Blocker> blockers = health(dataset);
@@ -82,6 +97,7 @@ final class Gates {
                     "run: switchback cutover " + migration.name()));
         }
         blockers.addAll(unreported(dataset, _ -> true));
+        blockers.addAll(newStoreLost(dataset, _ -> true));
         long round = migration.orders().verifyRound();
         if (migration.roundFollowsCutover()) {
             String next = migration.orders().paused() ? "run: switchback resume " + migration.name() : WAIT;
@@ -145,7 +161,19 @@ final class Gates {
                 shard -> shard.mirror(dataset.running().layoutId()).contractBlockers());
     }
 
-    private static List<Blocker> unreported(Dataset dataset, Predicate<Shard> shards) {
+    /** A link's facts are those of its last look at both servers, so they alone would let a dead store pass. */
+    private static List<Blocker> newStoreLost(Dataset dataset, Predicate<Shard> shards) {
+        return ShardBlockers.where(
+                dataset,
+                shards.and(shard -> dataset.moving() && shard.servers().newIsLost()),
+                Blocker.of(
+                        Detaches.MIRROR_UNAVAILABLE,
+                        "the new store is out of reach",
+                        "bring it back, or run: switchback rollback --detach "
+                                + dataset.running().name()));
+    }
+
+    static List<Blocker> unreported(Dataset dataset, Predicate<Shard> shards) {
         return ShardBlockers.of(
                 dataset,
                 shards.and(shard -> !shard.reported()),

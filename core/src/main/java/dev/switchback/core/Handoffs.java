@@ -3,15 +3,19 @@ package dev.switchback.core;
 import dev.switchback.core.state.Dataset;
 import dev.switchback.core.state.EndedMigration;
 import dev.switchback.core.state.Event;
+import dev.switchback.core.state.Intent;
 import dev.switchback.core.state.Migration;
 import dev.switchback.core.state.Shard;
 import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.LayoutId;
+import dev.switchback.protocol.ProblemException;
+import dev.switchback.protocol.Route;
 import dev.switchback.protocol.SliceId;
 import dev.switchback.protocol.operator.Command;
 import dev.switchback.protocol.orders.MigrationOrders;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -33,7 +37,7 @@ final class Handoffs {
             }
             Map<Integer, Set<Integer>> buckets = pick(dataset, wanted - done);
             Predicate<Shard> concerned = shard -> buckets.containsKey(shard.number());
-            Gates.require(Gates.cutover(dataset, concerned));
+            Gates.require(Gates.cutover(draft.state(), dataset, concerned));
             Epoch epoch = draft.raise(
                     dataset.name(),
                     concerned,
@@ -48,22 +52,41 @@ final class Handoffs {
         });
     }
 
-    /** It may overtake an unreported intent: both layouts are in one database, which applies only higher epochs. */
     static Outcome rollback(Draft draft, Command.Rollback command) {
         String name = command.migration();
+        Checks.require(
+                command.detach() || command.all() || !command.oldStoreLostNothing(),
+                "bad_value",
+                "only a detach, or a rollback of all, takes the statement that the old store lost nothing");
         EndedMigration ended = draft.state().ended().get(name);
         if (ended != null && !ended.contracted()) {
-            return Commands.alreadySo(name + " is already rolled back and removed", ended.epoch());
+            Dataset dataset = draft.state().ending(name).orElse(null);
+            if (dataset == null) {
+                return Commands.alreadySo(name + " is already rolled back and removed", ended.epoch());
+            }
+            return command.all() && command.detach()
+                    ? Moves.stopClearing(draft, dataset)
+                    : Commands.alreadySo(name + " is already being removed", dataset.epoch());
         }
         Dataset dataset = Migrations.running(draft.state(), name);
         MigrationOrders orders = dataset.running().orders();
         if (orders.stage() == MigrationOrders.Stage.CONTRACTING) {
             throw Migrations.contracted(name);
         }
+        if (!dataset.moving() && (command.detach() || command.oldStoreLostNothing())) {
+            throw ProblemException.refused(
+                    "not_a_move",
+                    name + " keeps both layouts in one store, so there is none to detach",
+                    "run: switchback rollback " + name);
+        }
+        // The tables in another store are never open to plain SQL before contract.
+        boolean closing = command.closeNewTables() && !orders.closeNewTables() && !dataset.moving();
         Migration flagged = dataset.running()
                 .withRollbackFlags(
-                        orders.closeNewTables() || command.closeNewTables(),
-                        orders.cancelBlockers() || command.cancelBlockers());
+                        orders.closeNewTables() || closing, orders.cancelBlockers() || command.cancelBlockers());
+        if (dataset.moving() && (command.all() || command.detach())) {
+            return Detaches.command(draft, dataset, flagged, command);
+        }
         if (orders.stage() == MigrationOrders.Stage.DISCARDING) {
             return withoutHandoff(draft, dataset, flagged, name + " is already being removed");
         }
@@ -76,7 +99,6 @@ final class Handoffs {
             return Commands.changed("rolling back " + name + ", and removing all that it added", epoch);
         }
         int cutOver = dataset.slicesIntendedFor(flagged.layoutId());
-        boolean closing = command.closeNewTables() && !orders.closeNewTables();
         if (cutOver == 0 && !closing) {
             boolean nothingToCancel = dataset.shards().stream().allMatch(Shard::reported);
             return withoutHandoff(
@@ -89,21 +111,26 @@ final class Handoffs {
         Epoch epoch = draft.raise(
                 dataset.name(),
                 shard -> closing || Shard.count(shard.intent().routes(), flagged.layoutId()) > 0,
-                (shard, next) -> shard.intent()
-                        .handing(
-                                bucket -> closing
-                                        || !shard.intent()
-                                                .routes()
-                                                .get(bucket)
-                                                .authority()
-                                                .equals(old),
-                                old,
-                                next));
+                (shard, next) -> handingBack(dataset, shard, closing, next));
         draft.emit(new Event.MigrationSet(flagged.withHandoff(Migration.Handoff.intended(epoch, false))));
         return Commands.changed(
                 "rolling back " + cutOver + " of " + dataset.slices() + " slices"
                         + (closing ? ", and closing the new tables" : ""),
                 epoch);
+    }
+
+    /**
+     * One database applies only higher epochs, so there a rollback may overtake an unreported intent. Two stores may be
+     * anywhere in the middle of one, and only a readmit starts from any such point.
+     */
+    private static Intent handingBack(Dataset dataset, Shard shard, boolean everySlice, Epoch next) {
+        LayoutId old = dataset.layout().id();
+        List<Route> routes = shard.intent().routes();
+        Intent back = shard.intent()
+                .handing(bucket -> everySlice || !routes.get(bucket).authority().equals(old), old, next);
+        return dataset.moving() && !shard.reported()
+                ? back.admitting(Objects.requireNonNull(shard.seen().facts()).boot(), next)
+                : back;
     }
 
     /** A rollback with nothing to hand back still sets its flags, and ends the report of a declined cutover. */

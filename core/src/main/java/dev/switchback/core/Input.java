@@ -2,9 +2,11 @@ package dev.switchback.core;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.switchback.protocol.Epoch;
+import dev.switchback.protocol.LayoutId;
 import dev.switchback.protocol.operator.CommandRequest;
 import dev.switchback.protocol.orders.ShardReport;
 import dev.switchback.protocol.spec.Plan;
+import dev.switchback.protocol.spec.StoreSpec;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -16,7 +18,10 @@ public sealed interface Input {
     record Operate(CommandRequest request, @Nullable Findings findings) implements Input {}
 
     /** Asks what must be inspected to preview this plan. */
-    record Preview(Plan plan) implements Input {}
+    record Preview(Plan plan, @Nullable StoreSpec store) implements Input {}
+
+    /** This layout's store has been out of reach for as long as its plan allows. */
+    record Detach(String dataset, LayoutId layout) implements Input {}
 
     /** What agents saw, in any order, and the agents that have fallen silent or spoken again. */
     record Observe(List<ShardReport> reports, Map<String, Boolean> live) implements Input {}

@@ -9,12 +9,14 @@ import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.LayoutId;
 import dev.switchback.protocol.ProblemException;
 import dev.switchback.protocol.operator.Command;
-import dev.switchback.protocol.orders.DatasetOrders;
 import dev.switchback.protocol.orders.Inspection;
 import dev.switchback.protocol.orders.MigrationOrders;
+import dev.switchback.protocol.orders.MoveOrders;
 import dev.switchback.protocol.orders.Throttle;
 import dev.switchback.protocol.spec.Layout;
 import dev.switchback.protocol.spec.Plan;
+import dev.switchback.protocol.spec.StoreSpec;
+import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.Optional;
@@ -25,7 +27,11 @@ import org.jspecify.annotations.Nullable;
 final class Migrations {
     private Migrations() {}
 
-    static Outcome preview(State state, Plan plan) {
+    /** The draft is one to throw away. */
+    static Outcome preview(Draft draft, Input.Preview preview) {
+        Plan plan = preview.plan();
+        defineStore(draft, plan, preview.store());
+        State state = draft.state();
         if (alreadyStarted(state, plan).isPresent()) {
             throw ProblemException.refused(
                     "already_started",
@@ -39,30 +45,54 @@ final class Migrations {
         Plan plan = start.plan();
         Checks.throttle(start.throttle());
         Optional<Dataset> started = alreadyStarted(draft.state(), plan);
+        defineStore(draft, plan, start.store());
+        if (draft.state()
+                .migrating(plan.migration())
+                .filter(dataset -> dataset.isIn(MigrationOrders.Stage.DETACHED))
+                .isPresent()) {
+            return Detaches.reattach(draft, draft.state().dataset(plan.dataset()), start);
+        }
         if (started.isPresent()) {
             return Commands.alreadySo(
                     plan.migration() + " has already been started",
                     started.get().epoch());
         }
-        return Commands.onceAnswered(question(draft.state(), plan), findings, _ -> {
-            Epoch epoch = draft.raiseAll(plan.dataset());
-            Layout layout = draft.state().dataset(plan.dataset()).layout().successor(LayoutId.addedAt(epoch), plan);
-            MigrationOrders orders = new MigrationOrders(
-                    plan,
-                    layout,
-                    MigrationOrders.Stage.MIRRORING,
-                    start.paused(),
-                    start.throttle(),
-                    1,
-                    null,
-                    false,
-                    false,
-                    null);
-            draft.emit(new Event.MigrationSet(new Migration(orders, null, null)));
+        Outcome.InspectPlan question = question(draft.state(), plan);
+        return Commands.onceAnswered(question, findings, found -> {
+            StoreSpec target = question.inspection().target();
+            MoveOrders move = null;
+            if (target != null) {
+                if (found.design() == null) {
+                    throw ProblemException.refused(
+                            "no_design", "the agent that inspected the plan does not know moves", "upgrade the agents");
+                }
+                move = new MoveOrders(target, found.design(), false);
+                Moves.split(draft, draft.state().dataset(plan.dataset()), found.design());
+            }
             return Commands.changed(
                     "starting " + plan.migration() + " on " + plan.dataset() + (start.paused() ? ", paused" : ""),
-                    epoch);
+                    begin(draft, start, move));
         });
+    }
+
+    /** Raises every slice, and adds the plan's layout under that epoch. */
+    static Epoch begin(Draft draft, Command.Start start, @Nullable MoveOrders move) {
+        Plan plan = start.plan();
+        Epoch epoch = draft.raiseAll(plan.dataset());
+        Layout layout = draft.state().dataset(plan.dataset()).layout().successor(LayoutId.addedAt(epoch), plan);
+        MigrationOrders orders = new MigrationOrders(
+                plan,
+                layout,
+                MigrationOrders.Stage.MIRRORING,
+                start.paused(),
+                start.throttle(),
+                1,
+                null,
+                false,
+                false,
+                move);
+        draft.emit(new Event.MigrationSet(new Migration(orders, null, null, null)));
+        return epoch;
     }
 
     static Outcome pause(Draft draft, String name, boolean paused) {
@@ -99,7 +129,7 @@ final class Migrations {
 
     /** Allowed while contracting too, because a store drops nothing if its verdict has just gone void. */
     static Outcome verify(Draft draft, String name, MigrationOrders.@Nullable RepairSource repair) {
-        Dataset dataset = notDiscarding(running(draft.state(), name));
+        Dataset dataset = attached(running(draft.state(), name));
         Migration next = dataset.running().withNextRound(repair);
         String mending =
                 repair == null ? "" : "repairing from the " + repair.name().toLowerCase(Locale.ROOT) + " layout, then ";
@@ -133,13 +163,28 @@ final class Migrations {
         });
     }
 
+    static Outcome leaveOldStore(Draft draft, String name) {
+        EndedMigration ended = draft.state().ended().get(name);
+        if (ended == null || !ended.contracted()) {
+            throw ProblemException.refused(
+                    "not_clearing",
+                    name + " is not clearing store "
+                            + running(draft.state(), name).store().name() + ", which a move does last in its contract",
+                    "run: switchback status " + name);
+        }
+        return draft.state()
+                .ending(name)
+                .map(dataset -> Moves.stopClearing(draft, dataset))
+                .orElseGet(() -> Commands.alreadySo(name + " is already contracted", ended.epoch()));
+    }
+
     /** Takes a step towards contract, which is already so once contract has been committed. */
     static Outcome beforeContract(State state, String name, Function<Dataset, Outcome> step) {
         EndedMigration ended = state.ended().get(name);
         if (ended != null && ended.contracted()) {
             return Commands.alreadySo(name + " is already contracted", ended.epoch());
         }
-        Dataset dataset = notDiscarding(running(state, name));
+        Dataset dataset = attached(running(state, name));
         return dataset.running().orders().stage() == MigrationOrders.Stage.CONTRACTING
                 ? Commands.alreadySo(name + " is already being contracted", dataset.epoch())
                 : step.apply(dataset);
@@ -164,8 +209,25 @@ final class Migrations {
                 "to change the layout again, start a new migration");
     }
 
+    private static void defineStore(Draft draft, Plan plan, @Nullable StoreSpec store) {
+        if (store != null) {
+            Checks.require(
+                    store.name().equals(plan.store()),
+                    "bad_store",
+                    "the plan moves to " + plan.store() + ", and defines " + store.name());
+            Stores.define(draft, store);
+        }
+    }
+
+    private static Dataset attached(Dataset dataset) {
+        if (notDiscarding(dataset).isIn(MigrationOrders.Stage.DETACHED)) {
+            Gates.require(List.of(Detaches.blocker(dataset)));
+        }
+        return dataset;
+    }
+
     private static Dataset notDiscarding(Dataset dataset) {
-        if (dataset.running().orders().stage() == MigrationOrders.Stage.DISCARDING) {
+        if (dataset.running().removing()) {
             throw ProblemException.refused(
                     "rolling_back",
                     dataset.running().name() + " is being rolled back and removed",
@@ -205,28 +267,13 @@ final class Migrations {
         return holder.map(same -> state.dataset(same.dataset()));
     }
 
-    private static Outcome.Question question(State state, Plan plan) {
-        Dataset dataset = state.datasets().get(plan.dataset());
-        if (dataset == null) {
-            throw Checks.unknown("dataset", plan.dataset());
-        }
-        if (dataset.stage() != DatasetOrders.Stage.ACTIVE) {
-            throw ProblemException.refused(
-                    "dataset_not_active",
-                    dataset.name() + " is still being "
-                            + (dataset.stage() == DatasetOrders.Stage.ADOPTING ? "adopted" : "released"),
-                    "run: switchback status");
-        }
+    private static Outcome.InspectPlan question(State state, Plan plan) {
+        Dataset dataset = Datasets.active(state, plan.dataset());
         Datasets.refuseIfMigrating(dataset);
-        if (!plan.store().equals(dataset.store().name())) {
-            throw ProblemException.refused(
-                    "move_not_supported",
-                    "the plan moves " + dataset.name() + " from store "
-                            + dataset.store().name() + " to " + plan.store() + ", which is not supported yet",
-                    "keep the new layout in " + dataset.store().name());
-        }
+        // A move that is still ending holds its name, on whichever dataset.
+        state.ending(plan.migration()).ifPresent(Datasets::refuseIfMigrating);
         Gates.require(Gates.health(dataset));
-        return new Outcome.InspectPlan(
-                new Inspection.OfPlan(dataset.store(), dataset.slicing(), dataset.layout(), plan, null));
+        return new Outcome.InspectPlan(new Inspection.OfPlan(
+                dataset.store(), dataset.slicing(), dataset.layout(), plan, Moves.target(state, dataset, plan)));
     }
 }

@@ -39,6 +39,9 @@ final class Milestones {
             draft.emit(new Event.StageEntered(dataset.name(), DatasetOrders.Stage.ACTIVE));
             note(draft, dataset, "adopted", dataset.name(), "every shard is fenced");
         }
+        if (dataset.ending() != null) {
+            Moves.finishIfCleared(draft, dataset, dataset.ending());
+        }
         Migration migration = dataset.migration();
         if (migration == null) {
             return;
@@ -51,18 +54,37 @@ final class Milestones {
                     stopCancelling(draft, draft.state().dataset(dataset.name()).running());
                 }
             }
+            case DETACHED -> {
+                noteDetach(draft, before, dataset);
+                if (reported) {
+                    stopCancelling(draft, migration);
+                }
+                Moves.endIfAlone(draft, draft.state().dataset(dataset.name()));
+            }
             case CONTRACTING -> {
-                if (dataset.shards().stream().allMatch(shard -> shard.holdsOnly(migration.layoutId()))) {
+                if (dataset.moving()) {
+                    Moves.endIfAlone(draft, dataset);
+                } else if (dataset.shards().stream().allMatch(shard -> shard.holdsOnly(migration.layoutId()))) {
                     end(draft, dataset, true);
                 }
             }
-            case DISCARDING, DETACHED -> {
+            case DISCARDING -> {
                 // A shard that has lost our schema has no mirror either, and must not bar the way to a release.
                 if (dataset.shards().stream()
                         .allMatch(shard -> shard.holdsOnly(dataset.layout().id()) || shard.released())) {
                     end(draft, dataset, false);
                 }
             }
+        }
+    }
+
+    private static void noteDetach(Draft draft, Dataset before, Dataset dataset) {
+        String name = dataset.running().name();
+        if (Detaches.isDetached(dataset) && !Detaches.isDetached(before)) {
+            note(draft, dataset, "detached", name, Detaches.oneCopy(dataset));
+        }
+        if (Detaches.gate(before).isEmpty()) {
+            Detaches.gate(dataset).forEach(blocker -> note(draft, dataset, blocker.code(), name, blocker.message()));
         }
     }
 
@@ -116,15 +138,19 @@ final class Milestones {
     private static void end(Draft draft, Dataset dataset, boolean contracted) {
         MigrationOrders orders = dataset.running().orders();
         Layout remaining = contracted ? orders.layout() : dataset.layout();
-        draft.emit(new Event.MigrationEnded(
-                new EndedMigration(orders.plan(), contracted, dataset.epoch(), dataset.slices(), orders.throttle()),
-                remaining));
+        EndedMigration ended =
+                new EndedMigration(orders.plan(), contracted, dataset.epoch(), dataset.slices(), orders.throttle());
+        draft.emit(new Event.MigrationEnded(ended, remaining));
+        noteEnd(draft, draft.state().dataset(dataset.name()), ended);
+    }
+
+    static void noteEnd(Draft draft, Dataset dataset, EndedMigration ended) {
         note(
                 draft,
                 dataset,
-                contracted ? "contracted" : "rolled_back",
-                orders.plan().migration(),
-                "only layout " + remaining.name() + " remains");
+                ended.contracted() ? "contracted" : "rolled_back",
+                ended.plan().migration(),
+                "only layout " + dataset.layout().name() + " remains");
     }
 
     private static void note(Draft draft, Dataset dataset, String action, String subject, String detail) {

@@ -2,6 +2,8 @@ package dev.switchback.core;
 
 import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.orders.ShardProgress;
+import dev.switchback.protocol.orders.ShardReport;
+import java.time.Duration;
 import java.util.Optional;
 
 /** The figures that agents last sent, which a controller holds in memory only. */
@@ -13,6 +15,21 @@ public interface Progress {
      *
      * @param ordersEpoch the epoch of the orders that the agent held
      * @param recent false once the shard's reports have stopped
+     * @param lasted how long unbroken reports have had this reach, and have waited for the same kind of thing
      */
-    record Heard(Epoch ordersEpoch, ShardProgress figures, boolean recent) {}
+    record Heard(Epoch ordersEpoch, ShardProgress figures, boolean recent, Reach reach, Duration lasted) {}
+
+    /** Which servers answered the agent. */
+    enum Reach {
+        ALL,
+        OLD_ONLY,
+        NONE;
+
+        public static Reach of(ShardReport report) {
+            if (report.facts() != null || report.released()) {
+                return ALL;
+            }
+            return report.oldBoot() == null ? NONE : OLD_ONLY;
+        }
+    }
 }

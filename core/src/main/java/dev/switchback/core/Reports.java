@@ -8,7 +8,6 @@ import dev.switchback.core.state.Shard;
 import dev.switchback.core.state.Sighting;
 import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.Route;
-import dev.switchback.protocol.orders.DatasetOrders;
 import dev.switchback.protocol.orders.MigrationOrders;
 import dev.switchback.protocol.orders.ShardFacts;
 import dev.switchback.protocol.orders.ShardReport;
@@ -17,8 +16,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Turns agents' looks, which may come late, twice or out of order, into what the log knows of each store. */
@@ -47,65 +46,20 @@ final class Reports {
         for (ShardReport report : reports) {
             if (report.shard() < 0
                     || report.shard() >= dataset.shards().size()
-                    || dataset.adoptedAt().isAfter(report.ordersEpoch())) {
+                    || dataset.reportsCountFrom().isAfter(report.ordersEpoch())) {
                 continue;
             }
             Shard known = dataset.shards().get(report.shard());
             Shard shard = new Shard(known.number(), known.intent(), changed.getOrDefault(known.number(), known.seen()));
-            Sighting next = shard.aheadOfLog() ? shard.seen() : sighting(dataset, shard, report);
-            if (!next.equals(shard.seen())) {
-                changed.put(shard.number(), next);
-            }
+            changed.put(shard.number(), Looks.after(dataset, shard, report));
         }
+        changed.entrySet()
+                .removeIf(entry -> entry.getValue()
+                        .equals(dataset.shards().get(entry.getKey()).seen()));
         return changed;
     }
 
-    private static Sighting sighting(Dataset dataset, Shard shard, ShardReport report) {
-        Sighting seen = shard.seen();
-        ShardFacts facts = report.facts();
-        if (facts == null) {
-            boolean gone = report.released()
-                    && dataset.stage() != DatasetOrders.Stage.ADOPTING
-                    && report.ordersEpoch().equals(shard.intent().epoch());
-            return gone ? new Sighting(seen.look(), seen.facts(), seen.routes(), report.ordersEpoch()) : seen;
-        }
-        if (facts.epoch().isAfter(shard.intent().epoch())) {
-            return new Sighting(report.look(), facts, seen.routes(), Epoch.NONE);
-        }
-        boolean same = facts.equals(seen.facts()) && seen.releasedAt().equals(Epoch.NONE);
-        boolean releaseDone = dataset.stage() == DatasetOrders.Stage.RELEASING && shard.released();
-        if (same || releaseDone || facts.routes().size() != seen.routes().size() || isLate(shard, report, facts)) {
-            return seen;
-        }
-        List<Route> routes = IntStream.range(0, seen.routes().size())
-                .mapToObj(bucket ->
-                        later(seen.routes().get(bucket), facts.routes().get(bucket)))
-                .toList();
-        return new Sighting(report.look(), facts, routes, Epoch.NONE);
-    }
-
-    /** Of two routes at one epoch, the reported one is right. */
-    private static Route later(Route published, Route reported) {
-        return published.epoch().isAfter(reported.epoch()) ? published : reported;
-    }
-
-    private static boolean isLate(Shard shard, ShardReport report, ShardFacts facts) {
-        ShardFacts known = shard.seen().facts();
-        if (known == null) {
-            return false;
-        }
-        if (known.boot().equals(facts.boot())) {
-            return facts.epoch().equals(known.epoch())
-                    ? report.look() < shard.seen().look()
-                    : known.epoch().isAfter(facts.epoch());
-        }
-        // Boots have no order of their own. But a look made under the last readmit's orders began after that boot
-        // did, so any other boot that it saw is a later one.
-        Intent.Readmit readmit = shard.intent().readmit();
-        return facts.admitted() || (readmit != null && readmit.epoch().isAfter(report.ordersEpoch()));
-    }
-
-    /** A store may decline a cutover, and then holds the intent's epoch with the old authority. Its word is final. */
+    /** A store may decline a cutover, also in a readmit, and then holds the intent's epoch with the old authority. Its word is final. */
     private static void acceptDeclines(Draft draft, Dataset dataset) {
         Migration migration = dataset.migration();
         if (migration == null
@@ -117,10 +71,7 @@ final class Reports {
         List<String> decliners = new ArrayList<>();
         for (Shard shard : dataset.shards()) {
             Intent intent = shard.intent();
-            List<Route> held = IntStream.range(0, intent.routes().size())
-                    .mapToObj(bucket -> later(
-                            intent.routes().get(bucket), shard.seen().routes().get(bucket)))
-                    .toList();
+            List<Route> held = Looks.later(intent.routes(), shard.seen().routes());
             if (!held.equals(intent.routes())) {
                 intents.put(shard.number(), new Intent(intent.epoch(), held, intent.readmit()));
                 decliners.add(dataset.nameOf(shard));
@@ -143,22 +94,37 @@ final class Reports {
     }
 
     private static void readmit(Draft draft, Dataset dataset) {
-        List<String> restarted = dataset.shards().stream()
-                .filter(Reports::needsReadmit)
-                .map(dataset::nameOf)
-                .toList();
-        if (!restarted.isEmpty()) {
+        Predicate<Shard> needy = shard -> needsReadmit(shard) && (!dataset.moving() || mayBeReadmitted(dataset, shard));
+        List<String> names =
+                dataset.shards().stream().filter(needy).map(dataset::nameOf).toList();
+        if (!names.isEmpty()) {
+            boolean attaching = dataset.isIn(MigrationOrders.Stage.MIRRORING)
+                    && dataset.moving()
+                    && dataset.shards().stream()
+                            .filter(needy)
+                            .allMatch(link -> link.intent().epoch().equals(dataset.reportsCountFrom()));
             Epoch epoch = draft.raise(
                     dataset.name(),
-                    Reports::needsReadmit,
-                    (shard, next) -> new Intent(
-                            next,
-                            shard.intent().raised(next).routes(),
-                            new Intent.Readmit(
-                                    Objects.requireNonNull(shard.seen().facts()).boot(), next)));
+                    needy,
+                    (shard, next) -> shard.intent()
+                            .admitting(
+                                    Objects.requireNonNull(shard.seen().facts()).boot(), next));
             draft.audit(
-                    Draft.CONTROLLER, "readmit", dataset.name(), epoch, ShardBlockers.names(restarted) + " restarted");
+                    Draft.CONTROLLER,
+                    attaching ? "attach" : "readmit",
+                    dataset.name(),
+                    epoch,
+                    ShardBlockers.names(names) + (attaching ? " built" : " restarted"));
         }
+    }
+
+    /** Until a link has reported a detach, only the other server can tell whether the old one's disk is old. */
+    private static boolean mayBeReadmitted(Dataset dataset, Shard link) {
+        return dataset.isIn(MigrationOrders.Stage.DETACHED)
+                ? Detaches.isDetached(dataset, link)
+                : !ShardFacts.newBootOf(
+                                Objects.requireNonNull(link.seen().facts()).boot())
+                        .isEmpty();
     }
 
     private static boolean needsReadmit(Shard shard) {

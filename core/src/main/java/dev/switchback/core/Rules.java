@@ -18,7 +18,8 @@ public final class Rules {
                 case Input.Operate operate -> {
                     return Commands.decide(state, operate, now);
                 }
-                case Input.Preview preview -> outcome = Migrations.preview(state, preview.plan());
+                case Input.Preview preview -> outcome = Migrations.preview(new Draft(state, now), preview);
+                case Input.Detach due -> Detaches.unasked(draft, due);
                 case Input.Observe observe -> {
                     Agents.mark(draft, observe.live());
                     Reports.take(draft, observe.reports());

@@ -32,6 +32,9 @@ final class Standing {
 
     Phase phase() {
         Migration.Handoff handoff = migration.handoff();
+        if (isDetached() && Detaches.isDetached(dataset)) {
+            return Phase.DETACHED;
+        }
         if (orders.stage() != MigrationOrders.Stage.MIRRORING) {
             return orders.stage() == MigrationOrders.Stage.CONTRACTING ? Phase.CONTRACT : Phase.ROLLBACK;
         }
@@ -49,7 +52,7 @@ final class Standing {
             return Phase.BACKFILL;
         }
         return mirrors().noneMatch(this::verifying)
-                        && Gates.cutover(dataset, _ -> true).isEmpty()
+                        && Gates.verified(dataset, _ -> true).isEmpty()
                 ? Phase.VERIFIED
                 : Phase.VERIFY;
     }
@@ -61,17 +64,20 @@ final class Standing {
             return switch (orders.stage()) {
                 case MIRRORING -> !shard.reported() || (!orders.paused() && (!mirror.built() || verifying(mirror)));
                 case CONTRACTING ->
-                    !shard.holdsOnly(migration.layoutId())
+                    !(dataset.moving() ? shard.alone() : shard.holdsOnly(migration.layoutId()))
                             && (mirror.faults().isEmpty() || (!orders.paused() && verifying(mirror)));
-                case DISCARDING, DETACHED -> true;
+                case DISCARDING, DETACHED -> migration.removing() || !shard.reported();
             };
         });
     }
 
     /** What refuses the next step: cutover until every slice is cut over, and then contract. */
     List<Blocker> blockers(State state, Instant now) {
-        if (orders.stage() == MigrationOrders.Stage.DISCARDING) {
+        if (migration.removing()) {
             return List.of();
+        }
+        if (isDetached()) {
+            return phase() == Phase.DETACHED ? List.of(Detaches.blocker(dataset)) : List.of();
         }
         List<Blocker> blockers = new ArrayList<>(Gates.faults(dataset, _ -> true));
         Migration.Handoff handoff = migration.handoff();
@@ -89,6 +95,7 @@ final class Standing {
             List<Blocker> gate = cutOver == dataset.slices()
                     ? Gates.contract(state, dataset, now)
                     : Gates.cutover(
+                            state,
                             dataset,
                             shard -> Shard.count(
                                             shard.intent().routes(),
@@ -99,8 +106,30 @@ final class Standing {
         return blockers;
     }
 
+    List<String> unwrappedWriters() {
+        return dataset.shards().stream()
+                .flatMap(shard -> shard.unwrappedWriters().stream())
+                .distinct()
+                .sorted()
+                .toList();
+    }
+
+    /** The writes that are outside the promise of two copies. */
+    List<String> notes() {
+        if (migration.detach() != null) {
+            return isDetached() ? List.of(Detaches.oneCopy(dataset)) : List.of();
+        }
+        return unwrappedWriters().isEmpty()
+                ? List.of()
+                : List.of("unwrapped SQL from " + ShardBlockers.names(unwrappedWriters())
+                        + " is acknowledged before store " + migration.plan().store() + " has the write");
+    }
+
     @Nullable
     String nextCommand(boolean busy) {
+        if (isDetached()) {
+            return busy ? null : "switchback start FILE";
+        }
         String verb = busy ? null : nextVerb();
         return verb == null ? null : "switchback " + verb + " " + migration.name();
     }
@@ -124,6 +153,10 @@ final class Standing {
             return "verify";
         }
         return migration.approved() ? "contract" : "approve";
+    }
+
+    private boolean isDetached() {
+        return migration.detach() != null && !migration.removing();
     }
 
     private boolean verifying(MirrorFacts mirror) {

@@ -9,14 +9,17 @@ import dev.switchback.core.state.State;
 import dev.switchback.protocol.Blocker;
 import dev.switchback.protocol.operator.ClusterStatus;
 import dev.switchback.protocol.operator.MigrationStatus;
+import dev.switchback.protocol.operator.MigrationStatus.Phase;
 import dev.switchback.protocol.orders.DatasetOrders;
 import dev.switchback.protocol.orders.ShardProgress;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +28,11 @@ import org.jspecify.annotations.Nullable;
 public final class Statuses {
     /** A router that is calling in confirms within milliseconds, so one that has not after this long is silent. */
     private static final Duration CONFIRM_WAIT = Duration.ofSeconds(3);
+
+    /** Longer than a server takes to restart, so that a short outage does not end a wait. */
+    private static final Duration OUTAGE_WAIT = Duration.ofSeconds(15);
+
+    private static final Duration COMMAND_WAIT = Duration.ofSeconds(5);
 
     private final State state;
     private final Progress progress;
@@ -49,7 +57,8 @@ public final class Statuses {
                 state.routers().entrySet().stream()
                         .map(entry -> router(entry.getKey(), entry.getValue()))
                         .toList(),
-                agents());
+                agents(),
+                List.copyOf(state.services().values()));
     }
 
     /** Fails with a 404 for an unknown name. */
@@ -68,7 +77,7 @@ public final class Statuses {
                 dataset.stage(),
                 dataset.layout().name(),
                 dataset.epoch(),
-                dataset.shards().size(),
+                dataset.store().shards().size(),
                 blockers.isEmpty() && (unreported || awaitsRouters(dataset)),
                 blockers);
     }
@@ -78,9 +87,18 @@ public final class Statuses {
         Work work = new Work(dataset, progress);
         Standing standing = new Standing(dataset);
         Set<Blocker> blockers = new LinkedHashSet<>(work.halts());
+        String next = null;
+        if (blockers.isEmpty() && dataset.moving()) {
+            Optional<Work.Stall> stall = stall(migration.name(), work);
+            stall.ifPresent(found -> blockers.addAll(found.blockers()));
+            next = stall.map(Work.Stall::next).orElse(null);
+        }
         boolean busy = blockers.isEmpty() && (standing.storesAtWork() || awaitsRouters(dataset));
-        String next = blockers.isEmpty() ? standing.nextCommand(busy) : null;
-        blockers.addAll(standing.blockers(state, now));
+        next = blockers.isEmpty() ? standing.nextCommand(busy) : next;
+        List<String> halts = blockers.stream().map(Blocker::code).toList();
+        standing.blockers(state, now).stream()
+                .filter(blocker -> !halts.contains(blocker.code()))
+                .forEach(blockers::add);
         return new MigrationStatus(
                 migration.name(),
                 dataset.name(),
@@ -103,21 +121,31 @@ public final class Statuses {
                 migration.windowEnd(),
                 List.copyOf(blockers),
                 work.waiting(),
-                next);
+                next,
+                standing.unwrappedWriters(),
+                standing.notes());
     }
 
+    /** A move that has ended stays in its last phase until its shards have finished with the other store. */
     private MigrationStatus ended(EndedMigration ended) {
+        String name = ended.plan().migration();
+        Optional<Work> ending = state.ending(name).map(dataset -> new Work(dataset, progress));
+        Optional<Work.Stall> stall = ending.flatMap(work -> stall(name, work));
+        List<Blocker> blockers = new ArrayList<>(ending.map(Work::halts).orElse(List.of()));
+        stall.ifPresent(found -> blockers.addAll(found.blockers()));
+        Phase last = ended.contracted() ? Phase.CONTRACT : Phase.ROLLBACK;
+        Phase done = ended.contracted() ? Phase.CONTRACTED : Phase.ROLLED_BACK;
         Dataset dataset = state.datasets().get(ended.plan().dataset());
         boolean latest = dataset != null && dataset.epoch().equals(ended.epoch());
         int confirming = dataset != null && latest
                 ? Roll.confirming(state, dataset)
                 : state.routers().size();
         return new MigrationStatus(
-                ended.plan().migration(),
+                name,
                 ended.plan().dataset(),
-                ended.contracted() ? MigrationStatus.Phase.CONTRACTED : MigrationStatus.Phase.ROLLED_BACK,
+                ending.isPresent() ? last : done,
                 ended.epoch(),
-                dataset != null && latest && awaitsRouters(dataset),
+                ending.isPresent() ? blockers.isEmpty() : dataset != null && latest && awaitsRouters(dataset),
                 false,
                 0,
                 0,
@@ -130,9 +158,19 @@ public final class Statuses {
                 confirming,
                 ended.throttle(),
                 null,
+                blockers,
+                ending.map(Work::waiting).orElse(List.of()),
+                stall.map(Work.Stall::next).orElse(null),
                 List.of(),
-                List.of(),
-                null);
+                List.of());
+    }
+
+    /** A store may have come back just before a command, and the agents must have the time to notice. */
+    private Optional<Work.Stall> stall(String migration, Work work) {
+        boolean justChanged = state.audit().changes().reversed().stream()
+                .takeWhile(entry -> now.isBefore(entry.at().plus(COMMAND_WAIT)))
+                .anyMatch(entry -> entry.subject().equals(migration));
+        return work.heldDetach().or(() -> justChanged ? Optional.empty() : work.outage(OUTAGE_WAIT));
     }
 
     private boolean awaitsRouters(Dataset dataset) {
@@ -150,13 +188,12 @@ public final class Statuses {
 
     private List<ClusterStatus.AgentStatus> agents() {
         Map<String, Set<String>> shards = new HashMap<>();
-        for (DatasetOrders dataset : Views.orders(state).datasets()) {
-            for (int shard = 0; shard < dataset.shards().size(); shard++) {
-                String agent = dataset.shards().get(shard).agent();
-                if (agent != null) {
-                    shards.computeIfAbsent(agent, _ -> new LinkedHashSet<>())
-                            .add(dataset.store().shardName(shard));
-                }
+        for (Dataset dataset : state.datasets().values()) {
+            for (Shard shard : dataset.shards()) {
+                Agents.ranked(state, dataset, shard).stream()
+                        .findFirst()
+                        .ifPresent(agent -> shards.computeIfAbsent(agent.name(), _ -> new LinkedHashSet<>())
+                                .add(dataset.nameOf(shard)));
             }
         }
         return state.agents().values().stream()

@@ -4,7 +4,6 @@ import dev.switchback.core.state.Agent;
 import dev.switchback.core.state.Dataset;
 import dev.switchback.core.state.Intent;
 import dev.switchback.core.state.State;
-import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.orders.DatasetOrders;
 import dev.switchback.protocol.orders.Orders;
 import dev.switchback.protocol.orders.ShardOrders;
@@ -34,7 +33,7 @@ public final class Views {
     public static RoutingTable routing(State state) {
         Map<String, DatasetRoutes> datasets = new TreeMap<>();
         routed(state).forEach(dataset -> datasets.put(dataset.name(), routes(state, dataset)));
-        return new RoutingTable(state.revisions().routing(), datasets, Map.of());
+        return new RoutingTable(state.revisions().routing(), datasets, state.services());
     }
 
     static Stream<Dataset> routed(State state) {
@@ -57,7 +56,7 @@ public final class Views {
                             intent.epoch(),
                             intent.routes(),
                             intent.readmit() == null ? null : intent.readmit().boot(),
-                            false);
+                            intent.readmit() != null && intent.readmit().epoch().equals(intent.epoch()));
                 })
                 .toList();
         return new DatasetOrders(
@@ -68,8 +67,8 @@ public final class Views {
                 dataset.layout(),
                 dataset.migration() == null ? null : dataset.migration().orders(),
                 shards,
-                Epoch.NONE,
-                null);
+                dataset.shapedAt(),
+                dataset.ending() == null ? null : dataset.ending().leftovers());
     }
 
     private static DatasetRoutes routes(State state, Dataset dataset) {
@@ -77,7 +76,7 @@ public final class Views {
                 dataset.reported().epoch(),
                 dataset.slicing(),
                 layouts(dataset).stream()
-                        .map(layout -> new DatasetRoutes.LayoutName(layout.id(), layout.name(), "main"))
+                        .map(layout -> new DatasetRoutes.LayoutName(layout.id(), layout.name(), layout.store()))
                         .toList(),
                 dataset.shards().stream()
                         .map(shard -> new DatasetRoutes.ShardRoutes(
@@ -87,6 +86,6 @@ public final class Views {
                                         .toList(),
                                 shard.seen().routes()))
                         .toList(),
-                Epoch.NONE);
+                dataset.shapedAt());
     }
 }

@@ -4,7 +4,9 @@ import dev.switchback.core.state.Dataset;
 import dev.switchback.core.state.Migration;
 import dev.switchback.core.state.Shard;
 import dev.switchback.protocol.Blocker;
+import dev.switchback.protocol.orders.MigrationOrders;
 import dev.switchback.protocol.orders.ShardProgress;
+import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -18,6 +20,9 @@ final class Work {
 
     private final Dataset dataset;
     private final Progress progress;
+
+    /** Why a move can get no further unaided, and the command that leads on, if there is one. */
+    record Stall(List<Blocker> blockers, @Nullable String next) {}
 
     Work(Dataset dataset, Progress progress) {
         this.dataset = dataset;
@@ -38,6 +43,43 @@ final class Work {
                         .stream()
                         .toList()));
         return halts;
+    }
+
+    /** A committed detach that some old server will not apply, because it has restarted. */
+    Optional<Stall> heldDetach() {
+        List<Blocker> held = dataset.isIn(MigrationOrders.Stage.DETACHED) ? Detaches.gate(dataset) : List.of();
+        return held.isEmpty()
+                ? Optional.empty()
+                : Optional.of(new Stall(held, Detaches.commandWithStatement(dataset.running())));
+    }
+
+    /** The other store of a move has been unavailable for this long, and no policy will do without it. */
+    Optional<Stall> outage(Duration limit) {
+        if (Detaches.policy(dataset).isPresent() && newStoreLostFor(Duration.ZERO)) {
+            return Optional.empty();
+        }
+        List<Blocker> found = ShardBlockers.of(
+                dataset,
+                _ -> true,
+                shard -> outage(shard, limit).map(heard -> heard.figures().waiting()).stream()
+                        .toList());
+        if (found.isEmpty()) {
+            return Optional.empty();
+        }
+        String next = commandWithoutOtherStore();
+        String advice = "bring that store back" + (next == null ? "" : ", or do without it: " + next);
+        return Optional.of(new Stall(
+                found.stream()
+                        .map(blocker -> Blocker.of(Detaches.MIRROR_UNAVAILABLE, blocker.message(), advice))
+                        .toList(),
+                next));
+    }
+
+    /** Whether some link has, for this long, reached its old server and not its new one. */
+    boolean newStoreLostFor(Duration limit) {
+        return dataset.shards().stream()
+                .flatMap(link -> outage(link, limit).stream())
+                .anyMatch(heard -> heard.reach() == Progress.Reach.OLD_ONLY);
     }
 
     List<String> waiting() {
@@ -75,6 +117,33 @@ final class Work {
                 .orElse(null);
     }
 
+    private Optional<Progress.Heard> outage(Shard shard, Duration limit) {
+        return heard(shard)
+                .filter(heard -> heard.recent()
+                        && heard.lasted().compareTo(limit) >= 0
+                        && !dataset.reportsCountFrom().isAfter(heard.ordersEpoch()))
+                .filter(heard -> {
+                    Blocker waiting = heard.figures().waiting();
+                    // A shard that answers, and yet cannot reach a store, is speaking of the one that it is to clear.
+                    return waiting != null
+                            && (waiting.code().equals(Detaches.MIRROR_UNAVAILABLE)
+                                    || (dataset.ending() != null
+                                            && heard.reach() == Progress.Reach.ALL
+                                            && waiting.code().equals("store_unreachable")));
+                });
+    }
+
+    private @Nullable String commandWithoutOtherStore() {
+        if (dataset.ending() != null) {
+            return Moves.commandToStopClearing(dataset.ending());
+        }
+        Migration migration = dataset.running();
+        if (dataset.isIn(MigrationOrders.Stage.CONTRACTING)) {
+            return null;
+        }
+        return "switchback rollback " + (migration.removing() ? "--all " : "") + "--detach " + migration.name();
+    }
+
     private long rate(Shard shard) {
         return ofMigration(shard)
                 .filter(Progress.Heard::recent)
@@ -105,6 +174,7 @@ final class Work {
     }
 
     private Optional<Progress.Heard> heard(Shard shard) {
-        return progress.of(dataset.name(), shard.number());
+        return progress.of(dataset.name(), shard.number())
+                .filter(heard -> !dataset.shapedAt().isAfter(heard.ordersEpoch()));
     }
 }

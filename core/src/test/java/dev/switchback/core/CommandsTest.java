@@ -78,7 +78,7 @@ class CommandsTest {
     @Test
     void aDatasetHasOneMigrationAtATime() {
         assertThat(Scenario.adopted().refusal(Scenario.start(SPLIT, "other", WINDOW)))
-                .containsExactly("move_not_supported");
+                .containsExactly("no_such_store");
         Scenario scenario = Scenario.approved();
         Command second = Scenario.start("second", "main", WINDOW);
 
@@ -98,7 +98,7 @@ class CommandsTest {
         Outcome.Question first = (Outcome.Question) scenario.input(new Input.Operate(slow, null));
         scenario.run(RELEASE).settle().run(ADOPT).settle();
 
-        assertThat(scenario.input(new Input.Operate(slow, new Findings(first, null, null))))
+        assertThat(scenario.input(new Input.Operate(slow, new Findings(first, null, null, null))))
                 .isInstanceOf(Outcome.InspectPlan.class)
                 .isNotEqualTo(first);
     }

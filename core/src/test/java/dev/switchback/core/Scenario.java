@@ -121,7 +121,7 @@ final class Scenario {
     Outcome send(CommandRequest request) {
         Outcome outcome = input(new Input.Operate(request, null));
         return outcome instanceof Outcome.Question question
-                ? input(new Input.Operate(request, new Findings(question, SLICING, null)))
+                ? input(new Input.Operate(request, new Findings(question, SLICING, null, null)))
                 : outcome;
     }
 

@@ -72,10 +72,10 @@ class StatusesTest {
         ShardProgress failed =
                 new ShardProgress(0, 0, 0, 0, 0, null, Blocker.of("step_failed", "no right to create", ""));
 
-        scenario.heard.put(1, new Progress.Heard(new Epoch(1), failed, true));
+        scenario.heard.put(1, new Progress.Heard(new Epoch(1), failed, true, Progress.Reach.ALL, Duration.ZERO));
         assertThat(scenario.status().busy()).isTrue();
 
-        scenario.heard.put(1, new Progress.Heard(new Epoch(2), failed, true));
+        scenario.heard.put(1, new Progress.Heard(new Epoch(2), failed, true, Progress.Reach.ALL, Duration.ZERO));
         assertThat(scenario.status().busy()).isFalse();
         assertThat(scenario.status().blockers().getFirst().message()).isEqualTo("main-1: no right to create");
     }
@@ -95,9 +95,21 @@ class StatusesTest {
     void theSlowestShardSetsTheEtaAndEachDelayNamesItsShard() {
         Scenario scenario = Scenario.adopted().run(START).fence(0).fence(1).fence(2);
         scenario.heard.put(
-                0, new Progress.Heard(new Epoch(2), new ShardProgress(1000, 500, 0, 100, 1, null, null), true));
+                0,
+                new Progress.Heard(
+                        new Epoch(2),
+                        new ShardProgress(1000, 500, 0, 100, 1, null, null),
+                        true,
+                        Progress.Reach.ALL,
+                        Duration.ZERO));
         scenario.heard.put(
-                1, new Progress.Heard(new Epoch(2), new ShardProgress(1000, 100, 0, 10, 24, "p99 24 ms", null), true));
+                1,
+                new Progress.Heard(
+                        new Epoch(2),
+                        new ShardProgress(1000, 100, 0, 10, 24, "p99 24 ms", null),
+                        true,
+                        Progress.Reach.ALL,
+                        Duration.ZERO));
         MigrationStatus status = scenario.status();
 
         assertThat(List.of(status.copiedRecords(), status.recordsPerSecond(), status.etaSeconds()))

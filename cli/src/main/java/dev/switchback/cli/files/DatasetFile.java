@@ -2,49 +2,37 @@ package dev.switchback.cli.files;
 
 import dev.switchback.protocol.spec.DatasetSpec;
 import dev.switchback.protocol.spec.Placement;
-import dev.switchback.protocol.spec.StoreSpec;
 import dev.switchback.protocol.spec.TableSpec;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
-import java.util.Set;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A dataset file.
  *
- * @param store present where the file defines its store and does not just name it; it holds no passwords
- * @param hadPasswords the file's URLs held passwords, which were left out
+ * @param store present where the file defines its store and does not just name it
  */
-public record DatasetFile(DatasetSpec dataset, @Nullable StoreSpec store, boolean hadPasswords) {
+public record DatasetFile(DatasetSpec dataset, @Nullable StoreDefinition store) {
     /** A leading zero is refused, because {@code [1,000,000]} is a list of three to YAML. */
     private static final Pattern BOUND = Pattern.compile("[+-]?(?:0|[1-9][0-9_]*+)");
 
     /** Fails with an {@link InvalidFileException}. */
     public static DatasetFile read(Path path) {
         YamlValue document = YamlFile.read(path);
-        if (PlanFile.isPlan(document)) {
+        if (document.has("migration")) {
             throw document.error("this is a plan, not a dataset; give it to 'switchback plan' or 'switchback start'");
         }
         Fields file = document.fields("dataset", "store", "tables", "placement");
         YamlValue store = file.required("store");
-        if (!store.isMapping()) {
-            if (store.text().contains("://")) {
-                throw store.error("expected a store's name, or a definition: {name: NAME, shards: [URL, ...]}");
-            }
-            return new DatasetFile(dataset(file, store.text()), null, false);
-        }
-        Fields definition = store.fields("name", "kind", "shards");
-        definition.optional("kind").ifPresent(kind -> kind.oneOf(List.of("postgres", "postgresql")));
-        String name = definition.required("name").text();
-        List<ShardUrl> shards = shards(definition.required("shards"));
+        StoreDefinition definition = StoreDefinition.in(store);
         return new DatasetFile(
-                dataset(file, name),
-                new StoreSpec(name, shards.stream().map(ShardUrl::url).toList()),
-                shards.stream().anyMatch(ShardUrl::hadPassword));
+                dataset(
+                        file,
+                        definition == null ? store.text() : definition.spec().name()),
+                definition);
     }
 
     private static DatasetSpec dataset(Fields file, String store) {
@@ -53,22 +41,6 @@ public record DatasetFile(DatasetSpec dataset, @Nullable StoreSpec store, boolea
                 store,
                 tables(file.required("tables")),
                 file.optional("placement").map(DatasetFile::placement).orElse(null));
-    }
-
-    private static List<ShardUrl> shards(YamlValue list) {
-        List<ShardUrl> shards = new ArrayList<>();
-        Set<String> seen = new HashSet<>();
-        for (YamlValue item : list.items()) {
-            ShardUrl shard = item.parsed(ShardUrl::parse);
-            if (!seen.add(shard.url())) {
-                throw item.error("this shard is listed twice");
-            }
-            shards.add(shard);
-        }
-        if (shards.isEmpty()) {
-            throw list.error("needs at least one URL");
-        }
-        return shards;
     }
 
     private static List<TableSpec> tables(YamlValue mapping) {
@@ -86,7 +58,7 @@ public record DatasetFile(DatasetSpec dataset, @Nullable StoreSpec store, boolea
         return List.copyOf(tables);
     }
 
-    private static Placement placement(YamlValue value) {
+    static Placement placement(YamlValue value) {
         Fields placement = value.fields("column", "rule", "bounds");
         String word = placement.required("rule").oneOf(List.of("modulo", "hash", "ranges"));
         Placement.Rule rule = Placement.Rule.valueOf(word.toUpperCase(Locale.ROOT));

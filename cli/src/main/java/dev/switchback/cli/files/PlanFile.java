@@ -6,29 +6,44 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
-/** Reads a plan file. */
-public final class PlanFile {
+/**
+ * A plan file.
+ *
+ * @param store present where the file defines the store that it moves to, and does not just name it
+ */
+public record PlanFile(Plan plan, @Nullable StoreDefinition store) {
     private static final Duration DEFAULT_WINDOW = Duration.ofDays(14);
 
-    private PlanFile() {}
-
     /** Fails with an {@link InvalidFileException}. */
-    public static Plan read(Path path) {
+    public static PlanFile read(Path path) {
         YamlValue document = YamlFile.read(path);
-        if (!isPlan(document) && has(document, "tables") && !has(document, "to")) {
+        if (!document.has("migration") && document.has("tables") && !document.has("to")) {
             throw document.error("this is a dataset, not a plan; give it to 'switchback adopt'");
         }
-        Fields file = document.fields("migration", "dataset", "reversible_for", "to", "normalize", "from");
+        Fields file =
+                document.fields("migration", "dataset", "reversible_for", "to", "normalize", "from", "detach_after");
         Fields to = file.required("to")
-                .fields("store", "keep", "drop_at_contract", "create", "tables", "record", "normalize", "from");
-        return new Plan(
+                .fields(
+                        "store",
+                        "keep",
+                        "drop_at_contract",
+                        "create",
+                        "tables",
+                        "record",
+                        "normalize",
+                        "from",
+                        "placement");
+        YamlValue store = to.required("store");
+        StoreDefinition definition = StoreDefinition.in(store);
+        Plan plan = new Plan(
                 file.required("migration").text(),
                 file.required("dataset").text(),
                 file.optional("reversible_for")
                         .map(window -> window.parsed(Durations::parse))
                         .orElse(DEFAULT_WINDOW),
-                to.required("store").text(),
+                definition == null ? store.text() : definition.spec().name(),
                 to.optional("keep").map(YamlValue::names).orElse(List.of()),
                 to.optional("drop_at_contract").map(YamlValue::names).orElse(List.of()),
                 to.optional("create").map(YamlValue::sql).orElse(null),
@@ -38,16 +53,11 @@ public final class PlanFile {
                 inEither(file, to, "from")
                         .map(from -> from.fields("add").required("add").sql())
                         .orElse(null),
-                null,
-                null);
-    }
-
-    static boolean isPlan(YamlValue document) {
-        return has(document, "migration");
-    }
-
-    private static boolean has(YamlValue mapping, String field) {
-        return mapping.entries().stream().anyMatch(entry -> entry.key().text().equalsIgnoreCase(field));
+                to.optional("placement").map(DatasetFile::placement).orElse(null),
+                file.optional("detach_after")
+                        .map(limit -> limit.parsed(Durations::parse))
+                        .orElse(null));
+        return new PlanFile(plan, definition);
     }
 
     private static Optional<YamlValue> inEither(Fields file, Fields to, String field) {

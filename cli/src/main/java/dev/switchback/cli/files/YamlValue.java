@@ -111,6 +111,10 @@ record YamlValue(YamlFile file, Node node, String path) {
         return entries;
     }
 
+    boolean has(String field) {
+        return entries().stream().anyMatch(entry -> entry.key().text().equalsIgnoreCase(field));
+    }
+
     /** A mapping that may have only these fields. */
     Fields fields(String... known) {
         return new Fields(this, List.of(known));

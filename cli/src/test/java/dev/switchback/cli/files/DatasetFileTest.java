@@ -42,7 +42,7 @@ class DatasetFileTest {
 
     @Test
     void theFirstTableIsTheRootAndNamesStayAsTyped() throws IOException {
-        assertThat(read(ORDERS)).isEqualTo(new DatasetFile(SPEC, null, false));
+        assertThat(read(ORDERS)).isEqualTo(new DatasetFile(SPEC, null));
     }
 
     @ParameterizedTest
@@ -80,8 +80,8 @@ class DatasetFileTest {
                 tables: {orders: {record_key: id}}
                 """);
 
-        assertThat(file.store()).isEqualTo(new StoreSpec("shop", List.of("postgresql://app@db/shop")));
-        assertThat(file.hadPasswords()).isTrue();
+        assertThat(file.store().spec()).isEqualTo(new StoreSpec("shop", List.of("postgresql://app@db/shop")));
+        assertThat(file.store().hadPasswords()).isTrue();
         assertThat(file.dataset().store()).isEqualTo("shop");
         assertThat(file.dataset().placement()).isNull();
     }

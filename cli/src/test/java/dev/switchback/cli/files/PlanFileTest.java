@@ -158,6 +158,6 @@ class PlanFileTest {
     }
 
     private Plan read(String text) throws IOException {
-        return PlanFile.read(Files.writeString(dir.resolve("plan.yaml"), text));
+        return PlanFile.read(Files.writeString(dir.resolve("plan.yaml"), text)).plan();
     }
 }

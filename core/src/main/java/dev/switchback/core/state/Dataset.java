@@ -3,8 +3,10 @@ package dev.switchback.core.state;
 import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.LayoutId;
 import dev.switchback.protocol.orders.DatasetOrders;
+import dev.switchback.protocol.orders.MigrationOrders;
 import dev.switchback.protocol.spec.DatasetSpec;
 import dev.switchback.protocol.spec.Layout;
+import dev.switchback.protocol.spec.Link;
 import dev.switchback.protocol.spec.Slicing;
 import dev.switchback.protocol.spec.StoreSpec;
 import java.time.Instant;
@@ -19,6 +21,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param adoptedAt the epoch of its adoption; reports made under earlier orders are about a former dataset of this name
  * @param epoch its counter: the last epoch given out
+ * @param slicing during a move it has a target, and {@code shards} are its links
+ * @param shapedAt the epoch since which {@code shards} have been numbered as they are
  */
 public record Dataset(
         DatasetSpec spec,
@@ -30,7 +34,14 @@ public record Dataset(
         Reported reported,
         Layout layout,
         @Nullable Migration migration,
-        List<Shard> shards) {
+        List<Shard> shards,
+        Epoch shapedAt,
+        @Nullable Ending ending) {
+
+    /** Format 1 has no {@code shapedAt}. */
+    public Dataset {
+        shapedAt = Objects.requireNonNullElse(shapedAt, adoptedAt);
+    }
 
     /** The last epoch at which no intent was outstanding, and when that was learned. */
     public record Reported(Epoch epoch, Instant at) {}
@@ -44,8 +55,28 @@ public record Dataset(
         return Objects.requireNonNull(migration, "no migration is running");
     }
 
+    public boolean isIn(MigrationOrders.Stage migrationStage) {
+        return migration != null && migration.orders().stage() == migrationStage;
+    }
+
+    public boolean moving() {
+        return migration != null && migration.orders().move() != null;
+    }
+
+    /** Reports made under earlier orders number the shards in another way, or are about a layout that was detached. */
+    public Epoch reportsCountFrom() {
+        if (!moving()) {
+            return shapedAt;
+        }
+        Migration.Detach detach = running().detach();
+        return detach == null ? new Epoch(running().layoutId().value()) : detach.epoch();
+    }
+
+    /** Such as {@code main-0}, or {@code main-0→leave-0} for a link. */
     public String nameOf(Shard shard) {
-        return store.shardName(shard.number());
+        Link link = slicing.link(shard.number());
+        return store.shardName(link.from())
+                + (moving() ? "→" + running().move().store().shardName(link.to()) : "");
     }
 
     public int slices() {
@@ -68,15 +99,39 @@ public record Dataset(
     }
 
     Dataset withStage(DatasetOrders.Stage next) {
-        return new Dataset(spec, store, slicing, adoptedAt, next, epoch, reported, layout, migration, shards);
+        return new Dataset(
+                spec, store, slicing, adoptedAt, next, epoch, reported, layout, migration, shards, shapedAt, ending);
     }
 
     Dataset withReported(Reported next) {
-        return new Dataset(spec, store, slicing, adoptedAt, stage, epoch, next, layout, migration, shards);
+        return new Dataset(
+                spec, store, slicing, adoptedAt, stage, epoch, next, layout, migration, shards, shapedAt, ending);
     }
 
     Dataset withLayouts(Layout own, @Nullable Migration next) {
-        return new Dataset(spec, store, slicing, adoptedAt, stage, epoch, reported, own, next, shards);
+        return new Dataset(
+                spec, store, slicing, adoptedAt, stage, epoch, reported, own, next, shards, shapedAt, ending);
+    }
+
+    Dataset withEnding(@Nullable Ending next) {
+        return new Dataset(
+                spec, store, slicing, adoptedAt, stage, epoch, reported, layout, migration, shards, shapedAt, next);
+    }
+
+    Dataset reshaped(Event.Reshaped shape) {
+        return new Dataset(
+                spec,
+                shape.store(),
+                shape.slicing(),
+                adoptedAt,
+                stage,
+                epoch,
+                reported,
+                layout,
+                migration,
+                shape.shards(),
+                epoch.next(),
+                ending);
     }
 
     Dataset withIntents(Epoch counter, Map<Integer, Intent> intents) {
@@ -103,6 +158,8 @@ public record Dataset(
                 reported,
                 layout,
                 migration,
-                shards.stream().map(change).toList());
+                shards.stream().map(change).toList(),
+                shapedAt,
+                ending);
     }
 }

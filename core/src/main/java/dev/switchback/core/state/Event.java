@@ -5,9 +5,13 @@ import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.operator.History;
 import dev.switchback.protocol.orders.DatasetOrders;
 import dev.switchback.protocol.spec.Layout;
+import dev.switchback.protocol.spec.ServiceSpec;
+import dev.switchback.protocol.spec.Slicing;
 import dev.switchback.protocol.spec.StoreSpec;
 import java.time.Instant;
+import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** One change to the {@link State}. It carries the result of a decision, and never its reasons. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "event")
@@ -36,7 +40,16 @@ public sealed interface Event {
 
     record MigrationEnded(EndedMigration migration, Layout remaining) implements Event {}
 
+    /** Numbers the shards anew, as of the dataset's next epoch, which the same decision gives to all of them. */
+    record Reshaped(String dataset, StoreSpec store, Slicing slicing, List<Shard> shards) implements Event {}
+
+    record EndingSet(String dataset, @Nullable Ending ending) implements Event {}
+
     record Released(String dataset) implements Event {}
+
+    record ServiceDefined(ServiceSpec service) implements Event {}
+
+    record ServiceRemoved(String service) implements Event {}
 
     record RoutersSet(Map<String, RollEntry> routers) implements Event {}
 

@@ -26,6 +26,11 @@ public record Intent(
                 readmit);
     }
 
+    /** Raises every slice, for this run of the servers alone. */
+    public Intent admitting(String boot, Epoch next) {
+        return new Intent(next, raised(next).routes(), new Readmit(boot, next));
+    }
+
     /** Raises the chosen buckets, and gives them to this authority. */
     public Intent handing(IntPredicate buckets, LayoutId authority, Epoch next) {
         List<Route> handed = IntStream.range(0, routes.size())

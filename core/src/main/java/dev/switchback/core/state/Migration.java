@@ -3,10 +3,14 @@ package dev.switchback.core.state;
 import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.LayoutId;
 import dev.switchback.protocol.orders.MigrationOrders;
+import dev.switchback.protocol.orders.MoveOrders;
 import dev.switchback.protocol.orders.Throttle;
 import dev.switchback.protocol.spec.Plan;
+import dev.switchback.protocol.spec.StoreSpec;
 import java.time.Instant;
 import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,11 +19,13 @@ import org.jspecify.annotations.Nullable;
  * @param orders what the agents are told about it
  * @param handoff the latest cutover or rollback
  * @param approval the latest approval, which may no longer stand
+ * @param detach present exactly in the stage {@code DETACHED}
  */
 public record Migration(
         MigrationOrders orders,
         @Nullable Handoff handoff,
-        @Nullable Approval approval) {
+        @Nullable Approval approval,
+        @Nullable Detach detach) {
     /**
      * A cutover or a rollback.
      *
@@ -45,6 +51,18 @@ public record Migration(
     /** Consent to contract. The layout's identity names the plan, which never changes under it. */
     public record Approval(LayoutId layout, Epoch cutover, long verifyRound) {}
 
+    /** The detach of a move's new store. */
+    public record Detach(Epoch epoch, Then then) {
+        /** What follows once every link has reported it. Each goes further than the one before. */
+        public enum Then {
+            STAY,
+            /** The move ends, and the new store is cleared. */
+            CLEAR,
+            /** The move ends, and the new store is left as it is. */
+            ABANDON
+        }
+    }
+
     public String name() {
         return plan().migration();
     }
@@ -55,6 +73,17 @@ public record Migration(
 
     public LayoutId layoutId() {
         return orders.layout().id();
+    }
+
+    /** Its orders as a move, which it must be. */
+    public MoveOrders move() {
+        return Objects.requireNonNull(orders.move(), "not a move");
+    }
+
+    /** Whether {@code rollback --all} has been committed. */
+    public boolean removing() {
+        return orders.stage() == MigrationOrders.Stage.DISCARDING
+                || (detach != null && detach.then() != Detach.Then.STAY);
     }
 
     /** The approval that contract needs now. */
@@ -79,74 +108,86 @@ public record Migration(
     }
 
     public Migration withHandoff(Handoff next) {
-        return new Migration(orders, next, approval);
+        return new Migration(orders, next, approval, detach);
     }
 
     public Migration withApproval() {
-        return new Migration(orders, handoff, approvalNeeded());
+        return new Migration(orders, handoff, approvalNeeded(), detach);
     }
 
     public Migration withStage(MigrationOrders.Stage stage) {
-        return with(new MigrationOrders(
-                plan(),
-                orders.layout(),
-                stage,
-                orders.paused(),
-                orders.throttle(),
-                orders.verifyRound(),
-                orders.repair(),
-                orders.closeNewTables(),
-                orders.cancelBlockers(),
-                null));
+        return with(next -> next.stage = stage);
+    }
+
+    /** No handoff or approval outlasts a detach. */
+    public Migration detached(Detach next) {
+        return new Migration(withStage(MigrationOrders.Stage.DETACHED).orders, null, null, next);
     }
 
     public Migration withPace(boolean paused, Throttle throttle) {
-        return with(new MigrationOrders(
-                plan(),
-                orders.layout(),
-                orders.stage(),
-                paused,
-                throttle,
-                orders.verifyRound(),
-                orders.repair(),
-                orders.closeNewTables(),
-                orders.cancelBlockers(),
-                null));
+        return with(next -> {
+            next.paused = paused;
+            next.throttle = throttle;
+        });
     }
 
     public Migration withNextRound(MigrationOrders.@Nullable RepairSource repair) {
-        return with(new MigrationOrders(
-                plan(),
-                orders.layout(),
-                orders.stage(),
-                orders.paused(),
-                orders.throttle(),
-                orders.verifyRound() + 1,
-                repair,
-                orders.closeNewTables(),
-                orders.cancelBlockers(),
-                null));
+        return with(next -> {
+            next.verifyRound++;
+            next.repair = repair;
+        });
     }
 
     public Migration withRollbackFlags(boolean closeNewTables, boolean cancelBlockers) {
-        return with(new MigrationOrders(
-                plan(),
-                orders.layout(),
-                orders.stage(),
-                orders.paused(),
-                orders.throttle(),
-                orders.verifyRound(),
-                orders.repair(),
-                closeNewTables,
-                cancelBlockers,
-                null));
+        return with(next -> {
+            next.closeNewTables = closeNewTables;
+            next.cancelBlockers = cancelBlockers;
+        });
     }
 
     public Migration withoutCancelling() {
-        return withRollbackFlags(orders.closeNewTables(), false);
+        return with(next -> next.cancelBlockers = false);
     }
 
-    private Migration with(MigrationOrders next) {
-        return new Migration(next, handoff, approval);
+    public Migration withDrainFirst(boolean drainFirst) {
+        return with(next -> next.move = new MoveOrders(move().store(), move().design(), drainFirst));
+    }
+
+    public Migration withStore(StoreSpec store) {
+        return with(next -> next.move = new MoveOrders(store, move().design(), false));
+    }
+
+    private Migration with(Consumer<OpenOrders> change) {
+        OpenOrders next = new OpenOrders();
+        change.accept(next);
+        return new Migration(next.close(), handoff, approval, detach);
+    }
+
+    /** The orders' fields, open for one change. */
+    private final class OpenOrders {
+        MigrationOrders.Stage stage = orders.stage();
+        boolean paused = orders.paused();
+        Throttle throttle = orders.throttle();
+        long verifyRound = orders.verifyRound();
+        MigrationOrders.@Nullable RepairSource repair = orders.repair();
+        boolean closeNewTables = orders.closeNewTables();
+        boolean cancelBlockers = orders.cancelBlockers();
+
+        @Nullable
+        MoveOrders move = orders.move();
+
+        MigrationOrders close() {
+            return new MigrationOrders(
+                    plan(),
+                    orders.layout(),
+                    stage,
+                    paused,
+                    throttle,
+                    verifyRound,
+                    repair,
+                    closeNewTables,
+                    cancelBlockers,
+                    move);
+        }
     }
 }

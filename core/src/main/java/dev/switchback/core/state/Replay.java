@@ -1,6 +1,7 @@
 package dev.switchback.core.state;
 
 import dev.switchback.protocol.Epoch;
+import dev.switchback.protocol.spec.ServiceSpec;
 import dev.switchback.protocol.spec.StoreSpec;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -24,6 +25,7 @@ final class Replay {
     private Map<String, Agent> agents;
     private AuditLog audit;
     private List<Receipt> receipts;
+    private Map<String, ServiceSpec> services;
 
     Replay(State state) {
         revisions = state.revisions();
@@ -36,6 +38,7 @@ final class Replay {
         agents = state.agents();
         audit = state.audit();
         receipts = state.receipts();
+        services = state.services();
     }
 
     State apply(Event event) {
@@ -72,13 +75,19 @@ final class Replay {
                         Map.of(released.dataset(), dataset(released.dataset()).epoch()));
                 datasets = without(datasets, released.dataset());
             }
+            case Event.Reshaped shape -> put(dataset(shape.dataset()).reshaped(shape));
+            case Event.EndingSet set -> put(dataset(set.dataset()).withEnding(set.ending()));
+            case Event.ServiceDefined defined ->
+                services = with(services, Map.of(defined.service().name(), defined.service()));
+            case Event.ServiceRemoved removed -> services = without(services, removed.service());
             case Event.RoutersSet set -> routers = with(routers, set.routers());
             case Event.RouterRemoved removed -> routers = without(routers, removed.router());
             case Event.AgentSet set -> agents = with(agents, Map.of(set.agent().name(), set.agent()));
             case Event.Audited audited -> audit = audit.with(audited.entry(), audited.routine());
             case Event.Answered answered -> receipts = append(receipts, answered.receipt(), RECEIPTS_KEPT);
         }
-        return new State(revisions, at, stores, datasets, releasedEpochs, ended, routers, agents, audit, receipts);
+        return new State(
+                revisions, at, stores, datasets, releasedEpochs, ended, routers, agents, audit, receipts, services);
     }
 
     /** The list with one more item, less its oldest if it is full. */

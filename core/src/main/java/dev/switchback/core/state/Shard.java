@@ -4,8 +4,10 @@ import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.LayoutId;
 import dev.switchback.protocol.Route;
 import dev.switchback.protocol.orders.MirrorFacts;
+import dev.switchback.protocol.orders.MoveFacts;
 import dev.switchback.protocol.orders.ShardFacts;
 import java.util.List;
+import java.util.Objects;
 
 /** One shard of a dataset: what it should hold, and what it was last seen to hold. */
 public record Shard(int number, Intent intent, Sighting seen) {
@@ -36,6 +38,26 @@ public record Shard(int number, Intent intent, Sighting seen) {
                 && reported()
                 && facts.mirror() == null
                 && facts.layout().equals(layout);
+    }
+
+    /** Whether this link has reported the latest intent, and its authority no longer mirrors. */
+    public boolean alone() {
+        ShardFacts facts = seen.facts();
+        return facts != null
+                && reported()
+                && facts.move() != null
+                && facts.move().alone();
+    }
+
+    /** The servers of this link, which it must be. */
+    public Servers servers() {
+        return Objects.requireNonNull(seen.servers(), "not a link");
+    }
+
+    /** Who has just written this link's old store by unwrapped SQL. */
+    public List<String> unwrappedWriters() {
+        MoveFacts move = seen.facts() == null ? null : seen.facts().move();
+        return move == null ? List.of() : move.writers();
     }
 
     /** How far this new layout has come here. Facts about an earlier migration's layout count for nothing. */

@@ -1,6 +1,7 @@
 package dev.switchback.core.state;
 
 import dev.switchback.protocol.Epoch;
+import dev.switchback.protocol.spec.ServiceSpec;
 import dev.switchback.protocol.spec.StoreSpec;
 import java.time.Instant;
 import java.util.List;
@@ -25,7 +26,14 @@ public record State(
         Map<String, RollEntry> routers,
         Map<String, Agent> agents,
         AuditLog audit,
-        List<Receipt> receipts) {
+        List<Receipt> receipts,
+        Map<String, ServiceSpec> services) {
+
+    /** Format 1 has no services. */
+    public State {
+        services = Objects.requireNonNullElse(services, Map.of());
+    }
+
     public static final State EMPTY = new State(
             new Revisions(0, 0, 0),
             Instant.EPOCH,
@@ -36,7 +44,8 @@ public record State(
             Map.of(),
             Map.of(),
             AuditLog.EMPTY,
-            List.of());
+            List.of(),
+            Map.of());
 
     /**
      * Counts of changes.
@@ -61,6 +70,14 @@ public record State(
         return datasets.values().stream()
                 .filter(dataset -> dataset.migration() != null
                         && dataset.migration().name().equals(migration))
+                .findFirst();
+    }
+
+    /** The dataset on which this move has ended, for as long as its shards have yet to finish that. */
+    public Optional<Dataset> ending(String migration) {
+        return datasets.values().stream()
+                .filter(dataset ->
+                        dataset.ending() != null && dataset.ending().migration().equals(migration))
                 .findFirst();
     }
 

@@ -3,8 +3,10 @@ package dev.switchback.protocol.operator;
 import dev.switchback.protocol.Blocker;
 import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.orders.DatasetOrders;
+import dev.switchback.protocol.spec.ServiceSpec;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The whole cluster, read through the log by {@code GET} on {@link #PATH}. */
@@ -13,8 +15,14 @@ public record ClusterStatus(
         List<DatasetStatus> datasets,
         List<MigrationStatus> migrations,
         List<RouterStatus> routers,
-        List<AgentStatus> agents) {
+        List<AgentStatus> agents,
+        List<ServiceSpec> services) {
     public static final String PATH = "/v1/status";
+
+    /** An earlier release sends no services. */
+    public ClusterStatus {
+        services = Objects.requireNonNullElse(services, List.of());
+    }
 
     /**
      * One dataset. It leaves the list once released.

@@ -6,6 +6,7 @@ import dev.switchback.protocol.orders.MigrationOrders;
 import dev.switchback.protocol.orders.Throttle;
 import dev.switchback.protocol.spec.DatasetSpec;
 import dev.switchback.protocol.spec.Plan;
+import dev.switchback.protocol.spec.ServiceSpec;
 import dev.switchback.protocol.spec.StoreSpec;
 import org.jspecify.annotations.Nullable;
 
@@ -25,7 +26,10 @@ import org.jspecify.annotations.Nullable;
     @JsonSubTypes.Type(value = Command.Rollback.class, name = "rollback"),
     @JsonSubTypes.Type(value = Command.Approve.class, name = "approve"),
     @JsonSubTypes.Type(value = Command.Contract.class, name = "contract"),
-    @JsonSubTypes.Type(value = Command.RetireRouter.class, name = "retire_router")
+    @JsonSubTypes.Type(value = Command.RetireRouter.class, name = "retire_router"),
+    @JsonSubTypes.Type(value = Command.DefineService.class, name = "define_service"),
+    @JsonSubTypes.Type(value = Command.RemoveService.class, name = "remove_service"),
+    @JsonSubTypes.Type(value = Command.LeaveOldStore.class, name = "leave_old_store")
 })
 public sealed interface Command {
     record DefineStore(StoreSpec store) implements Command {}
@@ -78,5 +82,13 @@ public sealed interface Command {
 
     record Contract(String migration) implements Command {}
 
+    /** After a move's contract: gives up on dropping the old layout, from a store that may be gone for good. */
+    record LeaveOldStore(String migration) implements Command {}
+
     record RetireRouter(String router) implements Command {}
+
+    /** Replaces the service of the same name, if there is one. */
+    record DefineService(ServiceSpec service) implements Command {}
+
+    record RemoveService(String service) implements Command {}
 }

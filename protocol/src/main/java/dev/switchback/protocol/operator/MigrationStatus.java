@@ -5,6 +5,7 @@ import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.orders.Throttle;
 import java.time.Instant;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,6 +15,8 @@ import org.jspecify.annotations.Nullable;
  * @param blockers what stops the next step
  * @param waiting why work under way is slow or held up, each naming its shard
  * @param next the command to run next, if any
+ * @param unwrappedWriters in a move, who has just written the old store by SQL that bypasses the routers and the wrapper
+ * @param notes which writes are, for now, acknowledged before both stores have them
  */
 public record MigrationStatus(
         String name,
@@ -35,7 +38,15 @@ public record MigrationStatus(
         @Nullable Instant windowEndsAt,
         List<Blocker> blockers,
         List<String> waiting,
-        @Nullable String next) {
+        @Nullable String next,
+        List<String> unwrappedWriters,
+        List<String> notes) {
+
+    /** An earlier release sends neither list. */
+    public MigrationStatus {
+        unwrappedWriters = Objects.requireNonNullElse(unwrappedWriters, List.of());
+        notes = Objects.requireNonNullElse(notes, List.of());
+    }
 
     /** Where a migration stands. */
     public enum Phase {

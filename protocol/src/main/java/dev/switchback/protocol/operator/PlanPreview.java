@@ -1,12 +1,15 @@
 package dev.switchback.protocol.operator;
 
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import dev.switchback.protocol.Blocker;
 import dev.switchback.protocol.spec.MoveDesign;
+import dev.switchback.protocol.spec.Plan;
+import dev.switchback.protocol.spec.StoreSpec;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What a plan would do. {@code POST} a {@link Plan} to {@link #PATH} for it.
+ * What a plan would do. {@code POST} a {@link Request} to {@link #PATH} for it.
  *
  * @param records an estimate from the stores' statistics
  * @param estimatedBytes the disk that the new tables will take, scaled from the sample
@@ -24,6 +27,15 @@ public record PlanPreview(
         List<String> notes,
         @Nullable MoveDesign design) {
     public static final String PATH = "/v1/plans";
+
+    /** A plan's own fields and, where its file defines the store that it moves to, that store. */
+    public record Request(
+            @JsonUnwrapped Plan plan, @Nullable StoreSpec target) {}
+
+    public PlanPreview withoutDesign() {
+        return new PlanPreview(
+                migration, steps, records, sampledRecords, estimatedBytes, estimatedSeconds, warnings, notes, null);
+    }
 
     /** One rung of the migration, with the locks that it takes and its SQL. */
     public record Step(String name, String does, String locks, boolean reversible, List<String> sql) {}

@@ -1,0 +1,68 @@
+package dev.switchback.cli;
+
+import dev.switchback.cli.files.ServiceFile;
+import dev.switchback.cli.files.StoreDefinition;
+import dev.switchback.protocol.operator.Command;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** The verbs that tell the controllers about stores and services. */
+final class DefiningVerbs {
+    private DefiningVerbs() {}
+
+    @CommandLine.Command(name = "store", description = "Define a store, or replace the servers of a detached one.")
+    static final class Store extends ChangingVerb {
+        @Parameters(
+                index = "0",
+                paramLabel = "NAME|FILE",
+                description = "The store's name or, with no URL, a store file.")
+        private String nameOrFile;
+
+        @Parameters(index = "1..*", paramLabel = "URL", description = "Each shard's libpq URL, in order.")
+        private List<String> urls = List.of();
+
+        @Override
+        Command command() {
+            if (nameOrFile.contains("://")) {
+                throw misuse("give the store's name before its URLs");
+            }
+            return new Command.DefineStore(Objects.requireNonNull(
+                    toSend(urls.isEmpty() ? StoreDefinition.read(Path.of(nameOrFile)) : typed())));
+        }
+
+        private StoreDefinition typed() {
+            try {
+                return StoreDefinition.of(nameOrFile, urls);
+            } catch (IllegalArgumentException refused) {
+                throw misuse(String.valueOf(refused.getMessage()));
+            }
+        }
+    }
+
+    @CommandLine.Command(
+            name = "route",
+            description = "Have routers send an HTTP path to the backend with the authority.")
+    static final class Service extends ChangingVerb {
+        @Parameters(paramLabel = "FILE", arity = "0..1", description = "The service file.")
+        private @Nullable Path file;
+
+        @Option(names = "--remove", paramLabel = "NAME", description = "Stop routing this service.")
+        private @Nullable String removed;
+
+        @Override
+        Command command() {
+            if (file != null && removed == null) {
+                return new Command.DefineService(ServiceFile.read(file));
+            }
+            if (file == null && removed != null) {
+                return new Command.RemoveService(removed);
+            }
+            throw misuse("give either a service file or --remove NAME");
+        }
+    }
+}

@@ -1,0 +1,210 @@
+package dev.switchback.core;
+
+import dev.switchback.core.state.Dataset;
+import dev.switchback.core.state.Event;
+import dev.switchback.core.state.Intent;
+import dev.switchback.core.state.Migration;
+import dev.switchback.core.state.Servers;
+import dev.switchback.core.state.Shard;
+import dev.switchback.core.state.Sighting;
+import dev.switchback.core.state.State;
+import dev.switchback.protocol.Blocker;
+import dev.switchback.protocol.Epoch;
+import dev.switchback.protocol.operator.Command;
+import dev.switchback.protocol.orders.MigrationOrders;
+import dev.switchback.protocol.orders.ShardFacts;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+
+/**
+ * Going on without a move's new store, and attaching it again. The old store holds every acknowledged write only in a
+ * run under which its link has reported an intent, so a detach names that run, and any other needs an operator's word.
+ */
+public final class Detaches {
+    static final String MIRROR_UNAVAILABLE = "mirror_unavailable";
+
+    private Detaches() {}
+
+    /** The detaches that plans ask for now, by the agents' latest word. */
+    public static List<Input> due(State state, Progress progress) {
+        return state.datasets().values().stream()
+                .filter(dataset -> policy(dataset)
+                        .filter(limit -> new Work(dataset, progress).newStoreLostFor(limit))
+                        .isPresent())
+                .<Input>map(dataset ->
+                        new Input.Detach(dataset.name(), dataset.running().layoutId()))
+                .toList();
+    }
+
+    /** How long the new store may be out of reach, if the plan has a limit and a detach would be accepted. */
+    static Optional<Duration> policy(Dataset dataset) {
+        return dataset.isIn(MigrationOrders.Stage.MIRRORING)
+                ? Optional.ofNullable(dataset.running().plan().detachAfter())
+                        .filter(_ ->
+                                gate(dataset).isEmpty() && Gates.health(dataset).isEmpty())
+                : Optional.empty();
+    }
+
+    static void unasked(Draft draft, Input.Detach due) {
+        Dataset dataset = draft.state().datasets().get(due.dataset());
+        if (dataset != null
+                && policy(dataset).isPresent()
+                && dataset.running().layoutId().equals(due.layout())) {
+            Migration migration = dataset.running();
+            Epoch epoch = begin(draft, dataset, migration, Migration.Detach.Then.STAY);
+            draft.audit(
+                    Draft.CONTROLLER,
+                    "detach",
+                    migration.name(),
+                    epoch,
+                    "store " + migration.plan().store() + " has been out of reach for the plan's detach_after; "
+                            + oneCopy(dataset));
+        }
+    }
+
+    /** {@code rollback --detach} or {@code --all}. A repeat may go further than the first did, and never less far. */
+    static Outcome command(Draft draft, Dataset dataset, Migration flagged, Command.Rollback command) {
+        List<Blocker> doubts = gate(dataset);
+        if (!command.oldStoreLostNothing()) {
+            Gates.require(doubts);
+        }
+        Migration.Detach.Then then = !command.all()
+                ? Migration.Detach.Then.STAY
+                : command.detach() ? Migration.Detach.Then.ABANDON : Migration.Detach.Then.CLEAR;
+        Migration.Detach earlier = flagged.detach();
+        if (earlier == null) {
+            begin(draft, dataset, flagged.withDrainFirst(!command.detach()), then);
+        } else {
+            Migration next = (dataset.shards().stream().allMatch(Shard::reported)
+                            ? flagged.withoutCancelling()
+                            : flagged)
+                    .withDrainFirst(flagged.move().drainFirst() && !command.detach())
+                    .detached(new Migration.Detach(earlier.epoch(), Collections.max(List.of(earlier.then(), then))));
+            if (next.equals(dataset.migration()) && doubts.isEmpty()) {
+                return Commands.alreadySo(
+                        next.name() + " is already " + (next.removing() ? "being removed" : "detached"),
+                        dataset.epoch());
+            }
+            draft.emit(new Event.MigrationSet(next));
+            if (!doubts.isEmpty()) {
+                openOldAlone(draft, dataset, link -> isHeld(dataset, link));
+            }
+            Moves.endIfAlone(draft, draft.state().dataset(dataset.name()));
+        }
+        String message = command.all() || flagged.removing()
+                ? "rolling back " + flagged.name() + ", and removing all that it added"
+                        + (then == Migration.Detach.Then.ABANDON
+                                ? " outside store " + flagged.plan().store()
+                                : "")
+                : "detaching store " + flagged.plan().store() + "; " + oneCopy(dataset);
+        return Commands.changed(
+                message
+                        + (command.oldStoreLostNothing()
+                                ? "; the operator states that store "
+                                        + dataset.store().name() + " lost nothing"
+                                : ""),
+                draft.state().dataset(dataset.name()).epoch());
+    }
+
+    /** The new layout comes back under a new identity, so nothing that was reported about the last one counts. */
+    static Outcome reattach(Draft draft, Dataset dataset, Command.Start start) {
+        List<Blocker> blockers = Gates.health(dataset);
+        blockers.addAll(gate(dataset));
+        blockers.addAll(Gates.unreported(dataset, link -> !isHeld(dataset, link)));
+        Gates.require(blockers);
+        Epoch epoch = Migrations.begin(
+                draft, start, dataset.running().withDrainFirst(false).move());
+        forgetFacts(draft, dataset, _ -> true);
+        return Commands.changed(
+                "attaching store " + start.plan().store() + " again, to be emptied and copied afresh"
+                        + (start.paused() ? ", paused" : ""),
+                epoch);
+    }
+
+    /** What refuses a detach or, once one is committed, keeps a store from applying it. */
+    static List<Blocker> gate(Dataset dataset) {
+        String state =
+                "if store " + dataset.store().name() + " lost nothing, run: " + commandWithStatement(dataset.running());
+        return ShardBlockers.where(
+                dataset,
+                link -> isHeld(dataset, link),
+                Blocker.of(
+                        "old_store_restarted",
+                        "the old server has restarted since it was last compared with the new one, so its disk may be old",
+                        dataset.running().detach() == null
+                                ? "bring the new store back and wait for the readmit; or, " + state
+                                : state));
+    }
+
+    static String commandWithStatement(Migration migration) {
+        return "switchback rollback --detach --old-store-lost-nothing " + migration.name();
+    }
+
+    /** Whether the link's old server is in a run that may not be opened alone. */
+    static boolean isHeld(Dataset dataset, Shard link) {
+        Servers servers = link.servers();
+        Intent.Readmit named = link.intent().readmit();
+        if (dataset.running().detach() == null || named == null) {
+            return !servers.oldBoot().equals(servers.trustedBoot());
+        }
+        return !isDetached(dataset, link) && !servers.oldBoot().equals(ShardFacts.oldBootOf(named.boot()));
+    }
+
+    /** Whether the link has reported the detach. From then on the old store has the only copy, whatever its disk. */
+    static boolean isDetached(Dataset dataset, Shard link) {
+        Migration.Detach detach = dataset.running().detach();
+        return detach != null && !detach.epoch().isAfter(link.servers().trustedAt());
+    }
+
+    static boolean isDetached(Dataset dataset) {
+        return dataset.shards().stream().allMatch(link -> isDetached(dataset, link));
+    }
+
+    static String oneCopy(Dataset dataset) {
+        return "each write has one copy, in store " + dataset.store().name();
+    }
+
+    static Blocker blocker(Dataset dataset) {
+        return Blocker.of(
+                "detached",
+                "store " + dataset.running().plan().store() + " is detached, and is no longer written",
+                "to copy afresh, run: switchback start FILE, with the same plan");
+    }
+
+    private static Epoch begin(Draft draft, Dataset dataset, Migration migration, Migration.Detach.Then then) {
+        Epoch epoch = openOldAlone(draft, dataset, _ -> true);
+        draft.emit(new Event.MigrationSet(migration.detached(new Migration.Detach(epoch, then))));
+        return epoch;
+    }
+
+    /** Names the run that was last seen, which the gate has found trusted or an operator has vouched for. */
+    private static Epoch openOldAlone(Draft draft, Dataset dataset, Predicate<Shard> links) {
+        Epoch epoch = draft.raise(
+                dataset.name(),
+                links,
+                (link, next) -> link.intent()
+                        .handing(_ -> true, dataset.layout().id(), next)
+                        .admitting(ShardFacts.bootOfLink(link.servers().oldBoot(), ""), next));
+        forgetFacts(draft, dataset, links);
+        return epoch;
+    }
+
+    /** The next facts will have another boot, and that has no order against the last one. */
+    private static void forgetFacts(Draft draft, Dataset dataset, Predicate<Shard> links) {
+        Map<Integer, Sighting> sightings = new TreeMap<>();
+        for (Shard link : dataset.shards().stream().filter(links).toList()) {
+            Servers servers = link.servers();
+            sightings.put(
+                    link.number(),
+                    Sighting.awaited(
+                            link.seen().routes(),
+                            new Servers(servers.oldBoot(), servers.trustedBoot(), servers.trustedAt(), false)));
+        }
+        draft.emit(new Event.ShardsSeen(dataset.name(), sightings));
+    }
+}

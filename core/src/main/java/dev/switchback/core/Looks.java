@@ -1,0 +1,128 @@
+package dev.switchback.core;
+
+import dev.switchback.core.state.Dataset;
+import dev.switchback.core.state.Intent;
+import dev.switchback.core.state.Servers;
+import dev.switchback.core.state.Shard;
+import dev.switchback.core.state.Sighting;
+import dev.switchback.protocol.Blocker;
+import dev.switchback.protocol.Epoch;
+import dev.switchback.protocol.Route;
+import dev.switchback.protocol.orders.DatasetOrders;
+import dev.switchback.protocol.orders.MigrationOrders;
+import dev.switchback.protocol.orders.ShardFacts;
+import dev.switchback.protocol.orders.ShardReport;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** What one look, which may come late, twice or out of order, adds to the log's knowledge of a shard or link. */
+final class Looks {
+    private Looks() {}
+
+    static Sighting after(Dataset dataset, Shard shard, ShardReport report) {
+        if (shard.aheadOfLog()) {
+            return shard.seen();
+        }
+        Sighting next = withFacts(dataset, shard, report);
+        return dataset.moving()
+                ? next.with(servers(dataset, new Shard(shard.number(), shard.intent(), next), report))
+                : next;
+    }
+
+    /** Of two routes at one epoch, the reported one is right. */
+    static List<Route> later(List<Route> known, List<Route> reported) {
+        return IntStream.range(0, known.size())
+                .mapToObj(bucket ->
+                        known.get(bucket).epoch().isAfter(reported.get(bucket).epoch())
+                                ? known.get(bucket)
+                                : reported.get(bucket))
+                .toList();
+    }
+
+    private static Sighting withFacts(Dataset dataset, Shard shard, ShardReport report) {
+        Sighting seen = shard.seen();
+        ShardFacts facts = report.facts();
+        if (facts == null) {
+            boolean gone = report.released()
+                    && dataset.stage() != DatasetOrders.Stage.ADOPTING
+                    && report.ordersEpoch().equals(shard.intent().epoch());
+            return gone
+                    ? new Sighting(seen.look(), seen.facts(), seen.routes(), report.ordersEpoch(), seen.servers())
+                    : seen;
+        }
+        if (facts.epoch().isAfter(shard.intent().epoch())) {
+            return new Sighting(report.look(), facts, seen.routes(), Epoch.NONE, seen.servers());
+        }
+        boolean same = facts.equals(seen.facts()) && seen.releasedAt().equals(Epoch.NONE);
+        boolean releaseDone = dataset.stage() == DatasetOrders.Stage.RELEASING && shard.released();
+        if (same || releaseDone || facts.routes().size() != seen.routes().size() || isLate(shard, report, facts)) {
+            return seen;
+        }
+        return new Sighting(report.look(), facts, later(seen.routes(), facts.routes()), Epoch.NONE, seen.servers());
+    }
+
+    private static boolean isLate(Shard shard, ShardReport report, ShardFacts facts) {
+        ShardFacts known = shard.seen().facts();
+        if (known == null) {
+            return predatesReadmit(shard, report);
+        }
+        if (known.boot().equals(facts.boot())) {
+            return facts.epoch().equals(known.epoch())
+                    ? report.look() < shard.seen().look()
+                    : known.epoch().isAfter(facts.epoch());
+        }
+        if (differOnlyInForm(known.boot(), facts.boot())) {
+            // Their looks were numbered by different servers. But a link that is alone never mirrors again.
+            return facts.epoch().equals(known.epoch())
+                    ? known.mirror() == null && facts.mirror() != null
+                    : known.epoch().isAfter(facts.epoch());
+        }
+        // Boots have no order of their own. But a look made under the last readmit's orders began after that boot
+        // did, so any other boot that it saw is a later one.
+        return facts.admitted() || predatesReadmit(shard, report);
+    }
+
+    /** At contract, a link's boot stops naming the old server. */
+    private static boolean differOnlyInForm(String one, String other) {
+        return (ShardFacts.oldBootOf(one).isEmpty()
+                        || ShardFacts.oldBootOf(other).isEmpty())
+                && ShardFacts.newBootOf(one).equals(ShardFacts.newBootOf(other));
+    }
+
+    private static boolean predatesReadmit(Shard shard, ShardReport report) {
+        Intent.Readmit readmit = shard.intent().readmit();
+        return readmit != null && readmit.epoch().isAfter(report.ordersEpoch());
+    }
+
+    /** {@code link} has already taken the report's facts. */
+    private static Servers servers(Dataset dataset, Shard link, ShardReport report) {
+        Servers known = link.servers();
+        ShardFacts facts = link.seen().facts();
+        boolean opened = facts != null && isOpenAt(link.intent(), facts);
+        String trusted = facts != null && opened ? ShardFacts.oldBootOf(facts.boot()) : known.trustedBoot();
+        String seen = report.facts() == null
+                ? report.oldBoot()
+                : ShardFacts.oldBootOf(report.facts().boot());
+        // The trusted run is the earliest that a look under the last readmit's orders can have seen.
+        boolean later = seen != null && !seen.equals(trusted) && !predatesReadmit(link, report);
+        Blocker waiting = report.progress().waiting();
+        return new Servers(
+                seen != null && later ? seen : known.oldBoot().equals(known.trustedBoot()) ? trusted : known.oldBoot(),
+                trusted,
+                opened ? link.intent().epoch() : known.trustedAt(),
+                dataset.isIn(MigrationOrders.Stage.MIRRORING)
+                        && report.facts() == null
+                        && (known.newIsLost()
+                                || (waiting != null && waiting.code().equals(Detaches.MIRROR_UNAVAILABLE))));
+    }
+
+    /** The servers take on an epoch before they are reconciled, and open a slice only after. A decline opens it too. */
+    private static boolean isOpenAt(Intent intent, ShardFacts facts) {
+        return facts.admitted()
+                && facts.epoch().equals(intent.epoch())
+                && facts.routes().stream()
+                        .map(Route::epoch)
+                        .toList()
+                        .equals(intent.routes().stream().map(Route::epoch).toList());
+    }
+}

@@ -1,0 +1,209 @@
+package dev.switchback.core;
+
+import dev.switchback.core.state.Dataset;
+import dev.switchback.core.state.EndedMigration;
+import dev.switchback.core.state.Ending;
+import dev.switchback.core.state.Event;
+import dev.switchback.core.state.Intent;
+import dev.switchback.core.state.Migration;
+import dev.switchback.core.state.Servers;
+import dev.switchback.core.state.Shard;
+import dev.switchback.core.state.Sighting;
+import dev.switchback.core.state.State;
+import dev.switchback.protocol.Epoch;
+import dev.switchback.protocol.ProblemException;
+import dev.switchback.protocol.Route;
+import dev.switchback.protocol.orders.Leftovers;
+import dev.switchback.protocol.orders.MigrationOrders;
+import dev.switchback.protocol.orders.MoveOrders;
+import dev.switchback.protocol.orders.ShardFacts;
+import dev.switchback.protocol.spec.Layout;
+import dev.switchback.protocol.spec.Link;
+import dev.switchback.protocol.spec.MoveDesign;
+import dev.switchback.protocol.spec.Placement;
+import dev.switchback.protocol.spec.Plan;
+import dev.switchback.protocol.spec.Slicing;
+import dev.switchback.protocol.spec.StoreSpec;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** The start and the end of a move, at which a dataset's shards are split into links and joined again. */
+final class Moves {
+    private static final int MAX_LINKS = 1024;
+
+    private Moves() {}
+
+    /** The store that the plan moves to, or null if it stays in the dataset's own. */
+    static @Nullable StoreSpec target(State state, Dataset dataset, Plan plan) {
+        if (plan.store().equals(dataset.store().name())) {
+            if (plan.placement() != null || plan.detachAfter() != null) {
+                throw ProblemException.refused(
+                        "not_a_move",
+                        (plan.placement() != null ? "placement" : "detach_after") + " is for a move, and "
+                                + dataset.name() + " is already in store " + plan.store(),
+                        "leave it out, or name another store");
+            }
+            return null;
+        }
+        StoreSpec target = state.stores().get(plan.store());
+        if (target == null) {
+            throw ProblemException.refused(
+                    "no_such_store",
+                    "there is no store named " + plan.store(),
+                    "define it in the plan, or run: switchback store " + plan.store() + " URL...");
+        }
+        Stores.refuseSharedShards(dataset.store(), target);
+        Datasets.refuseTakenTables(
+                state,
+                target.name(),
+                dataset.layout().successor(dataset.layout().id(), plan).tables());
+        Gates.require(Gates.unreported(dataset, _ -> true));
+        // The design will have this rule and size, so too many links are refused before any server is inspected.
+        Slicing old = dataset.slicing();
+        Placement.Rule rule =
+                plan.placement() == null ? old.rule() : plan.placement().rule();
+        linked(
+                old,
+                new Slicing(
+                        old.keyColumns(),
+                        old.column(),
+                        old.type(),
+                        rule,
+                        List.of(),
+                        target.shards().size(),
+                        null));
+        return target;
+    }
+
+    /** Each link takes on the published routes of its old shard, whose reported run is the first to be trusted. */
+    static void split(Draft draft, Dataset dataset, MoveDesign design) {
+        Slicing slicing = linked(dataset.slicing(), design.slicing());
+        List<Shard> links = IntStream.range(0, slicing.routedShards())
+                .mapToObj(number -> {
+                    Shard old = dataset.shards().get(slicing.link(number).from());
+                    String boot = Objects.requireNonNull(old.seen().facts()).boot();
+                    return new Shard(
+                            number,
+                            new Intent(old.intent().epoch(), old.intent().routes(), null),
+                            Sighting.awaited(old.seen().routes(), new Servers(boot, boot, Epoch.NONE, false)));
+                })
+                .toList();
+        draft.emit(new Event.Reshaped(dataset.name(), dataset.store(), slicing, links));
+    }
+
+    /** Ends a move that is being contracted or removed, once no link needs the store that will be left. */
+    static void endIfAlone(Draft draft, Dataset dataset) {
+        Migration migration = dataset.running();
+        if (migration.orders().stage() == MigrationOrders.Stage.CONTRACTING) {
+            if (dataset.shards().stream().allMatch(Shard::alone)) {
+                end(draft, dataset, true);
+            }
+        } else if (migration.removing()
+                // A link that has lost our schema must not bar the way to a release. But its server may have lost the
+                // records too, so it passes only in a run that is trusted.
+                && dataset.shards().stream()
+                        .allMatch(link -> link.alone() || (link.released() && !Detaches.isHeld(dataset, link)))) {
+            end(draft, dataset, false);
+        }
+    }
+
+    /** The migration has ended once each shard is ordinary again, and has cleared its share of the other store. */
+    static void finishIfCleared(Draft draft, Dataset dataset, Ending ending) {
+        if (dataset.shards().stream().allMatch(shard -> isCleared(shard, ending))) {
+            draft.emit(new Event.EndingSet(dataset.name(), null));
+            Milestones.noteEnd(
+                    draft, dataset, Objects.requireNonNull(draft.state().ended().get(ending.migration())));
+        }
+    }
+
+    /** Leaves whatever has not yet been dropped from the other store, which may be gone for good. */
+    static Outcome stopClearing(Draft draft, Dataset dataset) {
+        Ending ending = Objects.requireNonNull(dataset.ending());
+        String message = "what remains of " + dataset.name() + " in store "
+                + ending.dropped().store() + " is left there";
+        if (ending.leftovers() == null) {
+            return Commands.alreadySo(message, dataset.epoch());
+        }
+        Ending next = ending.withLeftovers(null);
+        draft.emit(new Event.EndingSet(dataset.name(), next));
+        finishIfCleared(draft, dataset, next);
+        return Commands.changed(message, dataset.epoch());
+    }
+
+    /** The command that does without the store that is being cleared. */
+    static String commandToStopClearing(Ending ending) {
+        boolean contracted = ending.leftovers() != null && ending.leftovers().contracted();
+        return "switchback " + (contracted ? "contract --leave-old-store " : "rollback --all --detach ")
+                + ending.migration();
+    }
+
+    private static boolean isCleared(Shard shard, Ending ending) {
+        ShardFacts facts = shard.seen().facts();
+        return shard.released()
+                || (facts != null && shard.reported() && (facts.move() == null || ending.leftovers() == null));
+    }
+
+    private static void end(Draft draft, Dataset dataset, boolean contracted) {
+        Migration migration = dataset.running();
+        MoveOrders move = migration.move();
+        Layout kept = contracted ? migration.orders().layout() : dataset.layout();
+        Layout dropped = contracted ? dataset.layout() : migration.orders().layout();
+        Slicing slicing =
+                contracted ? move.design().slicing() : dataset.slicing().towards(null);
+        Map<Integer, Epoch> published = new TreeMap<>();
+        for (Shard shard : dataset.shards()) {
+            Link link = dataset.slicing().link(shard.number());
+            shard.seen()
+                    .routes()
+                    .forEach(route -> published.merge(contracted ? link.to() : link.from(), route.epoch(), Epoch::max));
+        }
+        List<Shard> shards = published.entrySet().stream()
+                .map(shard -> {
+                    List<Route> routes =
+                            Collections.nCopies(slicing.bucketsPerShard(), new Route(shard.getValue(), kept.id()));
+                    return new Shard(
+                            shard.getKey(), new Intent(shard.getValue(), routes, null), Sighting.awaited(routes, null));
+                })
+                .toList();
+        draft.emit(new Event.Reshaped(dataset.name(), contracted ? move.store() : dataset.store(), slicing, shards));
+        Epoch epoch = draft.raiseAll(dataset.name());
+        draft.emit(new Event.MigrationEnded(
+                new EndedMigration(
+                        migration.plan(),
+                        contracted,
+                        epoch,
+                        dataset.slices(),
+                        migration.orders().throttle()),
+                kept));
+        Leftovers leftovers = migration.detach() != null && migration.detach().then() == Migration.Detach.Then.ABANDON
+                ? null
+                : new Leftovers(
+                        contracted ? dataset.store() : move.store(), move.design(), migration.layoutId(), contracted);
+        draft.emit(new Event.EndingSet(dataset.name(), new Ending(migration.name(), dropped, leftovers)));
+        draft.audit(
+                Draft.CONTROLLER,
+                "move_ended",
+                migration.name(),
+                epoch,
+                dataset.name() + " is in store " + kept.store() + " alone; store " + dropped.store()
+                        + (leftovers == null ? " is left as it is" : " is being cleared"));
+    }
+
+    private static Slicing linked(Slicing old, Slicing target) {
+        Slicing slicing = old.towards(target);
+        if (slicing.routedShards() > MAX_LINKS) {
+            throw ProblemException.refused(
+                    "too_many_links",
+                    "moving from " + old.shards() + " shards to " + target.shards() + " pairs them in "
+                            + slicing.routedShards() + " links, and the limit is " + MAX_LINKS,
+                    "keep the placement rule, and choose a number of shards that shares a large factor with "
+                            + old.shards());
+        }
+        return slicing;
+    }
+}

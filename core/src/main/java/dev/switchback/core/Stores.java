@@ -1,0 +1,81 @@
+package dev.switchback.core;
+
+import dev.switchback.core.state.Dataset;
+import dev.switchback.core.state.Ending;
+import dev.switchback.core.state.Event;
+import dev.switchback.core.state.Migration;
+import dev.switchback.protocol.Epoch;
+import dev.switchback.protocol.ProblemException;
+import dev.switchback.protocol.spec.StoreSpec;
+import java.util.Set;
+
+/** Defining stores. */
+final class Stores {
+    private Stores() {}
+
+    /** A store that is in use keeps its shards, unless nothing will ever be read from them again. */
+    static Outcome define(Draft draft, StoreSpec store) {
+        Checks.store(store);
+        if (store.equals(draft.state().stores().get(store.name()))) {
+            return Commands.alreadySo("store " + store.name() + " is already defined", Epoch.NONE);
+        }
+        for (Dataset dataset : draft.state().datasets().values()) {
+            Ending ending = dataset.ending();
+            if (dataset.store().name().equals(store.name())) {
+                throw inUse(
+                        store,
+                        "dataset " + dataset.name() + " uses it",
+                        "release that dataset first, or give this store another name");
+            } else if (dataset.moving() && dataset.running().plan().store().equals(store.name())) {
+                replaceDetached(draft, dataset, store);
+            } else if (ending != null
+                    && ending.leftovers() != null
+                    && ending.dropped().store().equals(store.name())) {
+                throw inUse(
+                        store,
+                        ending.migration() + " is clearing it",
+                        "wait for that, or run: " + Moves.commandToStopClearing(ending));
+            }
+        }
+        draft.emit(new Event.StoreDefined(store));
+        return Commands.changed(
+                "store " + store.name() + " has " + store.shards().size() + " shards", Epoch.NONE);
+    }
+
+    static void refuseSharedShards(StoreSpec old, StoreSpec target) {
+        Set<String> taken = Set.copyOf(old.shards());
+        for (int shard = 0; shard < target.shards().size(); shard++) {
+            String url = target.shards().get(shard);
+            if (taken.contains(url)) {
+                throw ProblemException.refused(
+                        "shard_shared",
+                        target.shardName(shard) + " has the same URL as "
+                                + old.shardName(old.shards().indexOf(url)),
+                        "give the new store databases of its own");
+            }
+        }
+    }
+
+    private static void replaceDetached(Draft draft, Dataset dataset, StoreSpec store) {
+        Migration migration = dataset.running();
+        String use = migration.name() + " is moving " + dataset.name() + " to it";
+        int shards = migration.move().store().shards().size();
+        if (migration.detach() == null) {
+            throw inUse(
+                    store, use, "to replace its servers, first run: switchback rollback --detach " + migration.name());
+        }
+        if (store.shards().size() != shards) {
+            throw inUse(
+                    store,
+                    use,
+                    "list " + shards + " shards, or first run: switchback rollback --all " + migration.name());
+        }
+        refuseSharedShards(dataset.store(), store);
+        draft.emit(new Event.MigrationSet(migration.withStore(store)));
+    }
+
+    private static ProblemException inUse(StoreSpec store, String use, String next) {
+        return ProblemException.refused(
+                "store_in_use", "store " + store.name() + " has other shards, and " + use, next);
+    }
+}
