@@ -97,6 +97,8 @@ final class PostgresServers {
                         "--encoding=UTF8",
                         "--locale=C",
                         "--lc-ctype=C.UTF-8",
+                        // Commits wait while the server makes a new WAL file, which at 16 MB can take 50 ms.
+                        "--wal-segsize=2",
                         "--no-sync"),
                 "");
         Files.writeString(data.resolve("pg_hba.conf"), """
