@@ -14,6 +14,7 @@
     <module>node</module>
     <module>controller</module>
     <module>router</module>
+    <module>client</module>
     <module>stores/api</module>
     <module>stores/postgres</module>
     <module>agent</module>

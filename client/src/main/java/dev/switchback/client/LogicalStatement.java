@@ -1,0 +1,143 @@
+package dev.switchback.client;
+
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** The application's statement. It is made again, with its settings and parameters, on the session that it runs on. */
+final class LogicalStatement extends Facade {
+    private final LogicalConnection connection;
+    private final Call creation;
+    private final Replay replay = new Replay();
+    private volatile @Nullable Statement statement;
+    private @Nullable Session session;
+    private boolean closed;
+
+    LogicalStatement(LogicalConnection connection, Call creation) throws SQLException {
+        this.connection = connection;
+        this.creation = creation;
+        int firstOption = creation.name().equals("createStatement") ? 0 : 1;
+        if (firstOption == 1) {
+            SqlText.refuseTransactionControl(creation.argument(0, String.class));
+        }
+        if (creation.arguments().size() >= firstOption + 2
+                && creation.argument(firstOption + 1, Integer.class) == ResultSet.CONCUR_UPDATABLE) {
+            throw SqlFailures.unsupported("an updatable result set would write outside the transaction that read it");
+        }
+    }
+
+    @Override
+    @Nullable
+    Object handle(Call call) throws SQLException {
+        String name = call.name();
+        Statement current = statement;
+        switch (name) {
+            case "close" -> {
+                close();
+                return null;
+            }
+            case "isClosed" -> {
+                return closed;
+            }
+            case "cancel" -> {
+                return current == null ? null : call.on(current);
+            }
+            default -> {}
+        }
+        if (closed) {
+            throw SqlFailures.misuse("the statement is closed", "55000");
+        }
+        if (name.equals("getConnection")) {
+            return connection.proxy();
+        }
+        if ((name.startsWith("execute") || name.equals("addBatch"))
+                && !call.arguments().isEmpty()) {
+            SqlText.refuseTransactionControl(call.argument(0, String.class));
+        }
+        return Dependent.wrap(name.startsWith("execute") ? execute(call) : passOn(call), connection, proxy());
+    }
+
+    void close() {
+        closed = true;
+        connection.forget(this);
+        release();
+    }
+
+    private @Nullable Object passOn(Call call) throws SQLException {
+        try {
+            Statement current = statement;
+            // Results stay readable on a session that the connection has left.
+            boolean usable = current != null && session != null && !session.isBroken();
+            Object result = call.on(current != null && usable ? current : on(connection.anySession()));
+            replay.note(call);
+            return result;
+        } catch (SQLException failed) {
+            throw connection.explain(failed);
+        }
+    }
+
+    private @Nullable Object execute(Call call) throws SQLException {
+        boolean succeeded = false;
+        try {
+            Object result = connection.execute(running -> run(call, on(running)));
+            succeeded = true;
+            return result;
+        } finally {
+            if (call.name().endsWith("Batch")) {
+                replay.clearBatch();
+            }
+            // Results that were not settled must not be within reach, nor a batch that was never sent.
+            if (!succeeded) {
+                release();
+            }
+        }
+    }
+
+    private @Nullable Object run(Call call, Statement target) throws SQLException {
+        replay.requireNothingLost(call.name().endsWith("Batch"));
+        int fetchSize = target.getFetchSize();
+        if (!connection.isAutoCommit() || fetchSize == 0) {
+            return call.on(target);
+        }
+        // The commit would close a cursor. The driver too fetches everything in auto-commit mode.
+        target.setFetchSize(0);
+        Object result = call.on(target);
+        target.setFetchSize(fetchSize);
+        return result;
+    }
+
+    private Statement on(Session wanted) throws SQLException {
+        Statement current = statement;
+        if (current != null && session == wanted) {
+            return current;
+        }
+        release();
+        Statement created = (Statement) Objects.requireNonNull(creation.on(wanted.connection()));
+        statement = created;
+        session = wanted;
+        wanted.statementOpened();
+        try {
+            replay.onto(created);
+        } catch (SQLException failed) {
+            release();
+            throw failed;
+        }
+        return created;
+    }
+
+    private void release() {
+        Statement current = statement;
+        statement = null;
+        if (current != null && session != null) {
+            try {
+                current.close();
+            } catch (SQLException alreadyBroken) {
+                // It goes with its session.
+            }
+            session.statementClosed();
+        }
+        session = null;
+    }
+}

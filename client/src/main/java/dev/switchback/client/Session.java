@@ -1,0 +1,105 @@
+package dev.switchback.client;
+
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.HashMap;
+import java.util.Map;
+
+/**
+ * A connection to one server. Between transactions it is in auto-commit mode, so that a question about metadata opens no
+ * transaction ahead of the begin statement.
+ */
+final class Session {
+    private final Server server;
+    private final Connection connection;
+    private final Map<String, Call> applied = new HashMap<>();
+    private volatile boolean broken;
+    private int statements;
+    private boolean retired;
+
+    Session(Server server, Connection connection) {
+        this.server = server;
+        this.connection = connection;
+    }
+
+    Server server() {
+        return server;
+    }
+
+    Connection connection() {
+        return connection;
+    }
+
+    boolean isBroken() {
+        try {
+            return broken || connection.isClosed();
+        } catch (SQLException unusable) {
+            return true;
+        }
+    }
+
+    /** Makes those of the application's settings that it has not made yet. */
+    void adopt(Map<String, Call> settings) throws SQLException {
+        connection.setAutoCommit(true);
+        for (Map.Entry<String, Call> setting : settings.entrySet()) {
+            apply(setting.getKey(), setting.getValue());
+        }
+    }
+
+    void apply(String name, Call setting) throws SQLException {
+        if (!setting.equals(applied.get(name))) {
+            setting.on(connection);
+            applied.put(name, setting);
+        }
+    }
+
+    /** Never fails: the server rolls back for a connection that is cut. */
+    void rollBack() {
+        try {
+            if (!connection.getAutoCommit()) {
+                connection.rollback();
+                connection.setAutoCommit(true);
+            }
+        } catch (SQLException failed) {
+            cut();
+        }
+    }
+
+    /** From any thread. A call that is waiting for the server fails. */
+    void cut() {
+        broken = true;
+        try {
+            connection.abort(Runnable::run);
+            // A pool learns that a connection is dead only from an error that passes through it.
+            connection.rollback();
+        } catch (SQLException expected) {
+            // It is closed either way.
+        }
+    }
+
+    void statementOpened() {
+        statements++;
+    }
+
+    void statementClosed() {
+        if (--statements == 0 && retired) {
+            retire();
+        }
+    }
+
+    /** Closes it once no statement has results on it, and in the background, because its server may hang. */
+    void retire() {
+        retired = true;
+        if (statements == 0) {
+            Background.CALLS.execute(this::close);
+        }
+    }
+
+    void close() {
+        try {
+            connection.close();
+        } catch (SQLException alreadyBroken) {
+            // No transaction is open, so nothing depends on how it ends.
+        }
+    }
+}

@@ -1,0 +1,97 @@
+package dev.switchback.client;
+
+import dev.switchback.protocol.data.SettleRequest;
+import dev.switchback.protocol.data.SqlTicket;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** Has tickets settled, and remembers the links where that has failed. */
+final class Settler {
+    // The transaction that waits for a probe holds the fence, which a detach needs.
+    private static final Duration PROBE_WAIT = Duration.ofMillis(250);
+
+    private final Dataset dataset;
+    private final Set<Integer> failingLinks = ConcurrentHashMap.newKeySet();
+    private final Map<Integer, Probe> probes = new ConcurrentHashMap<>();
+
+    private record Probe(long startNanos, CompletableFuture<Optional<SwitchbackException>> failure) {}
+
+    Settler(Dataset dataset) {
+        this.dataset = dataset;
+    }
+
+    boolean isFailing(SqlTicket ticket) {
+        return ticket.parts().stream().anyMatch(part -> failingLinks.contains(part.shard()));
+    }
+
+    /** For a transaction that has written and can still roll back. Those of one link share a probe. */
+    void requireWorking(SqlTicket ticket) throws SQLException {
+        for (SqlTicket.Part part : ticket.parts()) {
+            if (!failingLinks.contains(part.shard())) {
+                continue;
+            }
+            Probe probe = probes.compute(
+                    part.shard(),
+                    (link, running) -> running != null && !running.failure().isDone()
+                            ? running
+                            : new Probe(System.nanoTime(), settleLater(ticket, part, 0)));
+            if (!Background.await(probe.failure(), PROBE_WAIT.minusNanos(System.nanoTime() - probe.startNanos()))) {
+                throw SqlFailures.runAgain("writes are not reaching both stores", null);
+            }
+            Optional<SwitchbackException> failure = probe.failure().join();
+            if (failure.isPresent()) {
+                throw SqlFailures.runAgain(failure.get().getMessage(), failure.get());
+            }
+        }
+    }
+
+    /** For a transaction that has ended. {@code transaction} is 0 if it wrote nothing. */
+    void settle(SqlTicket ticket, long transaction) throws SQLException {
+        List<SqlTicket.Part> parts = ticket.parts();
+        List<CompletableFuture<Optional<SwitchbackException>>> others = parts.stream()
+                .skip(1)
+                .map(part -> settleLater(ticket, part, transaction))
+                .toList();
+        List<SwitchbackException> failures = new ArrayList<>();
+        if (!parts.isEmpty()) {
+            settleNow(ticket, parts.get(0), transaction).ifPresent(failures::add);
+        }
+        others.forEach(other -> other.join().ifPresent(failures::add));
+        if (failures.isEmpty()) {
+            return;
+        }
+        SwitchbackException first = failures.get(0);
+        if (transaction == 0) {
+            throw SqlFailures.runAgain(first.getMessage(), first);
+        }
+        if (failures.stream().filter(failure -> failure.code().equals("misfit")).count() == parts.size()) {
+            throw SqlFailures.undone(first.getMessage(), first);
+        }
+        throw SqlFailures.unknown(first.getMessage(), first);
+    }
+
+    private CompletableFuture<Optional<SwitchbackException>> settleLater(
+            SqlTicket ticket, SqlTicket.Part part, long transaction) {
+        return CompletableFuture.supplyAsync(() -> settleNow(ticket, part, transaction), Background.CALLS);
+    }
+
+    private Optional<SwitchbackException> settleNow(SqlTicket ticket, SqlTicket.Part part, long transaction) {
+        try {
+            dataset.settle(new SettleRequest(dataset.name(), ticket.layout(), ticket.mark(), part, transaction));
+            failingLinks.remove(part.shard());
+            return Optional.empty();
+        } catch (SwitchbackException failure) {
+            if (!failure.code().equals("misfit")) {
+                failingLinks.add(part.shard());
+            }
+            return Optional.of(failure);
+        }
+    }
+}

@@ -1,0 +1,37 @@
+package dev.switchback.client;
+
+import dev.switchback.protocol.ProblemException;
+import dev.switchback.protocol.routing.DatasetRoutes;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import javax.sql.DataSource;
+import org.jspecify.annotations.Nullable;
+
+/** What all connections of a data source share. */
+record Stores(
+        String dataset, Map<String, List<Server>> servers, RouteCache routes, Settler settler, Duration patience) {
+    Stores(Dataset dataset, Map<String, List<DataSource>> shards, Duration patience) {
+        this(dataset.name(), serversOf(shards), new RouteCache(dataset), new Settler(dataset), patience);
+    }
+
+    /** Null while no router has answered. */
+    @Nullable
+    Scope scope(@Nullable String placementValue) throws SQLException {
+        DatasetRoutes latest = routes.latest();
+        try {
+            return latest == null ? null : new Scope(latest, placementValue);
+        } catch (ProblemException badValue) {
+            throw new java.sql.SQLDataException(badValue.getMessage(), "22023", badValue);
+        }
+    }
+
+    private static Map<String, List<Server>> serversOf(Map<String, List<DataSource>> shards) {
+        Map<String, List<Server>> servers = new LinkedHashMap<>();
+        shards.forEach((store, sources) -> servers.put(
+                store, sources.stream().map(source -> new Server(store, source)).toList()));
+        return servers;
+    }
+}

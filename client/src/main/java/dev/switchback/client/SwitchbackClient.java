@@ -1,0 +1,69 @@
+package dev.switchback.client;
+
+import java.net.URI;
+import java.time.Duration;
+import java.util.List;
+
+/** The routers of one cluster. It is safe to share between threads, and one is enough for a process. */
+public final class SwitchbackClient {
+    private final Routers routers;
+
+    private SwitchbackClient(Routers routers) {
+        this.routers = routers;
+    }
+
+    public static Builder builder() {
+        return new Builder();
+    }
+
+    /** Makes no call, so a dataset that does not exist shows only when it is used. */
+    public Dataset dataset(String name) {
+        return new Dataset(routers, name);
+    }
+
+    /** Needs {@link #routers} and {@link #token}. */
+    public static final class Builder {
+        private List<URI> routers = List.of();
+        private String token = "";
+        private Duration retryFor = Duration.ofSeconds(5);
+        // A router retries for 5 s, and then gives a write 8 s. Its answer says more than our own timeout would.
+        private Duration timeout = Duration.ofSeconds(15);
+
+        private Builder() {}
+
+        public Builder routers(List<URI> urls) {
+            for (URI url : urls) {
+                if (url.getHost() == null || !String.valueOf(url.getScheme()).matches("(?i)https?")) {
+                    throw new IllegalArgumentException("a router's URL is http://host:port, not " + url);
+                }
+            }
+            routers = List.copyOf(urls);
+            return this;
+        }
+
+        /** White space around it, such as a token file's last line break, is ignored. */
+        public Builder token(String clusterToken) {
+            token = clusterToken.strip();
+            return this;
+        }
+
+        /** For how long a request that is safe to repeat is tried again. */
+        public Builder retryFor(Duration duration) {
+            retryFor = duration;
+            return this;
+        }
+
+        /** For one router's answer. */
+        public Builder timeout(Duration duration) {
+            timeout = duration;
+            return this;
+        }
+
+        public SwitchbackClient build() {
+            if (routers.isEmpty() || token.isEmpty()) {
+                throw new IllegalStateException("a client needs at least one router, and the cluster's token");
+            }
+            return new SwitchbackClient(new Routers(routers, token, retryFor, timeout));
+        }
+    }
+}

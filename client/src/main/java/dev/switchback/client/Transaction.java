@@ -1,0 +1,128 @@
+package dev.switchback.client;
+
+import dev.switchback.protocol.data.SqlTicket;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import org.jspecify.annotations.Nullable;
+
+/** One transaction on one server, from its begin statement until it is settled. */
+final class Transaction {
+    private static final String IDENTIFY = "SELECT pg_catalog.pg_current_xact_id_if_assigned()::text";
+
+    private final Stores stores;
+    private final Session session;
+    private final @Nullable SqlTicket ticket;
+    private final @Nullable Watch watch;
+
+    Transaction(Stores stores, @Nullable String placementValue, Search.Found found) {
+        SqlTicket given = found.ticket();
+        this.stores = stores;
+        this.session = found.session();
+        this.ticket = given;
+        // It holds the fence, so only a detach can take the authority from its store, which may then never answer.
+        this.watch = given == null
+                ? null
+                : new Watch(session, stores.routes(), () -> {
+                    Scope scope = stores.scope(placementValue);
+                    return scope != null && scope.supersedes(given);
+                });
+    }
+
+    /** What the application is told of a failure before the commit. */
+    SQLException explain(SQLException failure) {
+        if (session.isBroken()) {
+            return SqlFailures.runAgain("the connection to " + session.server().store() + " was lost", failure);
+        }
+        return SqlFailures.is(failure, SqlTicket.NOT_AUTHORITY) && !(failure instanceof NotAuthorityException)
+                ? new NotAuthorityException(String.valueOf(failure.getMessage()), failure)
+                : failure;
+    }
+
+    /** The transaction is over afterwards, however this ends. */
+    void commit() throws SQLException {
+        long id;
+        try {
+            checkBeforeCommit();
+            id = commitOnServer();
+        } finally {
+            rollBack();
+        }
+        settle(id);
+    }
+
+    void rollBack() {
+        session.rollBack();
+        if (watch != null) {
+            watch.close();
+        }
+    }
+
+    /** For a failed statement in auto-commit mode. Its error, such as a duplicate key, may tell of an unsettled write. */
+    SQLException failWith(SQLException failure) {
+        SQLException explained = explain(failure);
+        rollBack();
+        if (!SqlFailures.is(explained, "40", SqlTicket.NOT_AUTHORITY)) {
+            try {
+                settle(0);
+            } catch (SQLException unsettled) {
+                return unsettled;
+            }
+        }
+        return explained;
+    }
+
+    private void checkBeforeCommit() throws SQLException {
+        try {
+            if (session.isBroken()) {
+                throw SqlFailures.noStore("it was closed", null);
+            }
+            if (ticket != null && stores.settler().isFailing(ticket) && run(IDENTIFY) != 0) {
+                stores.settler().requireWorking(ticket);
+            }
+        } catch (SQLException failed) {
+            throw explain(failed);
+        }
+    }
+
+    /** One round trip. Unlike a bare COMMIT, it fails in a transaction that an earlier error has aborted. */
+    private long commitOnServer() throws SQLException {
+        try {
+            return run(IDENTIFY + "; COMMIT");
+        } catch (SQLException failed) {
+            // The server can go down, or be shut down, between saving the commit and answering.
+            if (session.isBroken()
+                    || failed.getSQLState() == null
+                    || SqlFailures.is(failed, "08", "53", "57P", "58", "XX")) {
+                throw SqlFailures.unknown(
+                        "the commit was not answered by " + session.server().store(), failed);
+            }
+            throw explain(failed);
+        }
+    }
+
+    private long run(String sql) throws SQLException {
+        try (PreparedStatement statement = session.connection().prepareStatement(sql)) {
+            statement.setFetchSize(0);
+            statement.execute();
+            try (ResultSet row = statement.getResultSet()) {
+                return row.next() ? row.getLong(1) : 0;
+            }
+        }
+    }
+
+    private void settle(long id) throws SQLException {
+        if (ticket == null) {
+            return;
+        }
+        try {
+            stores.settler().settle(ticket, id);
+        } catch (SQLException unsettled) {
+            // The store may have been detached, and the next transaction must not go there too.
+            if (!Thread.currentThread().isInterrupted()) {
+                stores.routes().awaitRefresh();
+            }
+            throw unsettled;
+        }
+    }
+}

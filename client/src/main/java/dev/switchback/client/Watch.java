@@ -1,0 +1,52 @@
+package dev.switchback.client;
+
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.concurrent.ScheduledFuture;
+import java.util.concurrent.TimeUnit;
+
+/** Cuts a session that is taking long, once fresh routes show that waiting for it is in vain. */
+final class Watch implements AutoCloseable {
+    static final Duration INTERVAL = Duration.ofMillis(200);
+
+    /** Asked on another thread. */
+    interface InVain {
+        boolean holds() throws SQLException;
+    }
+
+    private final Session session;
+    private final InVain inVain;
+    private final ScheduledFuture<?> ticks;
+    private boolean ended;
+
+    Watch(Session session, RouteCache routes, InVain inVain) {
+        this.session = session;
+        this.inVain = inVain;
+        this.ticks = Background.TIMER.scheduleWithFixedDelay(
+                () -> {
+                    var unused = routes.refreshIfOlderThan(INTERVAL.dividedBy(2))
+                            .thenRunAsync(this::judge, Background.CALLS);
+                },
+                INTERVAL.toMillis(),
+                INTERVAL.toMillis(),
+                TimeUnit.MILLISECONDS);
+    }
+
+    private synchronized void judge() {
+        try {
+            if (!ended && inVain.holds()) {
+                ended = true;
+                session.cut();
+            }
+        } catch (SQLException noVerdict) {
+            // The application's own thread meets the same failure at its next transaction.
+        }
+    }
+
+    /** The session is never cut after this has returned. */
+    @Override
+    public synchronized void close() {
+        ended = true;
+        ticks.cancel(false);
+    }
+}
