@@ -2,6 +2,7 @@
 # Everything that it prints goes to stderr, and everything that it makes, but Debian packages, is in .cache/.
 #
 #   need_java, need_maven, need_postgres    make that tool available, or exit with a message
+#   need_spin                               the same for Spin and a C compiler; sets SPIN and C_COMPILER
 #   need_build                              builds if the sources changed, and sets BUILD
 #   exec_cli ARGS...                        becomes the switchback command
 #   exec_lab [JVM_FLAGS] CLASS ARGS...      becomes a class of lab/
@@ -85,6 +86,17 @@ find_postgres() {
 install_postgres() { { install_debian postgresql && find_postgres; } || install_conda postgresql postgresql; }
 need_postgres() {
   provide postgres "PostgreSQL $OLDEST_POSTGRES or later was not found; install it, or set SWITCHBACK_PG_BIN to the folder that holds initdb"
+}
+
+find_compiler() { C_COMPILER=$(export PATH=$PATH:$CACHE/compiler/bin && { command -v gcc || command -v cc; }); }
+install_compiler() { { install_debian gcc && install_debian libc6-dev; } || install_conda compiler c-compiler; }
+
+# Other programs are called spin too. conda-forge's is one of them, so only Debian's is installed.
+find_spin() { SPIN=$(command -v spin) && [[ $("$SPIN" -V 2>&1) == 'Spin Version'* ]]; }
+install_spin() { install_debian spin; }
+need_spin() {
+  provide compiler "a C compiler was not found; install gcc, which Spin needs"
+  provide spin "the Spin model checker was not found; install it, and put spin on the PATH"
 }
 
 # By content, so that a copied checkout or a branch switched and switched back needs no build.

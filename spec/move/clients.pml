@@ -1,0 +1,139 @@
+/* Writes, reads and lists. Routes are not stored: a request goes to any store whose fence would
+ * accept some route, which covers every stale route.
+ */
+
+/* One read or list at a time may pause. */
+#define SLOW_READ 1
+typedef Read {
+  bit  list;
+  bit  store;
+  bit  spoiled;   /* something was undone since it read */
+  byte route;     /* its epoch, or 0 while there is no such read */
+  byte floor;     /* what clients had seen when it arrived */
+  bit  fetched;
+  byte rec
+}
+Read slow;
+
+/* Record `which` is acknowledged or read, by a request that arrived when `before` had been seen. */
+inline observe(which, before) {
+  assert(stale_write || (history[which] & stale) == 0);
+  assert(refused_seen || (history[which] & undone) == 0);
+  assert(went_back || HAS(history[which], before));
+  assert(went_back || HAS(history[which], seen) || HAS(seen, history[which]));  /* one line of descent */
+  seen = seen | history[which]
+}
+
+inline acknowledge(write) { observe(write, 0); acked = acked | history[write] }
+
+SCRATCH byte n, due;
+
+inline endSlowRead() {
+  slow.list = 0; slow.store = 0; slow.spoiled = 0; slow.route = 0; slow.floor = 0; slow.fetched = 0; slow.rec = 0;
+  for (n : 0 .. COURIERS) { parcel[n].answers = parcel[n].answers & ~SLOW_READ }
+}
+
+/* ---- Who a courier's round answers, by what its take sees ---- */
+
+#define SAME_RUN(s, e) (st[s].admitted <= (e) || BROKEN(NO_ADMITTED_AT))
+#define SAME_LAYOUT(s, e) (s == OLD || (e) >= layout || BROKEN(NO_LAYOUT_ID))
+#define CAN_TAKE(s) (VALID(s) || BROKEN(NO_TAKE_VALID))
+
+#define LIST_STANDS \
+  (!st[OLD].doubt && (!st[OLD].retired || BROKEN(NO_LIST_RETIRED)) && \
+   ((st[OLD].admitted <= slow.route && EPOCH(OLD) == slow.route) || BROKEN(NO_LIST_RUN)))
+#define READ_STANDS(s) (SAME_RUN(s, slow.route) && SAME_LAYOUT(s, slow.route) && !slow.spoiled)
+
+/* Sets `due`. Answering every request that it may, at the earliest moment, is the hardest to keep. */
+inline findDue(at) {
+  due = 0;
+  for (n : 2 .. WRITES + 1) {
+    if
+    :: (writtenOn[at] & ~acked & ~undone & BIT(n)) &&
+       SAME_RUN(at, EPOCH_OF(written[n])) && SAME_LAYOUT(at, EPOCH_OF(written[n])) -> due = due | BIT(n)
+    :: else
+    fi
+  }
+  if
+  :: slow.fetched && slow.store == at && (slow.list -> LIST_STANDS : READ_STANDS(at)) -> due = due | SLOW_READ
+  :: else
+  fi
+}
+
+inline answer(requests) {
+  for (n : 2 .. WRITES + 1) {
+    if :: requests & BIT(n) -> acknowledge(n) :: else fi
+  }
+  if :: requests & SLOW_READ -> observe(slow.rec, slow.floor); endSlowRead() :: else fi
+}
+
+/* ---- Writes ---- */
+
+inline write(on) {
+  newest++;
+  st[on].version = NEXT_VERSION(on, EPOCH(on));
+  written[newest] = st[on].version;
+  history[newest] = history[st[on].rec] | BIT(newest);
+  writtenOn[on] = writtenOn[on] | BIT(newest);
+  if :: opened >= BIT(EPOCH(on) + 1) -> stale = stale | BIT(newest) :: else fi;
+  st[on].rec = newest;
+  if
+  :: st[on].alone -> acknowledge(newest)
+  :: else -> st[on].outbox = st[on].version
+  fi;
+  if
+  :: BROKEN(EARLIER_ROUND) && parcel[0].job == DRAIN && parcel[0].from == on ->
+     parcel[0].answers = parcel[0].answers | BIT(newest)
+  :: else
+  fi
+}
+
+proctype Writers() {
+  do
+  :: d_step { newest <= WRITES && SERVING(OLD) -> write(OLD) }
+  :: d_step { newest <= WRITES && SERVING(NEW) -> write(NEW) }
+  od
+}
+
+/* ---- Reads and lists ---- */
+
+#define SETTLED(s) (st[s].outbox == 0 || BROKEN(NO_SETTLED_READS))
+
+/* A reader of the new store checks the old store's fence. Once that check fails at an opened epoch it
+ * fails for good, so making it on arrival covers making it later. */
+#define BARRIER(e) \
+  (BROKEN(NO_BARRIER) || (st[OLD].fence == MIRROR(e) && (VALID(OLD) || BROKEN(NO_BARRIER_VALID))))
+
+/* A router learns only of an epoch at which some store was opened. */
+#define ROUTE(e) ((e) <= epoch && ((opened & BIT(e)) || BROKEN(EARLY_ROUTE)))
+
+inline arrive(where, e) { slow.store = where; slow.route = e; slow.floor = seen }
+
+inline fetch() {
+  slow.rec = st[slow.store].rec; slow.fetched = 1;
+  if
+  :: (slow.list -> BROKEN(NO_LIST_ROUND) && VALID(OLD) && LIST_STANDS : SETTLED(slow.store)) -> answer(SLOW_READ)
+  :: else
+  fi
+}
+
+inline readList(routed) { slow.list = 1; arrive(OLD, routed); fetch() }
+#define CAN_LIST(e) (LISTS && !slow.route && ROUTE(e))
+
+proctype Readers() {
+  do
+  :: d_step { SERVING(OLD) && SETTLED(OLD) -> observe(st[OLD].rec, seen) }
+  :: d_step { SERVING(NEW) && SETTLED(NEW) && (st[NEW].alone || BARRIER(EPOCH(NEW))) -> observe(st[NEW].rec, seen) }
+
+  :: d_step { READS && !slow.route && SERVING(OLD) -> arrive(OLD, EPOCH(OLD)); fetch() }
+  :: d_step { READS && !slow.route && SERVING(NEW) && BARRIER(EPOCH(NEW)) -> arrive(NEW, EPOCH(NEW)) }
+  :: d_step { slow.route && !slow.fetched && AT(NEW, AUTHORITY(slow.route)) -> fetch() }
+
+  /* A list's own read checks nothing. */
+  :: d_step { CAN_LIST(1) -> readList(1) }
+  :: d_step { CAN_LIST(2) -> readList(2) }
+  :: d_step { CAN_LIST(3) -> readList(3) }
+  :: d_step { CAN_LIST(4) -> readList(4) }
+  :: d_step { CAN_LIST(5) -> readList(5) }
+  od
+}

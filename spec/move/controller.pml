@@ -1,0 +1,64 @@
+/* The controllers, as one correct log. They may hear of a restart late, and commit other intents first. */
+
+inline commit(what, target) {
+  epoch++; reported = 0; authority = target;
+  intent[epoch].kind = what; intent[epoch].to = authority; intent[epoch].last = contracting
+}
+
+inline commitReadmit(side) {
+  commit(READMIT, side);
+  intent[epoch].runs[OLD] = named[OLD]; intent[epoch].runs[NEW] = named[NEW];
+  if :: BROKEN(DETACH_TRUSTS_UNREPORTED) -> trusted = named[OLD] :: else fi
+}
+
+inline commitAlone(oldRun) {
+  commit(GO_ALONE, OLD);
+  detached = 1; named[OLD] = oldRun; intent[epoch].runs[OLD] = oldRun
+}
+
+inline seeRuns() { named[OLD] = boot[OLD]; named[NEW] = boot[NEW] }
+
+/* The new store is emptied under a new identity. */
+inline reattach() {
+  layout = epoch + 1; assign(st[NEW], blank);
+  detached = 0; detachReported = 0; left[NEW] = 0; behind[NEW] = 0;
+  seeRuns(); commitReadmit(OLD)
+}
+
+/* The look behind a report may be old, so all that a report proves is that some store was opened. */
+#define CAN_REPORT (!reported && (opened & BIT(epoch)))
+
+inline report() {
+  reported = 1; detachReported = detached;
+  if :: (openedOld & BIT(epoch)) && !BROKEN(KEEPS_DECLINED_ROUTE) -> authority = OLD :: else fi;
+  if :: IS(epoch, READMIT) || IS(epoch, GO_ALONE) -> trusted = intent[epoch].runs[OLD] :: else fi;
+  if :: IS(epoch, READMIT) && NAMED(OLD, epoch) -> behind[OLD] = 0 :: else fi;
+  if :: IS(epoch, READMIT) && NAMED(NEW, epoch) -> behind[NEW] = 0 :: else fi
+}
+
+/* Once contract is reported the move is over. */
+#define MORE (epoch <= INTENTS && !(contracting && reported))
+#define PAIRED (!detached && !contracting)
+#define RESTARTED(s) (boot[s] != named[s])
+#define WAITING (RESTARTED(OLD) || (RESTARTED(NEW) && !detached))
+
+proctype Controller() {
+  do
+  :: d_step { CAN_REPORT -> report() }
+
+  /* Cutover or rollback, and a rollback that overtakes. */
+  :: d_step { MORE && PAIRED && (reported || BROKEN(HANDOFF_OVERTAKES)) -> commit(HANDOFF, OTHER(authority)) }
+  :: d_step { MORE && PAIRED && !reported && authority == NEW -> commitReadmit(OLD) }
+
+  :: d_step { MORE && WAITING && (!detached || BROKEN(READMITS_DETACHED)) -> seeRuns(); commitReadmit(authority) }
+  :: d_step { MORE && WAITING && detached && (detachReported || BROKEN(ALONE_BEFORE_REPORT)) -> commitAlone(boot[OLD]) }
+
+  :: d_step { MORE && DETACH && PAIRED -> commitAlone(trusted) }
+  /* The operator states, truly, that the old store lost nothing. */
+  :: d_step { MORE && DETACH && !contracting && !detachReported && boot[OLD] != trusted && !behind[OLD] &&
+              (!detached || RESTARTED(OLD)) -> commitAlone(boot[OLD]) }
+  :: d_step { MORE && REATTACH && detached && (detachReported || BROKEN(REATTACH_BEFORE_REPORT)) -> reattach() }
+
+  :: d_step { MORE && CONTRACT && PAIRED && reported && authority == NEW -> contracting = 1; commit(RETIRE, NEW) }
+  od
+}

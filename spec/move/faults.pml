@@ -1,0 +1,28 @@
+/* Restarts, and what must survive them. */
+
+/* Whether a store is meant to hold every acknowledged write. */
+#define WHOLE(s) (!left[s] && !behind[s] && st[s].copied)
+
+#define SAME_DATA(a, b) \
+  (a.version == b.version && a.outbox == b.outbox && a.refused == b.refused && a.copied == b.copied)
+
+/* A restore always takes back the fence, but spares the data where that is the only copy. A snapshot
+ * of a layout that has since been emptied is of no use, and that store is emptied again. */
+proctype Restart() {
+  Store snapshot; bit s; byte of_layout;
+  atomic { if :: s = OLD :: s = NEW fi; d_step { assign(snapshot, st[s]); of_layout = layout * s } }
+  d_step {
+    if :: s == NEW && of_layout != layout -> assign(snapshot, blank) :: else fi;
+    if :: !WHOLE(OTHER(s)) -> assignData(snapshot, st[s]) :: else fi;
+    behind[s] = behind[s] || !SAME_DATA(snapshot, st[s]);
+    assign(st[s], snapshot); st[s].valid = 0; boot[s]++;
+    assign(snapshot, blank); s = 0; of_layout = 0
+  }
+}
+
+#define KEEPS(s) (!WHOLE(s) || HAS(history[st[s].rec], acked))
+#define SURVIVES (HAS(history[st[OLD].rec], acked) || HAS(history[st[NEW].rec], acked))
+
+proctype Invariant() {
+  d_step { !(KEEPS(OLD) && KEEPS(NEW) && SURVIVES) -> assert(lost_write) }
+}

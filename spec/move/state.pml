@@ -1,0 +1,110 @@
+/* What the stores, the controllers and the agents hold, and what only the checks know. */
+
+#define OLD 0
+#define NEW 1
+#define OTHER(s) (1 - (s))
+#define BIT(n) (1 << (n))
+#define HAS(set, part) (((set) & (part)) == (part))
+
+/* ---- Stores ---- */
+
+/* A fence is one number that only rises: (e, mirror) < (e, authority) < (e+1, mirror). */
+#define MIRROR(e)    (2 * (e))
+#define AUTHORITY(e) (2 * (e) + 1)
+#define EPOCH(s)     (st[s].fence / 2)
+#define VALID(s)     (st[s].valid || BROKEN(NO_VALIDITY))
+#define AT(s, f)     (VALID(s) && st[s].fence == (f))
+#define SERVING(s)   (VALID(s) && st[s].fence % 2 == 1)
+
+/* A record is named by the write that made it: 0 is no row, and 1 predates the move. */
+#define TOMBSTONE 2
+#define VERSION(e, counter) (16 * (e) + (counter))
+#define EPOCH_OF(version)   ((version) / 16)
+#define NEXT_VERSION(s, e)  (EPOCH_OF(st[s].version) == (e) -> st[s].version + 1 : VERSION(e, 1))
+#define UNWRITTEN 1   /* the version of a record with no version row, which reconciling does not see */
+
+typedef Store {
+  bit  valid;     /* the run recorded with the fence is the running one */
+  bit  alone;     /* the fence names no mirror */
+  bit  doubt;     /* it has restarted, and has not been reconciled since */
+  bit  retired;   /* old store: contract has begun */
+  bit  copied;    /* the copy's progress, which commits with its rows */
+  byte fence;
+  byte stamp;     /* the epoch at which it was last opened or readmitted */
+  byte admitted;  /* the epoch at which the recorded run was first recorded */
+  byte declined;  /* new store: the epoch at which it never opens */
+  byte rec;
+  byte version;
+  byte outbox;    /* the highest version not yet settled, or 0 */
+  byte refused    /* old store: the highest version that it rejected for good */
+}
+Store st[2];
+byte boot[2];     /* names a server's run: a restore cannot take it back */
+byte layout;      /* the epoch at which the new store was last built */
+
+inline assign(a, b) {
+  a.valid = b.valid; a.alone = b.alone; a.doubt = b.doubt; a.retired = b.retired;
+  a.fence = b.fence; a.stamp = b.stamp; a.admitted = b.admitted; a.declined = b.declined;
+  assignData(a, b)
+}
+
+inline assignData(c, d) {
+  c.copied = d.copied; c.rec = d.rec; c.version = d.version; c.outbox = d.outbox; c.refused = d.refused
+}
+SCRATCH Store blank;
+
+/* ---- The controllers ---- */
+
+mtype:kind = { HANDOFF, READMIT, GO_ALONE, RETIRE };
+
+typedef Intent {
+  mtype:kind kind;
+  bit  to;        /* the authority that it asks for */
+  bit  last;      /* it was committed with contract or after it */
+  byte runs[2];   /* the runs that it admits */
+  byte step       /* how far the furthest executor has come */
+}
+Intent intent[INTENTS + 2];
+byte epoch = 1;
+bit  authority = FIRST;   /* as last committed, or as reported since */
+bit  reported = 1, detached, contracting;
+bit  detachReported;
+byte named[2];    /* the last runs that the controller has seen */
+byte trusted;     /* the old store's run in the last reported intent */
+
+/* ---- Agents ---- */
+
+mtype:job = { DRAIN, COPY, SHIP };
+mtype:leg = { TAKEN, LANDED, REJECTED };
+
+/* A record on its way to the other store, or the old store's own on its way back. */
+typedef Parcel {
+  mtype:job job;
+  mtype:leg leg;
+  bit  from;
+  byte rec;
+  byte version;
+  byte stamp;
+  byte kept;      /* rejected: the version that the old store holds */
+  byte answers    /* the requests that its landing answers: writes by name, and SLOW_READ */
+}
+/* The last is Finish's. */
+Parcel parcel[COURIERS + 1];
+
+/* ---- For the checks alone ---- */
+
+byte newest = 1;
+byte written[WRITES + 2];   /* each write's version */
+byte history[WRITES + 2];   /* the writes that a record descends from, itself included */
+byte writtenOn[2], acked, seen;
+byte stale;                 /* writes made after a later epoch was opened */
+byte undone;                /* writes that were undone in their own run, and so may have been refused */
+byte opened;                /* the epochs at which some store was opened */
+byte openedOld;             /* those of them that followed a decline */
+byte rejects;
+bit  behind[2];             /* it lost data, and no readmit has been reported since */
+bit  left[2];               /* the other store has gone on alone */
+
+/* Always false: they put a name in the message of a failed assertion. */
+bit lost_write, went_back, stale_write, overwrote_newer, refused_seen, acked_undone;
+bit no_authority, stuck_entry, stores_differ;
