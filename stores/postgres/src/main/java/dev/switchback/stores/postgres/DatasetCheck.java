@@ -43,6 +43,16 @@ record DatasetCheck(DatasetSpec dataset, StoreSpec store) {
         }
     }
 
+    static void requireFitServer(Session session) {
+        if (!session.isTrue(
+                "SELECT current_setting('server_version_num')::integer >= 150000 AND has_database_privilege(current_database(), 'CREATE')")) {
+            throw ProblemException.refused(
+                    "unfit_server",
+                    "the server must be PostgreSQL 15 or later, and our role must be able to create schemas",
+                    "GRANT CREATE ON DATABASE to it");
+        }
+    }
+
     Shape check(Session session, int shard) {
         Names names = Names.of(dataset.name());
         if (Installed.exists(session, names)) {
@@ -52,13 +62,7 @@ record DatasetCheck(DatasetSpec dataset, StoreSpec store) {
                     "release it there first");
         }
         session.begin("");
-        if (!session.isTrue(
-                "SELECT current_setting('server_version_num')::integer >= 150000 AND has_database_privilege(current_database(), 'CREATE')")) {
-            throw ProblemException.refused(
-                    "unfit_server",
-                    "the server must be PostgreSQL 15 or later, and our role must be able to create schemas",
-                    "GRANT CREATE ON DATABASE to it");
-        }
+        requireFitServer(session);
         session.execute("CREATE SCHEMA " + names.state());
         TableSpec rootSpec = dataset.tables().getFirst();
         Table root = Table.require(session, rootSpec.name());
@@ -115,10 +119,21 @@ record DatasetCheck(DatasetSpec dataset, StoreSpec store) {
                 ? placement.rule()
                 : type == Slicing.ValueType.INTEGER ? Placement.Rule.MODULO : Placement.Rule.HASH;
         List<Long> bounds = placement == null ? List.of() : placement.bounds();
+        return requirePlaceable(
+                new Slicing(Table.names(key), column, type, rule, bounds, shards, null),
+                "a column of type " + key.get(column).type());
+    }
+
+    /** {@code column} describes the placement column. */
+    static Slicing requirePlaceable(Slicing slicing, String column) {
+        Slicing.ValueType type = slicing.type();
+        Placement.Rule rule = slicing.rule();
+        List<Long> bounds = slicing.bounds();
+        int shards = slicing.shards();
         if (type != Slicing.ValueType.INTEGER
                 && (rule != Placement.Rule.HASH || (type == Slicing.ValueType.OPAQUE && shards > 1))) {
             throw badPlacement(
-                    "that rule cannot place a column of type " + key.get(column).type(),
+                    "that rule cannot place " + column,
                     "modulo and ranges take integers; hash takes integers, text and uuid");
         }
         if (rule == Placement.Rule.RANGES
@@ -128,7 +143,7 @@ record DatasetCheck(DatasetSpec dataset, StoreSpec store) {
                     "ranges needs " + (shards - 1) + " ascending bounds for " + shards + " shards",
                     "give the lowest value of each shard after the first");
         }
-        return new Slicing(Table.names(key), column, type, rule, bounds, shards, null);
+        return slicing;
     }
 
     private static void requirePlacement(Session session, MappedTable root, Slicing slicing, int shard) {

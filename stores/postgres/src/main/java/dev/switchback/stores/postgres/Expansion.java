@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a migration added to a shard, and what it will drop. It is stored there, so that either can be done without the
@@ -33,9 +34,26 @@ record Expansion(
         List<String> unvacuumed,
         List<Doomed> doomed,
         List<String> strayChecks) {
-    /** The order in which kinds of object can be dropped. Others go first. */
-    private static final List<String> DROP_ORDER = List.of(
-            "table", "sequence", "aggregate", "function", "procedure", "type", "collation", "extension", "schema");
+    /** When each kind of object can be dropped. Others go first. Functions and types use each other, so they go by age. */
+    private static final Map<String, Integer> DROP_ORDER = Map.of(
+            "table",
+            1,
+            "sequence",
+            2,
+            "aggregate",
+            2,
+            "function",
+            2,
+            "procedure",
+            2,
+            "type",
+            2,
+            "collation",
+            2,
+            "extension",
+            3,
+            "schema",
+            4);
 
     /**
      * Runs the plan's SQL in the session's transaction, which must be REPEATABLE READ.
@@ -47,50 +65,22 @@ record Expansion(
         List<Doomed> addedColumns = addToOld(session, old, plan, lock);
         List<Doomed> doomed = Doomed.of(session, old, plan);
         List<String> strayChecks = strayChecks(session, old, doomed);
-        CatalogChange created = CatalogChange.of(session, "create", lock, plan.create());
+        CatalogChange created = create(session, lock, plan.create());
         Refusals refusals = new Refusals();
-        created.touched()
-                .forEach(object -> refusals.add(
-                        "alters_existing",
-                        "create changes " + object + ", which a rollback could not restore",
-                        "create may only add new objects"));
-        created.columns()
-                .forEach(column -> refusals.add(
-                        "no_round_trip",
-                        "create adds the column " + column.column() + " to " + column.table(),
-                        "add it under from.add"));
-        refusals.throwIfAny();
 
         List<ForeignKey> heldBack = new ArrayList<>();
         List<String> unvacuumed = new ArrayList<>();
         Map<String, List<String>> recordKeys = new LinkedHashMap<>();
         StringBuilder forTheCopy = new StringBuilder();
         for (TableSpec spec : plan.tables()) {
-            Table table = Table.find(session, spec.name())
-                    .orElseThrow(() -> ProblemException.refused(
-                            "no_such_table", "create does not make the table " + spec.name(), "add its CREATE TABLE"));
-            List<String> key = spec.recordKey().stream()
-                    .map(typed -> table.column(typed).name())
-                    .toList();
-            table.deferredConstraints()
-                    .forEach(name -> refusals.add(
-                            "unsupported_table",
-                            "the constraint " + name + " is checked at commit, where a misfit would fail a valid write",
-                            "make it INITIALLY IMMEDIATE"));
-            if (session.isTrue("SELECT EXISTS (SELECT FROM " + table.name() + ")")) {
-                refusals.add(
-                        "no_round_trip",
-                        "create fills " + spec.name() + ", which must be empty",
-                        "leave that to the backfill");
-            }
+            Table table = newTable(session, spec, refusals);
+            List<String> key = table.recordKey(spec);
             recordKeys.put(table.name(), key);
             heldBack.addAll(table.foreignKeys());
             forTheCopy.append(Sql.lines(
                     table.foreignKeys(),
                     each -> "ALTER TABLE " + table.name() + " DROP CONSTRAINT " + Sql.identifier(each.name()) + ";"));
-            if (!table.isIndexedOn(key)) {
-                forTheCopy.append("CREATE INDEX ON " + table.name() + " (" + Sql.columns("", key) + ");");
-            }
+            forTheCopy.append(table.indexIfMissing(key));
             // Autovacuum would start on the fresh rows just as the foreign keys need their lock.
             if (!session.isTrue(
                     "SELECT coalesce(reloptions::text, '') LIKE '%autovacuum_enabled%' FROM pg_class WHERE oid = ?::regclass",
@@ -103,6 +93,43 @@ record Expansion(
         session.execute(forTheCopy.toString());
         return new Expansion(
                 layout, created.objects(), recordKeys, addedColumns, heldBack, unvacuumed, doomed, strayChecks);
+    }
+
+    /** Runs SQL that may only add objects. */
+    static CatalogChange create(Session session, String lock, @Nullable String sql) {
+        CatalogChange created = CatalogChange.of(session, "create", lock, sql);
+        Refusals refusals = new Refusals();
+        created.touched()
+                .forEach(object -> refusals.add(
+                        "alters_existing",
+                        "create changes " + object + ", which a rollback could not restore",
+                        "create may only add new objects"));
+        created.columns()
+                .forEach(column -> refusals.add(
+                        "no_round_trip",
+                        "create adds the column " + column.column() + " to " + column.table(),
+                        "add it under from.add"));
+        refusals.throwIfAny();
+        return created;
+    }
+
+    /** One of the tables that the plan's SQL has just made. */
+    static Table newTable(Session session, TableSpec spec, Refusals refusals) {
+        Table table = Table.find(session, spec.name())
+                .orElseThrow(() -> ProblemException.refused(
+                        "no_such_table", "create does not make the table " + spec.name(), "add its CREATE TABLE"));
+        table.deferredConstraints()
+                .forEach(name -> refusals.add(
+                        "unsupported_table",
+                        "the constraint " + name + " is checked at commit, where a misfit would fail a valid write",
+                        "make it INITIALLY IMMEDIATE"));
+        if (session.isTrue("SELECT EXISTS (SELECT FROM " + table.name() + ")")) {
+            refusals.add(
+                    "no_round_trip",
+                    "create fills " + spec.name() + ", which must be empty",
+                    "leave that to the backfill");
+        }
+        return table;
     }
 
     static void requireNewNames(Session session, Plan plan) {
@@ -179,9 +206,14 @@ record Expansion(
 
     /** The statements that drop what {@code create} made. They never cascade. */
     String dropObjects() {
+        return drop(objects);
+    }
+
+    /** Takes the objects newest first. */
+    static String drop(List<CatalogChange.Added> objects) {
         Map<Integer, List<CatalogChange.Added>> byKind = objects.stream()
                 .collect(Collectors.groupingBy(
-                        object -> DROP_ORDER.indexOf(object.type()), TreeMap::new, Collectors.toList()));
+                        object -> DROP_ORDER.getOrDefault(object.type(), 0), TreeMap::new, Collectors.toList()));
         // Tables may refer to each other, so they go in one statement.
         return Sql.lines(
                 byKind.values(),

@@ -2,6 +2,7 @@ package dev.switchback.stores.postgres;
 
 import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.LayoutId;
+import dev.switchback.protocol.ProblemException;
 import dev.switchback.stores.api.StoreException;
 import java.util.List;
 import java.util.Optional;
@@ -36,6 +37,12 @@ record Installed(
         requireKnownFormat(session, names);
         return Optional.of(session.records(names.scope().render("shard#installed"), Installed.class)
                 .getFirst());
+    }
+
+    static Installed require(Session session, Names names) {
+        return read(session, names)
+                .orElseThrow(() ->
+                        ProblemException.refused("not_adopted", "it does not hold the dataset", "adopt it again"));
     }
 
     static void requireKnownFormat(Session session, Names names) {

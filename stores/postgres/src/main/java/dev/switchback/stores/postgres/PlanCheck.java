@@ -3,6 +3,7 @@ package dev.switchback.stores.postgres;
 import dev.switchback.stores.postgres.Table.Column;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** The round-trip law, as far as it can be seen without data. */
@@ -15,9 +16,12 @@ record PlanCheck(Session session, Blueprint blueprint, Mapping next, Expansion e
         List<Probe.Use> uses = check.recordProbe().uses();
         check.recordIsWhole();
         check.recordReadsOnlyTheNewLayout(uses);
-        blueprint.newTables().forEach(table -> check.newTable(table, uses));
+        // In a move the kept tables are new to their database too, but they are not the plan's work.
+        blueprint.newTables().stream()
+                .filter(table -> migration.expansion().newTables().contains(table.name()))
+                .forEach(table -> check.newTable(table, uses));
         check.noKeyJoinsNewRecords();
-        check.oldColumnsAreInTheRecord();
+        oldColumnsAreInTheRecord(blueprint.old(), check::isDoomed, check.refusals());
         check.normalizeKeepsTheFields();
         check.refusals().throwIfAny();
     }
@@ -81,11 +85,7 @@ record PlanCheck(Session session, Blueprint blueprint, Mapping next, Expansion e
                     || (!read && !table.key().contains(column.name()) && rows.ignoresInput(column.name()))) {
                 refuseNewOnly(prefix + column.name());
             } else if (column.ownsSequence()) {
-                refusals.add(
-                        "own_sequence",
-                        prefix + column.name()
-                                + " has a sequence of its own, which would give out values that the old layout has used",
-                        "make it a plain column with DEFAULT nextval('the old sequence'); contract hands that sequence over");
+                refuseOwnSequence(prefix + column.name(), refusals);
             }
         }
         Table.names(rows.columns()).stream()
@@ -116,12 +116,13 @@ record PlanCheck(Session session, Blueprint blueprint, Mapping next, Expansion e
         }
     }
 
-    private void oldColumnsAreInTheRecord() {
-        for (MappedTable table : blueprint.old().tables()) {
+    /** {@code goes} takes a table and a column. */
+    static void oldColumnsAreInTheRecord(Mapping old, BiPredicate<String, String> goes, Refusals refusals) {
+        for (MappedTable table : old.tables()) {
             table.table().columns().stream()
                     .filter(column -> !column.generated()
                             && !table.stored().contains(column)
-                            && isDoomed(table.name(), column.name()))
+                            && goes.test(table.name(), column.name()))
                     .forEach(column -> refusals.add(
                             CODE,
                             table.table().shortName() + "." + column.name()
@@ -154,6 +155,13 @@ record PlanCheck(Session session, Blueprint blueprint, Mapping next, Expansion e
                 .distinct()
                 .filter(blueprint.tableNames()::contains)
                 .forEach(table -> refusals.add(CODE, query.what() + " reads " + table, "take the value from record"));
+    }
+
+    static void refuseOwnSequence(String column, Refusals refusals) {
+        refusals.add(
+                "own_sequence",
+                column + " has a sequence of its own, which would give out values that the old layout has used",
+                "make it a plain column with DEFAULT nextval('the old sequence'); contract hands that sequence over");
     }
 
     private void refuseNewOnly(String column) {

@@ -9,30 +9,20 @@ import dev.switchback.protocol.spec.Slicing;
 import dev.switchback.protocol.spec.StoreSpec;
 import dev.switchback.stores.api.Shard;
 import dev.switchback.stores.api.StoreDriver;
-import dev.switchback.stores.api.StoreException;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.function.BiFunction;
-import java.util.stream.IntStream;
 
 /** The entry to PostgreSQL stores. It keeps the connections to each server for all the datasets on it. */
 public final class PostgresDriver implements StoreDriver {
-    private static final int ENOUGH_SAMPLED = 200;
-    private static final int SHARDS_REHEARSED = 8;
-
     private final Map<String, Server> servers = new ConcurrentHashMap<>();
+    private final Inspector inspector = new Inspector(this::server);
 
     @Override
     public Slicing inspect(Inspection.OfDataset request) {
         StoreSpec store = request.store();
         DatasetCheck check = new DatasetCheck(request.dataset(), store);
-        List<DatasetCheck.Shape> shapes = onEveryShard(store, check::check);
+        List<DatasetCheck.Shape> shapes = inspector.onEveryShard(store, check::check);
         for (int shard = 1; shard < shapes.size(); shard++) {
             if (!shapes.get(shard).equals(shapes.getFirst())) {
                 throw ProblemException.refused(
@@ -46,6 +36,10 @@ public final class PostgresDriver implements StoreDriver {
 
     @Override
     public PlanPreview rehearse(Inspection.OfPlan request) {
+        StoreSpec target = request.target();
+        if (target != null) {
+            return new MovePlanner(inspector, request, target).preview();
+        }
         Plan plan = request.plan();
         if (plan.record() == null || plan.tables().isEmpty()) {
             throw ProblemException.refused(
@@ -54,72 +48,39 @@ public final class PostgresDriver implements StoreDriver {
                     "add to.create, to.tables and to.record");
         }
         StoreSpec store = request.store();
-        List<Long> estimates = onEveryShard(store, (session, shard) -> {
+        List<Long> estimates = inspector.onEveryShard(store, (session, shard) -> {
             Expansion.requireNewNames(session, plan);
             return Table.require(
                             session,
-                            Installed.read(session, Names.of(plan.dataset()))
-                                    .orElseThrow(() -> ProblemException.refused(
-                                            "not_adopted", "it does not hold the dataset", "adopt it again"))
+                            Installed.require(session, Names.of(plan.dataset()))
                                     .tables()
                                     .getFirst())
                     .rows();
         });
-        List<Rehearsal.Outcome> rehearsals = new ArrayList<>();
-        int sampled = 0;
-        while (sampled < ENOUGH_SAMPLED
-                && rehearsals.size() < Math.min(store.shards().size(), SHARDS_REHEARSED)) {
-            rehearsals.add(onShard(store, rehearsals.size(), (session, shard) -> Rehearsal.run(session, request)));
-            sampled += rehearsals.getLast().sample().records();
-        }
+        List<Rehearsal.Outcome> rehearsals = inspector.onSomeShards(
+                store,
+                (session, shard) -> Rehearsal.run(session, request),
+                outcome -> outcome.sample().records());
+        ReshapeOutline outline = new ReshapeOutline(plan, rehearsals.getFirst());
         return new Preview(
                         plan,
-                        rehearsals,
+                        rehearsals.stream().map(Rehearsal.Outcome::sample).toList(),
                         estimates.stream().mapToLong(Long::longValue).sum(),
                         store.shards().size())
-                .build();
+                .build(
+                        outline.steps(),
+                        rehearsals.stream()
+                                .flatMap(each -> each.dependents().stream())
+                                .distinct()
+                                .toList(),
+                        outline.notes(),
+                        null);
     }
 
     @Override
     public Shard open(DatasetOrders dataset, int shard) {
         return new PostgresShard(
                 new Site(server(dataset.store(), shard), Names.of(dataset.name()), dataset.slicing(), shard));
-    }
-
-    private <T> List<T> onEveryShard(StoreSpec store, BiFunction<Session, Integer, T> work) {
-        try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
-            List<CompletableFuture<T>> running = IntStream.range(
-                            0, store.shards().size())
-                    .mapToObj(shard -> CompletableFuture.supplyAsync(() -> onShard(store, shard, work), threads))
-                    .toList();
-            return running.stream().map(CompletableFuture::join).toList();
-        } catch (CompletionException e) {
-            throw e.getCause() instanceof RuntimeException cause ? cause : e;
-        }
-    }
-
-    /** Whatever goes wrong comes out as a refusal that names the shard. */
-    private <T> T onShard(StoreSpec store, int shard, BiFunction<Session, Integer, T> work) {
-        String where = store.shardName(shard) + ": ";
-        try (Session session = server(store, shard).background()) {
-            return work.apply(session, shard);
-        } catch (ProblemException e) {
-            throw Refusals.reworded(e, message -> where + message);
-        } catch (StoreException e) {
-            throw switch (e.kind()) {
-                case UNREACHABLE, LOST ->
-                    ProblemException.refused(
-                            "store_unreachable",
-                            where + e.getMessage(),
-                            "check the URL, and the password in the agents' pgpass file");
-                case CONTENDED, NOT_READY ->
-                    ProblemException.refused(
-                            "held_up",
-                            where + "a long transaction holds a table that the check must lock",
-                            "try again once it has ended");
-                case REJECTED, FAILED -> ProblemException.refused("bad_sql", where + e.getMessage(), "");
-            };
-        }
     }
 
     private Server server(StoreSpec store, int shard) {

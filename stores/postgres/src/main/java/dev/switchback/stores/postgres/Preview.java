@@ -4,25 +4,27 @@ import dev.switchback.protocol.Blocker;
 import dev.switchback.protocol.Problem;
 import dev.switchback.protocol.ProblemException;
 import dev.switchback.protocol.operator.PlanPreview;
+import dev.switchback.protocol.spec.MoveDesign;
 import dev.switchback.protocol.spec.Plan;
-import dev.switchback.protocol.spec.TableSpec;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.Function;
-import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Turns rehearsals into a refusal, or into what {@code plan} shows. */
-record Preview(Plan plan, List<Rehearsal.Outcome> rehearsals, long records, int shards) {
+record Preview(Plan plan, List<Rehearsal> rehearsals, long records, int shards) {
     /** Fewer misfits than this may be dirty data, even in a small table. */
     private static final int MISFITS_THAT_BLAME_THE_PLAN = 5;
 
     private static final int KEYS_SHOWN = 20;
     private static final double TYPICAL_STREAMS = 2;
 
-    PlanPreview build() {
-        long sampled =
-                rehearsals.stream().mapToLong(each -> each.sample().records()).sum();
+    PlanPreview build(
+            List<PlanPreview.Step> steps,
+            List<Blocker> otherWarnings,
+            List<String> notes,
+            @Nullable MoveDesign design) {
+        long sampled = rehearsals.stream().mapToLong(Rehearsal::records).sum();
         List<String> misfits = collect(Rehearsal::misfits);
         List<String> unstable = collect(Rehearsal::unstable);
         String reasons = String.join("; ", collect(Rehearsal::reasons));
@@ -47,143 +49,28 @@ record Preview(Plan plan, List<Rehearsal.Outcome> rehearsals, long records, int 
                     shown(misfits),
                     "correct them before cutover"));
         }
-        rehearsals.stream()
-                .flatMap(each -> each.dependents().stream())
-                .distinct()
-                .forEach(warnings::add);
+        warnings.addAll(otherWarnings);
 
         double scale = sampled == 0 ? 0 : (double) records / sampled;
-        long bytes = Math.round(scale
-                * rehearsals.stream().mapToLong(each -> each.sample().bytes()).sum());
-        double seconds = scale
-                * rehearsals.stream()
-                        .mapToDouble(each -> each.sample().seconds())
-                        .sum()
-                / shards
-                / TYPICAL_STREAMS;
+        long bytes = Math.round(
+                scale * rehearsals.stream().mapToLong(Rehearsal::bytes).sum());
+        double seconds =
+                scale * rehearsals.stream().mapToDouble(Rehearsal::seconds).sum() / shards / TYPICAL_STREAMS;
         return new PlanPreview(
                 plan.migration(),
-                steps(),
+                steps,
                 Math.max(records, sampled),
                 sampled,
                 bytes,
                 (long) Math.ceil(seconds),
                 warnings,
-                notes(),
-                null);
-    }
-
-    private List<PlanPreview.Step> steps() {
-        Blueprint blueprint = rehearsals.getFirst().blueprint();
-        Blueprint.Migration migration = Objects.requireNonNull(blueprint.migration());
-        List<String> copy = new ArrayList<>();
-        blueprint
-                .newTables()
-                .forEach(table -> copy.add("INSERT INTO " + table.name() + " (" + String.join(", ", table.storedNames())
-                        + ")\n" + table.rows()));
-        migration
-                .expansion()
-                .heldBack()
-                .forEach(key -> copy.add(PostgresMirror.addNotValid(key) + "\n" + PostgresMirror.validate(key)));
-        return List.of(
-                step(
-                        "expand",
-                        "creates the new tables, and mirrors every write to them from then on",
-                        "ACCESS EXCLUSIVE on the old tables for a moment, then SHARE ROW EXCLUSIVE for another",
-                        true,
-                        Stream.of(plan.addToOld(), plan.create())
-                                .filter(Objects::nonNull)
-                                .toList()),
-                step(
-                        "backfill",
-                        "copies the records in short chunks, then adds and validates the foreign keys",
-                        "SHARE ROW EXCLUSIVE for a moment, to add the foreign keys",
-                        true,
-                        copy),
-                step(
-                        "verify",
-                        "compares every record and every new row, both ways",
-                        "none",
-                        true,
-                        List.of(migration.next().query())),
-                step(
-                        "cutover",
-                        "serves reads from the new layout, refuses misfits, and opens the new tables to plain SQL",
-                        "the fence, for a moment",
-                        true,
-                        List.of()),
-                step(
-                        "contract",
-                        "stops mirroring, and drops what only the old layout has",
-                        "ACCESS EXCLUSIVE for a moment",
-                        false,
-                        List.of(Doomed.dropStatements(migration.expansion().doomed()))));
-    }
-
-    private PlanPreview.Step step(String name, String does, String locks, boolean reversible, List<String> sql) {
-        String scratch = rehearsals.getFirst().scratchSchema() + ".";
-        return new PlanPreview.Step(
-                name,
-                does,
-                locks,
-                reversible,
-                sql.stream().map(text -> text.replace(scratch, "").strip()).toList());
-    }
-
-    private List<String> notes() {
-        Blueprint blueprint = rehearsals.getFirst().blueprint();
-        MappedTable root = blueprint.old().root();
-        List<String> notes = new ArrayList<>();
-        new TriggerCode(blueprint)
-                .filledColumns()
-                .forEach(column -> notes.add(
-                        "After cutover, an insert that leaves out " + column.name() + " has it filled from record."));
-        if (!blueprint.isDropped(root)) {
-            blueprint.oldOnlyColumns(root).stream()
-                    .filter(column -> !column.notNull() && column.defaultValue() == null)
-                    .forEach(
-                            column -> notes.add(
-                                    "An insert that leaves out " + column.name()
-                                            + " stores NULL. After cutover that is refused unless the new layout gives NULL back, or normalize evens it out."));
-        }
-        blueprint.old().tables().stream()
-                .filter(table -> !table.table().isIndexedOn(table.key()))
-                .forEach(table -> notes.add(table.table().shortName()
-                        + " has no index on its record_key, so each read and write scans it."));
-        blueprint.droppedTables().forEach(table -> noteWhatGoesWith(table, notes));
-        Blueprint.Migration migration = Objects.requireNonNull(blueprint.migration());
-        migration.expansion().heldBack().stream()
-                .filter(key -> !migration.next().has(key.parent()))
-                .forEach(key ->
-                        notes.add("Once the copy ends, " + key.name() + " also applies to deletes and key changes in "
-                                + key.parent() + ". Give it the actions that the old layout has."));
-        if (plan.addToOld() != null) {
-            notes.add(
-                    "rollback --all keeps a column of from.add on each shard where it holds anything but its default.");
-        }
-        if (rehearsals.getFirst().lockedRealTables()) {
-            notes.add(
-                    "The plan names the old tables with their schema, so this rehearsal took the expand step's locks on them for a moment.");
-        }
-        return notes;
-    }
-
-    private static void noteWhatGoesWith(MappedTable dropped, List<String> notes) {
-        String name = dropped.table().shortName();
-        notes.add("The grants and triggers of " + name
-                + " are not copied. Its triggers fire for writes to either layout until contract.");
-        dropped.stored().stream()
-                .filter(column -> dropped.source() == TableSpec.Source.ARRAY
-                        && column.baseType().equals("json"))
-                .forEach(
-                        column -> notes.add(
-                                name + "." + column.name()
-                                        + " is in the record as jsonb, so the new layout cannot keep its spacing, key order or repeated keys."));
+                notes,
+                design);
     }
 
     private List<String> collect(Function<Rehearsal, List<String>> part) {
         return rehearsals.stream()
-                .flatMap(each -> part.apply(each.sample()).stream())
+                .flatMap(each -> part.apply(each).stream())
                 .distinct()
                 .toList();
     }

@@ -19,7 +19,7 @@ import java.util.Optional;
  */
 record Rehearsal(
         int records, double seconds, long bytes, List<String> misfits, List<String> reasons, List<String> unstable) {
-    private static final int SAMPLE = 400;
+    static final int SAMPLE = 400;
     private static final int SAMPLE_UNDER_LOCK = 40;
 
     /** A rehearsal, and what it learned of the plan. */
@@ -67,16 +67,20 @@ record Rehearsal(
                 shadowed ? "" : "LOCK TABLE " + String.join(", ", old.tableNames()) + ";");
         Blueprint blueprint = Blueprint.single(session, keys, 1, request.layout(), List.of(), List.of())
                 .beside(session, request.layout().successor(nextId, plan), expansion, false);
+        return new Outcome(
+                of(session, blueprint, shadowed ? SAMPLE : SAMPLE_UNDER_LOCK), blueprint, dependents, id, !shadowed);
+    }
+
+    /** Checks the blueprint's new layout, and stores the old one's first records in it. */
+    static Rehearsal of(Session session, Blueprint blueprint, int sample) {
         PlanCheck.require(session, blueprint);
         try {
             blueprint.createFunctions(session);
-            session.execute(blueprint
-                    .scope()
-                    .with("sample", shadowed ? SAMPLE : SAMPLE_UNDER_LOCK)
-                    .render("shard#rehearse"));
-            Rehearsal sample = Json.read(
-                    session.texts("SELECT " + names.code() + ".rehearse()").getFirst(), Rehearsal.class);
-            return new Outcome(sample, blueprint, dependents, id, !shadowed);
+            session.execute(blueprint.scope().with("sample", sample).render("shard#rehearse"));
+            return Json.read(
+                    session.texts("SELECT " + blueprint.keys().names().code() + ".rehearse()")
+                            .getFirst(),
+                    Rehearsal.class);
         } catch (StoreException e) {
             throw Refusals.ofSql("the mapping", e);
         }

@@ -36,6 +36,14 @@ final class Sql {
         return join("\n", items, text);
     }
 
+    /** The statements that are not empty, each on its own lines. */
+    static String script(Collection<String> statements) {
+        return statements.stream()
+                .filter(text -> !text.isBlank())
+                .map(text -> text.strip() + "\n")
+                .collect(Collectors.joining());
+    }
+
     static <T> String join(String separator, Collection<T> items, Function<T, String> text) {
         return items.stream().map(text).collect(Collectors.joining(separator));
     }

@@ -2,6 +2,7 @@ package dev.switchback.stores.postgres;
 
 import dev.switchback.protocol.Json;
 import dev.switchback.protocol.ProblemException;
+import dev.switchback.protocol.spec.TableSpec;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
@@ -117,15 +118,28 @@ record Table(
 
     /** Takes a name as SQL would, quoted or not, and also as the catalog spells it. */
     Column column(String typed) {
-        String sqlSpelling = typed.length() > 1 && typed.startsWith("\"") && typed.endsWith("\"")
-                ? typed.substring(1, typed.length() - 1).replace("\"\"", "\"")
-                : typed.toLowerCase(Locale.ROOT);
         return exactColumn(typed)
-                .or(() -> exactColumn(sqlSpelling))
+                .or(() -> exactColumn(spelled(typed)))
                 .orElseThrow(() -> ProblemException.refused(
                         "no_such_column",
                         shortName + " has no column " + typed,
                         "its columns are " + String.join(", ", names(columns))));
+    }
+
+    /** A name from SQL, as the catalog spells it. */
+    static String spelled(String typed) {
+        return typed.length() > 1 && typed.startsWith("\"") && typed.endsWith("\"")
+                ? typed.substring(1, typed.length() - 1).replace("\"\"", "\"")
+                : typed.toLowerCase(Locale.ROOT);
+    }
+
+    List<String> recordKey(TableSpec spec) {
+        return spec.recordKey().stream().map(typed -> column(typed).name()).toList();
+    }
+
+    /** A statement, or nothing. */
+    String indexIfMissing(List<String> key) {
+        return isIndexedOn(key) ? "" : "CREATE INDEX ON " + name + " (" + Sql.columns("", key) + ");";
     }
 
     Optional<Column> exactColumn(String wanted) {

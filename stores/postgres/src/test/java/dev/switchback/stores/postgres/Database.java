@@ -24,7 +24,12 @@ final class Database implements AutoCloseable {
     private final Connection application;
 
     Database(String schema) throws SQLException {
-        asSuperuser(SERVER, "CREATE DATABASE " + name + " OWNER " + SERVER.owner());
+        this(schema, "");
+    }
+
+    /** The options are those of CREATE DATABASE. */
+    Database(String schema, String options) throws SQLException {
+        asSuperuser(SERVER, "CREATE DATABASE " + name + " OWNER " + SERVER.owner() + " " + options);
         owner = connect(SERVER, name, SERVER.owner(), SERVER.ownerPassword());
         application = connectApplication();
         alter(
@@ -49,6 +54,12 @@ final class Database implements AutoCloseable {
     /** Runs SQL as the tables' owner. */
     void alter(String sql) throws SQLException {
         execute(owner, sql);
+    }
+
+    void alterAsSuperuser(String sql) throws SQLException {
+        try (Connection connection = connect(SERVER, name, "postgres", SERVER.superuserPassword())) {
+            execute(connection, sql);
+        }
     }
 
     /** Runs SQL as the application. The lines after a COPY are its rows. */

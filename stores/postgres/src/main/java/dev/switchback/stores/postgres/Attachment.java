@@ -1,0 +1,77 @@
+package dev.switchback.stores.postgres;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A constraint, index, trigger, policy or statistics object of a table.
+ *
+ * @param after its comment and settings
+ * @param valid false for a constraint that is NOT VALID, or an index whose build failed
+ * @param roles that a policy names
+ * @param columns of its table that it uses in any way
+ * @param key the columns of an index or foreign key, in order, with an empty name for an expression
+ * @param ordersEveryRow a B-tree with no WHERE
+ * @param cascades a foreign key with an action that writes
+ */
+record Attachment(
+        Kind kind,
+        String table,
+        String name,
+        String qualifiedName,
+        String sql,
+        String after,
+        boolean valid,
+        List<String> roles,
+        List<String> columns,
+        List<Definition.Address> needs,
+        List<String> key,
+        boolean ordersEveryRow,
+        @Nullable String parent,
+        List<String> parentKey,
+        boolean cascades) {
+
+    /** In an order in which they can be created. {@code UNIQUE} covers keys, unique indexes and exclusion constraints. */
+    enum Kind {
+        CHECK("check"),
+        UNIQUE("unique rule"),
+        INDEX("index"),
+        FOREIGN_KEY("foreign key"),
+        STATISTICS("statistics object"),
+        POLICY("policy"),
+        TRIGGER("trigger");
+
+        private final String words;
+
+        Kind(String words) {
+            this.words = words;
+        }
+    }
+
+    String label() {
+        return kind.words + " " + name + " on " + table;
+    }
+
+    String statements() {
+        return after.isEmpty() ? sql : sql + "\n" + after;
+    }
+
+    /** As {@link #statements}, for a constraint that must not scan its table. */
+    String statementsWithoutScan() {
+        return valid ? (sql.substring(0, sql.length() - 1) + " NOT VALID;\n" + after).strip() : statements();
+    }
+
+    boolean findsRowsBy(List<String> names) {
+        return ordersEveryRow
+                && key.size() >= names.size()
+                && key.subList(0, names.size()).containsAll(names);
+    }
+
+    /** Whether a foreign key makes each of these columns equal to the parent's column in the same position. */
+    boolean joins(List<String> own, List<String> parents) {
+        return IntStream.range(0, own.size())
+                .allMatch(i -> key.contains(own.get(i))
+                        && parentKey.get(key.indexOf(own.get(i))).equals(parents.get(i)));
+    }
+}

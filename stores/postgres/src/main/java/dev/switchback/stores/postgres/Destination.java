@@ -1,0 +1,162 @@
+package dev.switchback.stores.postgres;
+
+import dev.switchback.protocol.Json;
+import dev.switchback.protocol.LayoutId;
+import dev.switchback.protocol.ProblemException;
+import dev.switchback.protocol.orders.Inspection;
+import dev.switchback.protocol.spec.Layout;
+import dev.switchback.protocol.spec.Plan;
+import dev.switchback.protocol.spec.Slicing;
+import dev.switchback.protocol.spec.TableSpec;
+import dev.switchback.stores.api.StoreException;
+import dev.switchback.stores.postgres.Table.Column;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Builds the new layout on one new shard and tries it on a sample, in a transaction that is rolled back.
+ *
+ * @param slicing the old one, towards the new one
+ */
+record Destination(
+        Session session, Inspection.OfPlan request, Slicing slicing, Origin origin, List<SequenceBlock> blocks) {
+    private static final String SAMPLE_TABLE = "sampled_records";
+
+    /**
+     * What the shard needs, and how the sample fared.
+     *
+     * @param missing the objects that {@code create} carries over
+     */
+    record Outcome(List<String> missing, String create, String atContract, Rehearsal sample, Remarks remarks) {}
+
+    Outcome rehearse(int release, List<Origin.Sample> samples) {
+        String scratch = Shadows.freshSchema();
+        try {
+            return rehearse(release, samples, scratch);
+        } catch (ProblemException e) {
+            throw Refusals.reworded(e, message -> message.replace(scratch + ".", ""));
+        }
+    }
+
+    private Outcome rehearse(int release, List<Origin.Sample> samples, String scratch) {
+        Plan plan = request.plan();
+        session.begin("ISOLATION LEVEL REPEATABLE READ");
+        clearAbandonedMove();
+        Remarks remarks = new Remarks();
+        Unpacker unpacker = new Unpacker(session, release, origin.cargo(), remarks);
+        Expansion.requireNewNames(session, plan);
+        // The plan's SQL may end in a comment, or without a semicolon.
+        String given = Sql.script(List.of(
+                unpacker.statements(),
+                plan.create() == null ? "" : plan.create().strip() + "\n;"));
+        Expansion.create(session, "", given);
+
+        Refusals refusals = new Refusals();
+        Map<String, List<String>> planned = new LinkedHashMap<>();
+        for (TableSpec spec : plan.tables()) {
+            Table table = Expansion.newTable(session, spec, refusals);
+            planned.put(table.name(), table.recordKey(spec));
+        }
+        Layout next =
+                request.layout().successor(new LayoutId(request.layout().id().value() + 1), plan);
+        Map<String, List<String>> recordKeys = new LinkedHashMap<>();
+        List<String> additions = new ArrayList<>();
+        for (TableSpec spec : next.tables()) {
+            Table table = Table.find(session, spec.name())
+                    .orElseThrow(() -> ProblemException.refused(
+                            "no_such_table",
+                            "the name " + spec.name() + " would not find its table here",
+                            "give our role the same search_path in both stores"));
+            recordKeys.put(table.name(), table.recordKey(spec));
+            additions.add(table.indexIfMissing(table.recordKey(spec)));
+        }
+
+        Definitions definitions = new Definitions(session, List.of(), List.of());
+        List<String> tables = List.copyOf(recordKeys.keySet());
+        List<Attachment> attachments = tables.stream()
+                .flatMap(table -> definitions.attachments(table).stream())
+                .toList();
+        TriggerGuard triggers = TriggerGuard.of(definitions, tables, attachments);
+        NewRules rules = new NewRules(slicing, recordKeys, blocks, SequenceState.Draw.all(session));
+        definitions.restoreSearchPath();
+        rules.check(attachments, planned.keySet(), refusals, remarks);
+        refusals.throwIfAny();
+        additions.add(triggers.guard());
+
+        List<String> atContract = new ArrayList<>(List.of(triggers.restore(), rules.widenSequences()));
+        origin.cargo().atContract().forEach(constraint -> atContract.add(constraint.statementsWithoutScan()));
+        origin.cargo().afterCopy().forEach(index -> atContract.add(index.after()));
+        run(Sql.script(additions)
+                + Sql.lines(blocks, block -> block.onNewShard(0))
+                + Sql.lines(origin.cargo().afterCopy(), Attachment::sql));
+        run("SAVEPOINT contract;" + Sql.script(atContract) + "ROLLBACK TO contract");
+        return new Outcome(
+                unpacker.missing(),
+                Sql.script(List.of(given, Sql.script(additions))),
+                Sql.script(atContract),
+                land(samples, next, planned, Names.of(scratch)),
+                remarks);
+    }
+
+    /** The sample stands in a table as the old layout, so the checks and the mirror are those of a plan in one database. */
+    private Rehearsal land(List<Origin.Sample> samples, Layout next, Map<String, List<String>> planned, Names names) {
+        Keys keys = new Keys(names, slicing.towards(null), origin.keyColumns());
+        String table = names.state() + "." + SAMPLE_TABLE;
+        session.execute(Installer.createState(keys, request.layout().id()));
+        run("CREATE TABLE %s (%s, PRIMARY KEY (%s));"
+                .formatted(
+                        table,
+                        Sql.list(origin.mapping().fields(), Column::definition),
+                        Sql.columns("", slicing.keyColumns())));
+        session.texts("SELECT set_config(?, 'on', true)", Transplant.LANDING);
+        for (Origin.Sample sample : samples) {
+            session.execute("INSERT INTO %s SELECT * FROM unnest(%s::%1$s[]) ON CONFLICT DO NOTHING"
+                    .formatted(table, Sql.literal(sample.records())));
+        }
+        Layout sampled = new Layout(
+                request.layout().id(),
+                request.layout().name(),
+                next.store(),
+                List.of(new TableSpec(table, slicing.keyColumns(), TableSpec.Source.COLUMNS, null)),
+                null,
+                null);
+        List<Doomed> columns =
+                origin.doomed().stream().filter(each -> each.column() != null).toList();
+        Expansion expansion =
+                new Expansion(next.id(), List.of(), planned, List.of(), List.of(), List.of(), columns, List.of());
+        return Rehearsal.of(
+                session,
+                Blueprint.single(session, keys, 1, sampled, List.of(), List.of())
+                        .beside(session, next, expansion, false),
+                samples.stream().mapToInt(Origin.Sample::size).sum());
+    }
+
+    /** The installer will drop what an abandoned move left here, so the rehearsal does too. */
+    private void clearAbandonedMove() {
+        Names names = Names.of(request.plan().dataset());
+        String move = Sql.identifier("switchbackmv_" + names.dataset());
+        List<String> objects = session.isTrue("SELECT to_regclass(?) IS NOT NULL", move + ".move")
+                ? session.texts("SELECT objects FROM " + move + ".move WHERE NOT is_old")
+                : List.of();
+        if (!objects.isEmpty()) {
+            List<CatalogChange.Added> added = List.of(Json.read(objects.getFirst(), CatalogChange.Added[].class));
+            session.execute("DROP SCHEMA IF EXISTS " + String.join(", ", move, names.code(), names.state())
+                    + " CASCADE;" + Expansion.drop(added));
+        } else if (Installed.exists(session, names)) {
+            throw ProblemException.refused(
+                    "already_adopted",
+                    "the schema " + names.state() + " exists, so this database holds a dataset of that name",
+                    "release it there first, or use another database");
+        }
+    }
+
+    private void run(String statements) {
+        try {
+            session.execute(statements);
+        } catch (StoreException e) {
+            throw Refusals.ofSql("create", e);
+        }
+    }
+}

@@ -1,0 +1,68 @@
+package dev.switchback.stores.postgres;
+
+import dev.switchback.protocol.ProblemException;
+import dev.switchback.protocol.spec.StoreSpec;
+import dev.switchback.stores.api.StoreException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.function.BiFunction;
+import java.util.function.ToIntFunction;
+import java.util.stream.IntStream;
+
+/** Puts questions to a store's shards. */
+record Inspector(BiFunction<StoreSpec, Integer, Server> servers) {
+    static final int ENOUGH_SAMPLED = 200;
+    private static final int SHARDS_SAMPLED = 8;
+
+    /** Asks one shard after another, until the answers cover enough records. */
+    <T> List<T> onSomeShards(StoreSpec store, BiFunction<Session, Integer, T> work, ToIntFunction<T> records) {
+        List<T> answers = new ArrayList<>();
+        int sampled = 0;
+        while (sampled < ENOUGH_SAMPLED
+                && answers.size() < Math.min(store.shards().size(), SHARDS_SAMPLED)) {
+            answers.add(onShard(store, answers.size(), work));
+            sampled += records.applyAsInt(answers.getLast());
+        }
+        return answers;
+    }
+
+    <T> List<T> onEveryShard(StoreSpec store, BiFunction<Session, Integer, T> work) {
+        try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
+            List<CompletableFuture<T>> running = IntStream.range(
+                            0, store.shards().size())
+                    .mapToObj(shard -> CompletableFuture.supplyAsync(() -> onShard(store, shard, work), threads))
+                    .toList();
+            return running.stream().map(CompletableFuture::join).toList();
+        } catch (CompletionException e) {
+            throw e.getCause() instanceof RuntimeException cause ? cause : e;
+        }
+    }
+
+    /** Whatever goes wrong comes out as a refusal that names the shard. */
+    private <T> T onShard(StoreSpec store, int shard, BiFunction<Session, Integer, T> work) {
+        String where = store.shardName(shard) + ": ";
+        try (Session session = servers.apply(store, shard).background()) {
+            return work.apply(session, shard);
+        } catch (ProblemException e) {
+            throw Refusals.reworded(e, message -> where + message);
+        } catch (StoreException e) {
+            throw switch (e.kind()) {
+                case UNREACHABLE, LOST ->
+                    ProblemException.refused(
+                            "store_unreachable",
+                            where + e.getMessage(),
+                            "check the URL, and the password in the agents' pgpass file");
+                case CONTENDED, NOT_READY ->
+                    ProblemException.refused(
+                            "held_up",
+                            where + "a long transaction holds a table that the check must lock",
+                            "try again once it has ended");
+                case REJECTED, FAILED -> ProblemException.refused("bad_sql", where + e.getMessage(), "");
+            };
+        }
+    }
+}

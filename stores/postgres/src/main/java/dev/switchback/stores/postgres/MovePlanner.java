@@ -1,0 +1,229 @@
+package dev.switchback.stores.postgres;
+
+import dev.switchback.protocol.Json;
+import dev.switchback.protocol.ProblemException;
+import dev.switchback.protocol.operator.PlanPreview;
+import dev.switchback.protocol.orders.Inspection;
+import dev.switchback.protocol.spec.MoveDesign;
+import dev.switchback.protocol.spec.Placement;
+import dev.switchback.protocol.spec.Plan;
+import dev.switchback.protocol.spec.Slicing;
+import dev.switchback.protocol.spec.StoreSpec;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Works out a move from the catalogs of both stores, and rehearses it. It changes neither store. */
+record MovePlanner(Inspector inspector, Inspection.OfPlan request, StoreSpec target) {
+    private static final int NAMES_SHOWN = 5;
+
+    PlanPreview preview() {
+        Plan plan = request.plan();
+        if (plan.addToOld() != null) {
+            throw ProblemException.refused(
+                    "not_supported",
+                    "from.add is not supported in a move",
+                    "add the columns to the old tables first, with ALTER TABLE; the record follows");
+        }
+        if (!plan.tables().isEmpty() && plan.record() == null) {
+            throw ProblemException.refused(
+                    "no_round_trip", "a plan with new tables needs a record query", "add to.record");
+        }
+        Slicing slicing = newSlicing();
+        StoreSpec store = request.store();
+        List<Origin> origins = inspector.onEveryShard(store, (session, _) -> Origin.read(session, request, slicing));
+        requireAlike(store, origins.stream().map(Origin::fingerprints).toList(), "make them the same");
+        Origin origin = origins.getFirst();
+        Remarks remarks = new Remarks();
+        origins.forEach(each -> remarks.addAll(each.remarks()));
+        List<DatabaseTraits> databases = inspector.onEveryShard(target, (session, _) -> {
+            DatasetCheck.requireFitServer(session);
+            return DatabaseTraits.read(session);
+        });
+        Refusals refusals = new Refusals();
+        compareDatabases(origins, databases, refusals, remarks);
+        List<SequenceBlock> blocks = IntStream.range(0, origin.sequences().size())
+                .mapToObj(i ->
+                        origins.stream().map(each -> each.sequences().get(i)).toList())
+                .flatMap(states -> SequenceBlock.above(states, slicing.shards(), refusals).stream())
+                .toList();
+        refusals.throwIfAny();
+
+        List<Origin.Sample> samples = samples(slicing);
+        List<Destination.Outcome> outcomes = inspector.onEveryShard(
+                target,
+                (session, shard) -> new Destination(
+                                session, request, request.slicing().towards(slicing), origin, blocks)
+                        .rehearse(databases.get(shard).release(), shard == 0 ? samples : List.of()));
+        requireAlike(
+                target,
+                outcomes.stream().map(MovePlanner::fingerprints).toList(),
+                "give every new shard the same objects and roles");
+        Destination.Outcome outcome = outcomes.getFirst();
+        remarks.addAll(outcome.remarks());
+        blocks.forEach(block -> remarks.note(block.note()));
+
+        Transplant transplant = transplant(origin, outcome, blocks);
+        long records = origins.stream()
+                .mapToLong(each -> each.mapping().root().table().rows())
+                .sum();
+        return new Preview(
+                        plan,
+                        List.of(outcome.sample()),
+                        records,
+                        Math.min(store.shards().size(), slicing.shards()))
+                .build(
+                        MoveSteps.of(store, target, origin.mapping(), transplant),
+                        remarks.warnings(),
+                        remarks.notes(),
+                        new MoveDesign(slicing, Json.text(transplant)));
+    }
+
+    private Slicing newSlicing() {
+        Slicing old = request.slicing();
+        Placement placement = request.plan().placement();
+        int shards = target.shards().size();
+        String column = old.keyColumns().get(old.column());
+        if (placement != null
+                && !placement.column().equals(column)
+                && !Table.spelled(placement.column()).equals(column)) {
+            throw ProblemException.refused(
+                    "bad_placement",
+                    "the dataset's slices follow " + column + ", so a move cannot place records by "
+                            + placement.column(),
+                    "use " + column + ", or release the dataset and adopt it with that placement");
+        }
+        List<Long> ownBounds = shards == 1 ? List.of() : old.bounds();
+        return DatasetCheck.requirePlaceable(
+                new Slicing(
+                        old.keyColumns(),
+                        old.column(),
+                        old.type(),
+                        placement == null ? old.rule() : placement.rule(),
+                        placement == null ? ownBounds : placement.bounds(),
+                        shards,
+                        null),
+                "the column " + column);
+    }
+
+    private void compareDatabases(
+            List<Origin> origins, List<DatabaseTraits> databases, Refusals refusals, Remarks remarks) {
+        Map<String, String> seen = new HashMap<>();
+        for (int shard = 0; shard < origins.size(); shard++) {
+            seen.put(origins.get(shard).database().identity(), request.store().shardName(shard));
+        }
+        for (int shard = 0; shard < databases.size(); shard++) {
+            String name = target.shardName(shard);
+            DatabaseTraits next = databases.get(shard);
+            String twin = seen.putIfAbsent(next.identity(), name);
+            if (twin != null) {
+                refusals.add(
+                        "same_database",
+                        name + " is the same database as " + twin,
+                        "give each new shard a database of its own");
+            }
+            List<String> keys = origins.getFirst().sortedKeys();
+            origins.stream()
+                    .map(Origin::database)
+                    .filter(old -> !old.encoding().equals(next.encoding())
+                            || !old.collation().equals(next.collation())
+                            || !old.collationVersion().equals(next.collationVersion()))
+                    .findFirst()
+                    .ifPresent(old -> explainDifference(name, old, next, keys, refusals, remarks));
+        }
+    }
+
+    private static void explainDifference(
+            String shard,
+            DatabaseTraits old,
+            DatabaseTraits next,
+            List<String> keys,
+            Refusals refusals,
+            Remarks remarks) {
+        String collations = shard + " sorts text by " + next.collation() + ", and the old store by " + old.collation();
+        if (!old.encoding().equals(next.encoding())) {
+            refusals.add(
+                    "unfit_server",
+                    shard + " has the encoding " + next.encoding() + ", and the old store " + old.encoding(),
+                    "create its database with ENCODING " + Sql.literal(old.encoding()));
+        } else if (old.collation().equals(next.collation())) {
+            remarks.warn(
+                    "collation",
+                    shard + " has version " + next.collationVersion() + " of the collation " + next.collation()
+                            + ", and the old store " + old.collationVersion() + ", so some text may sort differently",
+                    "use the same library in both stores if keys are text");
+        } else if (keys.isEmpty()) {
+            remarks.warn(
+                    "collation",
+                    collations + ", so queries may order and compare text differently",
+                    "create its database with the same locale if that matters");
+        } else {
+            refusals.add(
+                    "unfit_server",
+                    collations + ", so the key " + String.join(", ", keys) + " would not have the same order in both",
+                    "create its database with the same locale");
+        }
+    }
+
+    /** Records of different old shards are tried together only if they will share a shard, where they could collide. */
+    private List<Origin.Sample> samples(Slicing slicing) {
+        Names names = Names.of(request.plan().dataset());
+        return inspector.onSomeShards(
+                request.store(),
+                (session, _) -> Origin.sample(session, names),
+                sample -> slicing.shards() > 1 && sample.size() > 0 ? Inspector.ENOUGH_SAMPLED : sample.size());
+    }
+
+    private Transplant transplant(Origin origin, Destination.Outcome outcome, List<SequenceBlock> blocks) {
+        return new Transplant(
+                Transplant.FORMAT,
+                origin.keyColumns(),
+                origin.mapping().fields(),
+                origin.fields(),
+                outcome.create(),
+                IntStream.range(0, target.shards().size())
+                        .mapToObj(shard -> Sql.lines(blocks, block -> block.onNewShard(shard)))
+                        .toList(),
+                origin.cargo().afterCopy().stream()
+                        .map(index -> new Transplant.Index(
+                                index.qualifiedName(),
+                                index.sql().replaceFirst("^CREATE INDEX", "CREATE INDEX CONCURRENTLY")))
+                        .toList(),
+                outcome.atContract(),
+                Sql.script(List.of(origin.triggers().guard(), Sql.lines(blocks, SequenceBlock::capOld))),
+                Sql.script(List.of(origin.triggers().restore(), Sql.lines(blocks, SequenceBlock::uncapOld))),
+                blocks.stream()
+                        .map(block -> new Transplant.Sequence(block.name(), block.floor()))
+                        .toList());
+    }
+
+    private static Map<String, String> fingerprints(Destination.Outcome outcome) {
+        Map<String, String> all = new TreeMap<>();
+        outcome.missing().forEach(label -> all.put(label, ""));
+        all.put("what must be created", outcome.create());
+        return all;
+    }
+
+    private static void requireAlike(StoreSpec store, List<Map<String, String>> shards, String next) {
+        Map<String, String> first = shards.getFirst();
+        for (int shard = 1; shard < shards.size(); shard++) {
+            Map<String, String> other = shards.get(shard);
+            List<String> differing = Stream.concat(first.keySet().stream(), other.keySet().stream())
+                    .filter(label -> !Objects.equals(first.get(label), other.get(label)))
+                    .distinct()
+                    .limit(NAMES_SHOWN)
+                    .toList();
+            if (!differing.isEmpty()) {
+                throw ProblemException.refused(
+                        "shards_differ",
+                        store.shardName(shard) + " differs from " + store.shardName(0) + " in: "
+                                + String.join("; ", differing),
+                        next);
+            }
+        }
+    }
+}

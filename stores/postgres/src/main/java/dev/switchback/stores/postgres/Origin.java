@@ -1,0 +1,178 @@
+package dev.switchback.stores.postgres;
+
+import dev.switchback.protocol.orders.Inspection;
+import dev.switchback.protocol.spec.Layout;
+import dev.switchback.protocol.spec.Slicing;
+import dev.switchback.protocol.spec.TableSpec;
+import dev.switchback.stores.postgres.Table.Column;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * All that the planning of a move learns from one old shard.
+ *
+ * @param doomed what the new layout does not keep
+ * @param sortedKeys key columns that sort by the database's default collation
+ */
+record Origin(
+        DatabaseTraits database,
+        List<Column> keyColumns,
+        Mapping mapping,
+        List<Field> fields,
+        List<Doomed> doomed,
+        Cargo cargo,
+        TriggerGuard triggers,
+        List<SequenceState> sequences,
+        List<String> sortedKeys,
+        Remarks remarks) {
+
+    /** Some of a shard's records, as the text of an array. */
+    record Sample(int size, String records) {}
+
+    static Origin read(Session session, Inspection.OfPlan request, Slicing target) {
+        Names real = Names.of(request.plan().dataset());
+        Installed installed = Installed.require(session, real);
+        session.begin("ISOLATION LEVEL REPEATABLE READ");
+        Names scratch = Names.of(Shadows.freshSchema());
+        session.execute("CREATE SCHEMA " + scratch.state());
+        Mapping old =
+                Resolver.plain(session, scratch, request.slicing().keyColumns()).resolve(request.layout(), null);
+        List<Field> fields = Field.of(old, installed.fields());
+        List<Column> keyColumns =
+                Keys.installed(session, real, request.slicing()).columns();
+        List<Doomed> doomed = Doomed.of(session, request.layout(), request.plan());
+        Refusals refusals = new Refusals();
+        PlanCheck.oldColumnsAreInTheRecord(old, (_, _) -> true, refusals);
+        refusals.throwIfAny();
+        List<Definition.Address> fieldTypes = old.fields().stream()
+                .flatMap(field -> Definitions.usedBy(session, field).stream())
+                .toList();
+
+        List<String> moved = old.tableNames();
+        List<String> kept = moved.stream()
+                .filter(table -> !doomed.contains(new Doomed(table, null)))
+                .toList();
+        // The search path comes back when the transaction is rolled back.
+        Definitions definitions = new Definitions(session, kept, doomed);
+        List<Attachment> attachments = moved.stream()
+                .flatMap(table -> definitions.attachments(table).stream())
+                .toList();
+        List<Definition> needed = new ArrayList<>(definitions.of(fieldTypes));
+        needed.addAll(namedByTheLayout(definitions, request, fields));
+        Remarks remarks = new Remarks();
+        Cargo cargo = new Packer(definitions, old, doomed, target, remarks).pack(attachments, needed);
+        new Crossings(remarks)
+                .incoming(
+                        session,
+                        definitions,
+                        old.tables().stream().map(MappedTable::table).toList(),
+                        cargo.objects());
+        for (String table : kept) {
+            session.texts(new Scope().render("survey#server_bound"), table)
+                    .forEach(what -> remarks.warn(
+                            "not_carried",
+                            what + " is not carried over",
+                            "set it up in the new store if it is needed there"));
+        }
+        old.tables().forEach(table -> warnOfJson(table, remarks));
+        return new Origin(
+                DatabaseTraits.read(session),
+                keyColumns,
+                old,
+                fields,
+                doomed,
+                cargo,
+                TriggerGuard.of(definitions, moved, attachments),
+                sequences(session, cargo, moved, remarks),
+                old.tables().stream()
+                        .flatMap(table -> sortedKeys(session, table))
+                        .toList(),
+                remarks);
+    }
+
+    static Sample sample(Session session, Names names) {
+        session.begin("ISOLATION LEVEL REPEATABLE READ READ ONLY")
+                .execute(new Scope().render("definitions#pin") + "; SET LOCAL search_path TO DEFAULT");
+        return session.records(names.scope().with("sample", Rehearsal.SAMPLE).render("survey#sample"), Sample.class)
+                .getFirst();
+    }
+
+    /** What must be equal on every shard, by the name of each object. */
+    Map<String, String> fingerprints() {
+        Map<String, String> all = cargo.fingerprints();
+        triggers.triggers().forEach(trigger -> all.put(trigger.label(), trigger.statements()));
+        all.put("record", Sql.list(mapping.fields(), Column::definition));
+        return all;
+    }
+
+    /** Functions, types and sequences of the old store that the new layout's SQL names and does not make itself. */
+    private static List<Definition> namedByTheLayout(
+            Definitions definitions, Inspection.OfPlan request, List<Field> fields) {
+        Layout next = request.layout().successor(request.layout().id(), request.plan());
+        String create = Objects.requireNonNullElse(request.plan().create(), "");
+        Set<String> own = SqlText.created(create);
+        List<SqlText.Mention> mentions = Stream.of(
+                        Stream.of(create, next.record(), next.normalize()),
+                        next.tables().stream().map(TableSpec::rows),
+                        // The default of a field outlasts its column, unless it draws from a sequence.
+                        fields.stream()
+                                .map(Field::defaultValue)
+                                .filter(sql -> sql == null || !sql.contains("nextval(")))
+                .flatMap(texts -> texts)
+                .filter(Objects::nonNull)
+                .flatMap(sql -> SqlText.mentions(sql).stream())
+                .filter(mention -> !own.contains(mention.name()))
+                .toList();
+        return definitions.mentioned(mentions, null).stream()
+                .filter(each -> !each.holdsRows())
+                .toList();
+    }
+
+    private static List<SequenceState> sequences(Session session, Cargo cargo, List<String> moved, Remarks remarks) {
+        Map<Boolean, List<SequenceState.Draw>> draws = SequenceState.Draw.all(session).stream()
+                .collect(Collectors.partitioningBy(draw -> moved.contains(draw.table())));
+        List<String> names = cargo.objects().stream()
+                .filter(Definition::isSequence)
+                .map(Definition::identity)
+                .toList();
+        draws.getOrDefault(false, List.of()).stream()
+                .filter(draw -> names.contains(draw.sequence()))
+                .forEach(draw -> remarks.warn(
+                        "crossing",
+                        "the sequence " + draw.sequence() + " also feeds " + draw.table() + "." + draw.column()
+                                + ", which stays. Each store gets its own copy, and after contract the old one may in time reach the new one's values",
+                        "give " + draw.table() + " a sequence of its own before contract"));
+        return names.stream()
+                .map(name -> SequenceState.read(session, name, draws.getOrDefault(true, List.of())))
+                .toList();
+    }
+
+    /** A child table's own key counts too, because it orders the record's array. */
+    private static Stream<String> sortedKeys(Session session, MappedTable table) {
+        return session.texts(new Scope().render("survey#sorted_by_default"), table.name()).stream()
+                .filter(table.identity()::contains)
+                .map(column -> table.name() + "." + column);
+    }
+
+    private static void warnOfJson(MappedTable table, Remarks remarks) {
+        for (Column column : table.source() == TableSpec.Source.ARRAY ? table.stored() : List.<Column>of()) {
+            String name = table.name() + "." + column.name();
+            if (column.baseType().equals("json")) {
+                remarks.warn(
+                        "not_carried",
+                        name
+                                + " travels as jsonb, so the new store cannot keep its spacing, key order or repeated keys",
+                        "make it text first if they matter");
+            }
+            if (column.isJson() && !column.notNull()) {
+                remarks.note(
+                        "The record cannot tell a JSON null in " + name + " from NULL, so the new store gets NULL.");
+            }
+        }
+    }
+}

@@ -1,0 +1,70 @@
+package dev.switchback.stores.postgres;
+
+import java.util.LinkedHashSet;
+import java.util.Set;
+import java.util.regex.MatchResult;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Reads SQL word by word, for what the catalog does not record. It errs towards finding a name. */
+final class SqlText {
+    private static final String NAME = "(?:\"[^\"]*+\")++|[\\p{L}_][\\p{L}\\p{N}_$]*+";
+    private static final String LITERAL = "\\b[eE]'(?:[^'\\\\]++|\\\\.|'')*+'|(?:'[^']*+')++";
+    private static final Pattern TOKEN = Pattern.compile(
+            "--[^\\n]*+|/\\*.*?\\*/|(?<literal>%s)|(?:(?<schema>%s)\\s*+\\.\\s*+)?(?<name>%2$s)(?<call>\\s*+\\()?"
+                    .formatted(LITERAL, NAME),
+            Pattern.DOTALL);
+    private static final Pattern QUOTED = Pattern.compile("\"[^\"]*+\"|'[^']*+'");
+    private static final Pattern RUNS_TEXT = Pattern.compile("(?i)\\bEXECUTE\\b(?!\\s+(?:FUNCTION|PROCEDURE|ON)\\b)");
+    private static final Pattern CREATION = Pattern.compile(
+            "(?i)\\bCREATE\\s+(?:OR\\s+REPLACE\\s+)?(?:FUNCTION|PROCEDURE|TYPE|DOMAIN|SEQUENCE|COLLATION|TABLE|VIEW)\\s+"
+                    + "(?:IF\\s+NOT\\s+EXISTS\\s+)?(?:(?:%s)\\.)?(%1$s)".formatted(NAME));
+    private static final Set<String> SEQUENCE_FUNCTIONS = Set.of("nextval", "currval", "setval");
+
+    /** A name as the catalog would spell it. It is {@code called} if a parenthesis follows. */
+    record Mention(@Nullable String schema, String name, boolean called) {}
+
+    private SqlText() {}
+
+    /** Comments never count. Strings count where they name a sequence, or the text could run them. */
+    static Set<Mention> mentions(String sql) {
+        boolean runsText = RUNS_TEXT.matcher(sql).find();
+        Set<Mention> mentions = new LinkedHashSet<>();
+        String previous = "";
+        for (Matcher token = TOKEN.matcher(sql); token.find(); ) {
+            String literal = token.group("literal");
+            if (literal != null && (runsText || SEQUENCE_FUNCTIONS.contains(previous))) {
+                mentions.addAll(mentions(literal.substring(literal.indexOf('\'') + 1, literal.length() - 1)
+                        .replace("''", "'")));
+            } else if (token.group("name") != null) {
+                String schema = token.group("schema") == null ? null : Table.spelled(token.group("schema"));
+                previous = Table.spelled(token.group("name"));
+                mentions.add(new Mention(schema, previous, token.group("call") != null));
+                if (schema != null) {
+                    // It may be a table, as in employees.id%TYPE.
+                    mentions.add(new Mention(null, schema, false));
+                }
+            }
+        }
+        return mentions;
+    }
+
+    /** The names, without their schemas, of what the statements create. */
+    static Set<String> created(String sql) {
+        return CREATION.matcher(sql)
+                .results()
+                .map(match -> Table.spelled(match.group(1)))
+                .collect(Collectors.toSet());
+    }
+
+    /** A statement that the server wrote, with each quoted part blanked, so that a search finds only keywords. */
+    static String keywordsOnly(String sql) {
+        return QUOTED.matcher(sql).replaceAll(SqlText::blank);
+    }
+
+    private static String blank(MatchResult quoted) {
+        return "_".repeat(quoted.group().length());
+    }
+}

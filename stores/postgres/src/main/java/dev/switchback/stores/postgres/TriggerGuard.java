@@ -1,0 +1,53 @@
+package dev.switchback.stores.postgres;
+
+import java.util.List;
+
+/**
+ * Keeps the user's own triggers from firing a second time when a record lands from the other store. A trigger that
+ * reaches a table outside the dataset is left alone, because it exists in only one of the stores.
+ */
+record TriggerGuard(List<Attachment> triggers) {
+    private static final String NOT_LANDING =
+            "current_setting(" + Sql.literal(Transplant.LANDING) + ", true) IS DISTINCT FROM 'on'";
+    private static final String WHEN = " WHEN ";
+
+    /** Of the triggers on a layout's tables. */
+    static TriggerGuard of(Definitions definitions, List<String> tables, List<Attachment> attachments) {
+        return new TriggerGuard(attachments.stream()
+                .filter(each ->
+                        each.kind() == Attachment.Kind.TRIGGER && tables.containsAll(definitions.tablesReachedBy(each)))
+                .toList());
+    }
+
+    String guard() {
+        return Sql.lines(triggers, trigger -> replace(trigger, guarded(trigger.sql())));
+    }
+
+    /** It passes over a trigger that has been dropped. */
+    String restore() {
+        return Sql.lines(
+                triggers,
+                trigger -> new Scope()
+                        .with("table", Sql.literal(trigger.table()))
+                        .with("name", Sql.literal(trigger.name()))
+                        .with("statements", replace(trigger, trigger.sql()))
+                        .render("survey#if_trigger_exists"));
+    }
+
+    /** Either way of replacing a trigger enables it, so its settings follow. */
+    private static String replace(Attachment trigger, String create) {
+        String replacing = create.startsWith("CREATE CONSTRAINT")
+                ? "DROP TRIGGER " + Sql.identifier(trigger.name()) + " ON " + trigger.table() + ";\n" + create
+                : "CREATE OR REPLACE" + create.substring("CREATE".length());
+        return (replacing + "\n" + trigger.after()).strip();
+    }
+
+    private static String guarded(String create) {
+        String keywords = SqlText.keywordsOnly(create);
+        int call = keywords.lastIndexOf(" EXECUTE FUNCTION ");
+        int when = keywords.indexOf(WHEN);
+        String own = when < 0 ? "" : " AND " + create.substring(when + WHEN.length(), call);
+        return create.substring(0, when < 0 ? call : when) + WHEN + "(" + NOT_LANDING + own + ")"
+                + create.substring(call);
+    }
+}

@@ -1,0 +1,97 @@
+-- What the planning of a move asks of both stores, apart from definitions.
+
+-- name: database
+-- A copy of a server has its system identifier, but not its start time. The column that holds an ICU locale has had two names.
+SELECT concat_ws(' ', extract(epoch FROM pg_postmaster_start_time()), d.oid, d.datname) AS identity,
+       pg_encoding_to_char(d.encoding) AS encoding,
+       CASE d.datlocprovider
+         WHEN 'c' THEN regexp_replace(regexp_replace(d.datcollate, '^POSIX$', 'C'), 'utf-?8', 'UTF-8', 'i')
+         WHEN 'b' THEN j ->> 'datlocale'
+         ELSE concat_ws(' ', 'ICU', coalesce(j ->> 'datlocale', j ->> 'daticulocale'), j ->> 'daticurules') END AS collation,
+       coalesce(pg_database_collation_actual_version(d.oid), '') AS collation_version,
+       current_setting('server_version_num')::integer / 10000 AS release
+FROM pg_database d, to_jsonb(d) j WHERE d.datname = current_database()
+
+-- name: sorted_by_default
+SELECT attname FROM pg_attribute WHERE attrelid = ?::regclass AND attcollation = 'pg_catalog.default'::regcollation AND NOT attisdropped ORDER BY attnum
+
+-- name: roles
+SELECT rolname AS name, pg_has_role(oid, 'USAGE') AS ours FROM pg_roles
+
+-- name: sequence
+SELECT s.seqincrement AS increment, s.seqmin AS min, s.seqmax AS max, s.seqcache AS cache, s.seqcycle AS cycles,
+       pg_has_role(c.relowner, 'USAGE') AS ours
+FROM pg_sequence s JOIN pg_class c ON c.oid = s.seqrelid WHERE c.oid = ?::regclass
+
+-- name: draws
+-- The columns that own a sequence or have a default that draws from one. 'holds' is the most that such a column can take,
+-- and null unless it takes the sequence's values as they are.
+SELECT DISTINCT s.oid::regclass::text AS sequence, a.attrelid::regclass::text AS table, a.attname AS column,
+       CASE WHEN uses.plain THEN CASE coalesce(nullif(t.typbasetype, 0), t.oid)
+         WHEN 'smallint'::regtype THEN 32767 WHEN 'integer'::regtype THEN 2147483647 WHEN 'bigint'::regtype THEN 9223372036854775807
+         WHEN 'numeric'::regtype THEN least(9223372036854775807, 10::numeric ^ (
+           SELECT (m >> 16) - (m & 65535) FROM (SELECT nullif(greatest(a.atttypmod, t.typtypmod), -1) - 4) given(m)) - 1)::bigint END END AS holds
+FROM (SELECT objid, refobjid, refobjsubid, true FROM pg_depend WHERE classid = 'pg_class'::regclass AND refclassid = 'pg_class'::regclass AND refobjsubid > 0
+      UNION ALL
+      SELECT d.refobjid, f.adrelid, f.adnum, CASE WHEN c.relkind = 'S' THEN pg_get_expr(f.adbin, 0) ~ '^\(?nextval\([^(]*\)(\)::[a-z ]+)?$' END
+      FROM pg_depend d JOIN pg_attrdef f ON (f.tableoid, f.oid) = (d.classid, d.objid) JOIN pg_class c ON (c.tableoid, c.oid) = (d.refclassid, d.refobjid)
+     ) uses(sequence, relation, attnum, plain)
+JOIN pg_class s ON s.oid = uses.sequence AND s.relkind = 'S'
+JOIN pg_attribute a ON (a.attrelid, a.attnum) = (uses.relation, uses.attnum)
+JOIN pg_type t ON t.oid = a.atttypid
+ORDER BY 1, 2, 3, 4
+
+-- name: cap_sequence
+DO $switchback$ BEGIN
+  IF (SELECT seqmax FROM pg_sequence WHERE seqrelid = to_regclass(${literal})) ${condition} THEN
+    ALTER SEQUENCE ${name} MAXVALUE ${max};
+  END IF;
+END $switchback$;
+
+-- name: if_trigger_exists
+DO $switchback$ BEGIN
+  IF EXISTS (SELECT FROM pg_trigger WHERE tgrelid = to_regclass(${table}) AND tgname = ${name}) THEN
+${statements}
+  END IF;
+END $switchback$;
+
+-- name: dependents
+-- What stays behind and depends on the tables that move, or on their row types.
+WITH moved AS (SELECT oid, reltype FROM pg_class WHERE oid = ANY (?::text[]::regclass[])),
+uses AS (
+  SELECT d.*, moved.oid AS moved FROM moved JOIN pg_depend d
+  ON (d.refclassid, d.refobjid) IN (('pg_class'::regclass, moved.oid), ('pg_type'::regclass, moved.reltype)))
+SELECT DISTINCT CASE WHEN k.contype = 'f' THEN 'foreign_key' WHEN v.oid IS NOT NULL THEN 'view' ELSE 'other' END AS kind,
+       CASE WHEN k.contype = 'f' THEN format('foreign key %I on %s', k.conname, k.conrelid::regclass) ELSE named.type || ' ' || named.identity END AS label,
+       u.moved::regclass::text AS table
+FROM uses u
+LEFT JOIN pg_constraint k ON (k.tableoid, k.oid) = (u.classid, u.objid)
+LEFT JOIN pg_rewrite r ON (r.tableoid, r.oid) = (u.classid, u.objid)
+LEFT JOIN pg_class v ON v.oid = r.ev_class AND v.relkind IN ('v', 'm'),
+pg_identify_object(coalesce(v.tableoid, u.classid), coalesce(v.oid, u.objid), u.objsubid) named
+WHERE u.deptype = 'n' AND coalesce(named.schema, '') !~ ('^"?' || substr(${ours}, 2)) AND coalesce(k.conparentid, 0) = 0
+  AND NOT EXISTS (SELECT FROM uses own WHERE (own.classid, own.objid) = (u.classid, u.objid) AND own.deptype <> 'n')
+ORDER BY 1, 2, 3
+
+-- name: functions_naming
+-- Functions whose text holds one of these words, with the triggers that run them on tables that stay.
+SELECT (pg_identify_object(p.tableoid, p.oid, 0)).identity, p.prosrc AS body, p.prorettype = 'trigger'::regtype AS for_triggers,
+       ARRAY(SELECT format('%I on %s', tgname, tgrelid::regclass) FROM pg_trigger
+             WHERE tgfoid = p.oid AND tgparentid = 0 AND tgrelid <> ALL (?::text[]::regclass[]) ORDER BY 1) AS triggers
+FROM pg_proc p JOIN pg_namespace n ON n.oid = p.pronamespace
+WHERE p.oid >= 16384 AND n.nspname !~ ${ours} AND EXISTS (SELECT FROM unnest(?::text[]) word WHERE strpos(lower(p.prosrc), lower(word)) > 0)
+ORDER BY 1
+
+-- name: server_bound
+-- What a table has that only makes sense on its own server.
+WITH t AS (SELECT * FROM pg_class WHERE oid = ?::regclass)
+SELECT format('the place of %s in the tablespace %I', c.oid::regclass, s.spcname)
+FROM t, pg_class c JOIN pg_tablespace s ON s.oid = c.reltablespace WHERE c.oid = t.oid OR c.oid IN (SELECT indexrelid FROM pg_index WHERE indrelid = t.oid)
+UNION SELECT format('the place of %s in the publication %I', t.oid::regclass, p.pubname)
+FROM t, pg_publication_tables p WHERE (p.schemaname, p.tablename) = ((SELECT nspname FROM pg_namespace WHERE oid = t.relnamespace), t.relname)
+UNION SELECT format('the %s security label of %s', l.provider, t.oid::regclass) FROM t JOIN pg_seclabel l ON (l.classoid, l.objoid) = ('pg_class'::regclass, t.oid)
+UNION SELECT format('the tie of %s to the type %s', t.oid::regclass, t.reloftype::regtype) FROM t WHERE t.reloftype <> 0
+ORDER BY 1
+
+-- name: sample
+SELECT cardinality(keys) AS size, ${code}.load_old(keys)::text AS records FROM ${code}.keys_between(NULL, NULL, ${sample}) keys

@@ -1,0 +1,162 @@
+package dev.switchback.stores.postgres;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.switchback.protocol.Epoch;
+import dev.switchback.protocol.Json;
+import dev.switchback.protocol.LayoutId;
+import dev.switchback.protocol.Route;
+import dev.switchback.protocol.operator.PlanPreview;
+import dev.switchback.protocol.orders.DatasetOrders;
+import dev.switchback.protocol.orders.Inspection;
+import dev.switchback.protocol.orders.ShardOrders;
+import dev.switchback.protocol.spec.DatasetSpec;
+import dev.switchback.protocol.spec.Layout;
+import dev.switchback.protocol.spec.Placement;
+import dev.switchback.protocol.spec.Plan;
+import dev.switchback.protocol.spec.Slicing;
+import dev.switchback.protocol.spec.StoreSpec;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.Stream;
+import tools.jackson.databind.JsonNode;
+
+/** An adopted dataset and an empty store, between which a move is planned and its design carried out by hand. */
+final class PlanningRig implements AutoCloseable {
+    final List<Database> old = new ArrayList<>();
+    final List<Database> next = new ArrayList<>();
+    private final PostgresDriver driver = new PostgresDriver();
+    private final JsonNode spec;
+    private final Layout layout;
+    private final Slicing slicing;
+    private final List<CatalogChange.Added> added = new ArrayList<>();
+
+    /** The fields of {@code spec} are explained in moves.yaml. */
+    PlanningRig(JsonNode spec) throws SQLException {
+        this.spec = spec;
+        for (int shard = 0; shard < spec.path("old_shards").asInt(1); shard++) {
+            old.add(new Database(text("schema")
+                    + text("setup")
+                    + spec.path("on_shard").path(shard).asString("")));
+            old.getLast().alterAsSuperuser(text("as_superuser"));
+        }
+        for (int shard = 0; shard < spec.path("new_shards").asInt(1); shard++) {
+            next.add(new Database(text("in_new") + (shard == 0 ? text("in_first_new") : ""), text("new_options")));
+        }
+        DatasetSpec tables = Fixtures.dataset(spec.get("dataset"));
+        Placement placement = old.size() == 1
+                ? null
+                : new Placement(tables.tables().getFirst().recordKey().getFirst(), Placement.Rule.MODULO, List.of());
+        DatasetSpec dataset = new DatasetSpec(tables.name(), tables.store(), tables.tables(), placement);
+        slicing = driver.inspect(new Inspection.OfDataset(store("main", old), dataset));
+        Epoch epoch = Epoch.NONE.next();
+        layout = Layout.adopted(LayoutId.addedAt(epoch), dataset);
+        ShardOrders shard = new ShardOrders(
+                null,
+                epoch,
+                Collections.nCopies(slicing.bucketsPerShard(), new Route(epoch, layout.id())),
+                null,
+                false);
+        DatasetOrders orders = new DatasetOrders(
+                dataset.name(),
+                DatasetOrders.Stage.ADOPTING,
+                store("main", old),
+                slicing,
+                layout,
+                null,
+                Collections.nCopies(old.size(), shard),
+                Epoch.NONE,
+                null);
+        for (int index = 0; index < old.size(); index++) {
+            driver.open(orders, index).apply(orders, Rig.PATIENT);
+        }
+    }
+
+    PlanPreview plan() {
+        return planTowards(next);
+    }
+
+    PlanPreview planTowards(List<Database> shards) {
+        Plan to = Fixtures.plan(spec.path("to"));
+        Placement placement =
+                spec.has("placement") ? Json.MAPPER.treeToValue(spec.get("placement"), Placement.class) : null;
+        Plan plan = new Plan(
+                "move",
+                to.dataset(),
+                to.reversibleFor(),
+                "next",
+                to.keep(),
+                to.dropAtContract(),
+                to.create(),
+                to.tables(),
+                to.record(),
+                to.normalize(),
+                to.addToOld(),
+                placement,
+                null);
+        return driver.rehearse(new Inspection.OfPlan(store("main", old), slicing, layout, plan, store("next", shards)));
+    }
+
+    /** Plans, makes the new store's objects and guards the old one's. */
+    Transplant expand() throws SQLException {
+        Transplant transplant = Transplant.of(plan().design());
+        for (int shard = 0; shard < next.size(); shard++) {
+            try (Server server = new Server(next.get(shard).url());
+                    Session session = server.background()) {
+                session.begin("ISOLATION LEVEL REPEATABLE READ");
+                CatalogChange change = CatalogChange.of(
+                        session,
+                        "create",
+                        "",
+                        transplant.create() + transplant.createOnShard().get(shard));
+                assertThat(change.touched()).isEmpty();
+                added.addAll(shard == 0 ? change.objects() : List.of());
+                session.commit("");
+            }
+            for (Transplant.Index index : transplant.indexes()) {
+                next.get(shard).alter(index.create());
+            }
+        }
+        for (Database shard : old) {
+            shard.alter(transplant.guardOld());
+        }
+        return transplant;
+    }
+
+    /** What the first new shard was given. */
+    List<CatalogChange.Added> added() {
+        return added;
+    }
+
+    void dropAdded() throws SQLException {
+        next.getFirst().alter(Expansion.drop(added));
+    }
+
+    List<String> everything() throws SQLException {
+        List<String> all = new ArrayList<>();
+        for (Database shard : Stream.concat(old.stream(), next.stream()).toList()) {
+            all.addAll(shard.schema());
+            all.addAll(shard.texts(
+                    "SELECT concat_ws(' ', sequencename, last_value, max_value) FROM pg_sequences ORDER BY 1"));
+        }
+        return all;
+    }
+
+    private String text(String field) {
+        return spec.path(field).asString("") + "\n";
+    }
+
+    private static StoreSpec store(String name, List<Database> shards) {
+        return new StoreSpec(name, shards.stream().map(Database::url).toList());
+    }
+
+    @Override
+    public void close() throws SQLException {
+        driver.close();
+        for (Database shard : Stream.concat(old.stream(), next.stream()).toList()) {
+            shard.close();
+        }
+    }
+}
