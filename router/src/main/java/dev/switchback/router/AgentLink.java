@@ -154,8 +154,7 @@ final class AgentLink {
                 return;
             }
             if (reply.length() + chunk.length() > Limits.REPLY_BYTES) {
-                finish(new Outcome.Answered(DataReply.failed(
-                        502, "reply_too_large", "the reply is over the limit of " + Limits.REPLY_BYTES + " bytes")));
+                finish(new Outcome.Answered(new DataReply.Failed(Limits.replyTooLarge())));
             } else if (write ? share.takeForReply(chunk.length()) : share.takeForRequest(chunk.length())) {
                 reply = reply.length() == 0 ? chunk : reply.appendBuffer(chunk);
             } else {

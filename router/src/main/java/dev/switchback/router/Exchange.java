@@ -170,7 +170,7 @@ final class Exchange {
     }
 
     private void name(Epoch epoch, String layout) {
-        response.putHeader("Switchback-Epoch", epoch.toString()).putHeader("Switchback-Layout", layout);
+        response.putHeader(Replies.EPOCH, epoch.toString()).putHeader(Replies.LAYOUT, layout);
     }
 
     private void tag(RecordResult result) {

@@ -41,7 +41,7 @@ final class Forwarder {
     private final Counter staleRejections;
     private final Counter retries;
     private final Map<String, AgentLink> links = new HashMap<>();
-    private final Map<ShardKey, Integer> inFlight = new HashMap<>();
+    private final Allowance<ShardKey> allowance;
 
     /** What may be done when a call's answer is lost. */
     enum Safety {
@@ -90,6 +90,7 @@ final class Forwarder {
         this.token = token;
         this.routes = routes;
         this.limits = limits;
+        this.allowance = new Allowance<>(limits.requestsPerShard());
         this.staleRejections = server.metrics().counter("switchback.router.stale.rejections");
         this.retries = server.metrics().counter("switchback.router.retries");
         this.http = vertx.createHttpClient(new HttpClientOptions()
@@ -105,14 +106,11 @@ final class Forwarder {
     Future<Served> forward(ShardCall call, Budget.Share share) {
         DatasetRoutes current = routes.of(call.dataset());
         Stamped first = call.stamp().apply(current);
-        ShardKey key = new ShardKey(call.dataset(), first.shard());
-        if (inFlight.getOrDefault(key, 0) >= limits.requestsPerShard()) {
-            return Future.failedFuture(Budget.overloaded());
-        }
-        inFlight.merge(key, 1, Integer::sum);
-        Attempts attempts = new Attempts(call, share);
-        attempts.guarded(() -> attempts.send(current, first));
-        return attempts.result.future().andThen(_ -> inFlight.merge(key, -1, Integer::sum));
+        return allowance.run(new ShardKey(call.dataset(), first.shard()), () -> {
+            Attempts attempts = new Attempts(call, share);
+            Steps.guarded(attempts.result, () -> attempts.send(current, first));
+            return attempts.result.future();
+        });
     }
 
     /** The agent that is {@code skip} places down the list of those believed up, or of all if none is. */
@@ -162,7 +160,7 @@ final class Forwarder {
             AgentLink agent = choose(agents, agentsSkipped);
             boolean believedUp = agent.isBelievedUp();
             agent.call(call.path(), stamped.message(), call.write(), !lostOnce, share)
-                    .onSuccess(outcome -> guarded(() -> {
+                    .onSuccess(outcome -> Steps.guarded(result, () -> {
                         // An agent that has just gone down has left the list, and the next one has its place.
                         int skip = believedUp && !agent.isBelievedUp() ? 0 : 1;
                         decide(outcome, current.shapedAt(), stamped, skip);
@@ -233,7 +231,7 @@ final class Forwarder {
         private void retryLater(Stamped stamped, String why) {
             if (!backoff.isOver()) {
                 retries.increment();
-                vertx.setTimer(backoff.pauseMillis(), _ -> guarded(this::next));
+                vertx.setTimer(backoff.pauseMillis(), _ -> Steps.guarded(result, this::next));
             } else if (mirrorUnavailable != null) {
                 // It tells the operator what to do, so it outranks whatever a spare agent said after it.
                 result.fail(new ProblemException(mirrorUnavailable));
@@ -243,15 +241,6 @@ final class Forwarder {
                         "unavailable",
                         "shard " + stamped.shard() + " is unavailable"
                                 + (call.write() ? ", and nothing was applied: " : ": ") + why));
-            }
-        }
-
-        /** What is thrown in a timer or a callback would otherwise leave the client waiting for ever. */
-        void guarded(Runnable step) {
-            try {
-                step.run();
-            } catch (RuntimeException failure) {
-                result.tryFail(failure);
             }
         }
     }

@@ -1,5 +1,6 @@
 package dev.switchback.router;
 
+import dev.switchback.protocol.Problem;
 import java.time.Duration;
 
 /**
@@ -9,9 +10,9 @@ import java.time.Duration;
  * @param suspectAfter how long a reply may take before the agent is probed, and then how long the probe may take
  * @param readTimeout for one attempt, with an agent that answers probes
  * @param writeTimeout longer than an agent keeps a write waiting, so that its "not applied" arrives first
- * @param clientTimeout for sending a body, and again for taking the reply
+ * @param clientTimeout for sending a body, for a backend's answer, and for taking the reply
  * @param budgetBytes for the bodies and replies of all requests together
- * @param requestsPerShard keeps one stalled shard from using up the budget of the others
+ * @param requestsPerShard keeps one stalled shard or service from using up the budget of the others
  */
 record Limits(
         Duration retryFor,
@@ -38,4 +39,8 @@ record Limits(
     static final int DEFAULT_PAGE_RECORDS = 100;
     static final int PAGE_RECORDS = 1000;
     static final int PAGE_BYTES = 1 << 20;
+
+    static Problem replyTooLarge() {
+        return Problem.of(502, "reply_too_large", "the reply is over the limit of " + REPLY_BYTES + " bytes");
+    }
 }

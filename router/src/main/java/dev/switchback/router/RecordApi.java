@@ -19,7 +19,7 @@ import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Admits requests, hands each to an {@link Exchange}, and sends its reply or problem. One for each event loop. */
+/** Admits requests, hands each to an {@link Exchange} or the {@link ServiceProxy}, and sends its reply or problem. One for each event loop. */
 final class RecordApi implements Handler<RoutingContext> {
     private static final Logger LOG = LoggerFactory.getLogger(RecordApi.class);
 
@@ -27,15 +27,24 @@ final class RecordApi implements Handler<RoutingContext> {
     private final Routes routes;
     private final Budget budget;
     private final Forwarder forwarder;
+    private final ServiceProxy services;
     private final Limits limits;
     private final MeterRegistry metrics;
     private final Map<Integer, Timer> timersByStatus = new HashMap<>();
 
-    RecordApi(Roll roll, Routes routes, Budget budget, Forwarder forwarder, Limits limits, MeterRegistry metrics) {
+    RecordApi(
+            Roll roll,
+            Routes routes,
+            Budget budget,
+            Forwarder forwarder,
+            ServiceProxy services,
+            Limits limits,
+            MeterRegistry metrics) {
         this.roll = roll;
         this.routes = routes;
         this.budget = budget;
         this.forwarder = forwarder;
+        this.services = services;
         this.limits = limits;
         this.metrics = metrics;
     }
@@ -60,10 +69,23 @@ final class RecordApi implements Handler<RoutingContext> {
     private Future<Buffer> serve(RoutingContext context, Budget.Share share) {
         // After admission, so that a shutdown which sees an empty budget has seen the last request.
         roll.requireServing();
-        Target target = Target.parse(
-                        Objects.requireNonNullElse(context.request().path(), ""))
+        String path = Objects.requireNonNullElse(context.request().path(), "");
+        return Target.parse(path)
+                .map(target -> serveRecords(context, target, share))
+                .orElseGet(() -> proxy(context, path, share));
+    }
+
+    private Future<Buffer> proxy(RoutingContext context, String path, Budget.Share share) {
+        ServiceTarget target = ServiceTarget.match(
+                        routes.services(), path, context.request().query())
                 .orElseThrow(() -> new ProblemException(
-                        404, "no_such_path", "records are at /v1/datasets/{dataset}/records/{key}"));
+                        404,
+                        "no_such_path",
+                        "no service has this path, and records are at /v1/datasets/{dataset}/records/{key}"));
+        return body(context, share).compose(body -> services.forward(context.request(), target, body, share));
+    }
+
+    private Future<Buffer> serveRecords(RoutingContext context, Target target, Budget.Share share) {
         String method = context.request().method().name();
         if (!target.resource().methods.contains(method)) {
             context.response().putHeader(HttpHeaders.ALLOW, String.join(", ", target.resource().methods));

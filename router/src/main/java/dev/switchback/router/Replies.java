@@ -9,6 +9,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The bodies that hold several records. Each record goes out as the very text that the store gave. */
 final class Replies {
+    static final String EPOCH = "Switchback-Epoch";
+    static final String LAYOUT = "Switchback-Layout";
+
     private Replies() {}
 
     record Page(List<Listed> records, @Nullable String next) {}

@@ -40,7 +40,9 @@ public final class RouterNode implements AutoCloseable {
         try {
             server.listenStreaming(Limits.BODY_BYTES, roll::isServing, router -> {
                 Forwarder forwarder = new Forwarder(server, config.token(), routes, limits);
-                router.route().handler(new RecordApi(roll, routes, budget, forwarder, limits, server.metrics()));
+                ServiceProxy services = new ServiceProxy(server, routes, limits);
+                router.route()
+                        .handler(new RecordApi(roll, routes, budget, forwarder, services, limits, server.metrics()));
             });
             listening = true;
         } finally {

@@ -8,7 +8,9 @@ import dev.switchback.protocol.routing.DatasetRoutes;
 import dev.switchback.protocol.routing.DatasetRoutes.LayoutName;
 import dev.switchback.protocol.routing.DatasetRoutes.ShardRoutes;
 import dev.switchback.protocol.routing.RoutingTable;
+import dev.switchback.protocol.spec.ServiceSpec;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -39,6 +41,14 @@ final class Routes {
             throw new ProblemException(404, "no_such_dataset", "no dataset named '" + dataset + "' has been adopted");
         }
         return routes;
+    }
+
+    Collection<ServiceSpec> services() {
+        return table.services().values();
+    }
+
+    Optional<ServiceSpec> service(String name) {
+        return Optional.ofNullable(table.services().get(name));
     }
 
     /** The id stands in for the name of a layout that only a store has told us of. */

@@ -35,10 +35,7 @@ record Target(String dataset, Resource resource, List<String> key) {
         if (!path.startsWith(PREFIX)) {
             return Optional.empty();
         }
-        List<String> parts = new ArrayList<>();
-        for (String segment : path.substring(PREFIX.length()).split("/", -1)) {
-            parts.add(decode(segment));
-        }
+        List<String> parts = segments(path.substring(PREFIX.length()));
         if (parts.size() < 2) {
             return Optional.empty();
         }
@@ -53,6 +50,14 @@ record Target(String dataset, Resource resource, List<String> key) {
         return resource != null && (resource == Resource.RECORD || key.isEmpty())
                 ? Optional.of(new Target(parts.getFirst(), resource, key))
                 : Optional.empty();
+    }
+
+    static List<String> segments(String path) {
+        List<String> segments = new ArrayList<>();
+        for (String segment : path.split("/", -1)) {
+            segments.add(decode(segment));
+        }
+        return segments;
     }
 
     /** Returns a part of a key, unless no store could hold it. */

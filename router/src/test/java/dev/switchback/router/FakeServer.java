@@ -35,6 +35,10 @@ abstract class FakeServer implements AutoCloseable {
 
     abstract void handle(HttpServerRequest request, byte[] body);
 
+    boolean admits(HttpServerRequest request) {
+        return ("Bearer " + TOKEN).equals(request.getHeader("Authorization"));
+    }
+
     static void reply(HttpServerRequest request, Object message) {
         if (message instanceof Problem problem) {
             NodeServer.send(request.response(), problem);
@@ -57,7 +61,7 @@ abstract class FakeServer implements AutoCloseable {
             ignored.addAndGet(probe ? 0 : 1);
         } else if (probe) {
             request.response().end("ok");
-        } else if (("Bearer " + TOKEN).equals(request.getHeader("Authorization"))) {
+        } else if (admits(request)) {
             handle(request, body.getBytes());
         } else {
             reply(request, Problem.of(401, "unauthorized", "no token"));

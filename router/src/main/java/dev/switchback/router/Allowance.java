@@ -1,0 +1,25 @@
+package dev.switchback.router;
+
+import io.vertx.core.Future;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Supplier;
+
+/** Keeps one stalled shard or service from using up the budget of the others. One for each event loop. */
+final class Allowance<K> {
+    private final int most;
+    private final Map<K, Integer> inFlight = new HashMap<>();
+
+    Allowance(int most) {
+        this.most = most;
+    }
+
+    /** {@code work} must not throw. */
+    <T> Future<T> run(K key, Supplier<Future<T>> work) {
+        if (inFlight.getOrDefault(key, 0) >= most) {
+            return Future.failedFuture(Budget.overloaded());
+        }
+        inFlight.merge(key, 1, Integer::sum);
+        return work.get().andThen(_ -> inFlight.merge(key, -1, Integer::sum));
+    }
+}
