@@ -10,4 +10,8 @@ record KeyRange(long after, long last) {
         return new KeyRange(
                 count * stream / streams, stream == streams - 1 ? Long.MAX_VALUE : count * (stream + 1) / streams);
     }
+
+    String condition() {
+        return "id > " + after + " AND id <= " + last;
+    }
 }

@@ -47,6 +47,58 @@ final class Report {
                 .cost("read_p99_ms", runs, run -> figures.apply(run).readP99());
     }
 
+    /** Puts the figures of each side that has runs, and the ratios between the sides. */
+    Report race(List<JobRun> ours, String peer, List<PeerRun> peers, List<Double> limits) {
+        if (!ours.isEmpty()) {
+            job(ours);
+        }
+        if (!peers.isEmpty()) {
+            put("peer", peer)
+                    .cost("peer_seconds", peers, PeerRun::seconds)
+                    .cost("peer_write_p99_ms", peers, run -> run.migrating().writeP99())
+                    .put(
+                            "peer_p99_held",
+                            peers.stream().allMatch(run -> run.migrating().heldTarget()))
+                    .put(
+                            "peer_violations",
+                            peers.stream().mapToLong(PeerRun::violations).sum());
+        }
+        if (!limits.isEmpty()) {
+            cost("limit_seconds", limits, Double::doubleValue);
+        }
+        if (!ours.isEmpty() && !peers.isEmpty()) {
+            put("speedup_over_peer", median(peers, PeerRun::seconds) / median(ours, JobRun::seconds));
+        }
+        if (!ours.isEmpty() && !limits.isEmpty()) {
+            put("share_of_limit", median(limits, Double::doubleValue) / median(ours, JobRun::seconds));
+        }
+        return this;
+    }
+
+    private void job(List<JobRun> ours) {
+        cost("seconds_to_verified", ours, JobRun::seconds)
+                .cost("seconds_to_copied", ours, run -> run.verified().copySeconds())
+                .gain(
+                        "applied_writes_per_second",
+                        ours,
+                        run -> run.migrating().acknowledgedWrites()
+                                / run.migrating().seconds())
+                .gain("writes_per_copied_record", ours, run -> run.verified().writesPerCopiedRecord())
+                .cost("before_write_p99_ms", ours, run -> run.before().writeP99())
+                .latencies(ours, JobRun::migrating)
+                .put("p99_held", ours.stream().allMatch(run -> run.migrating().heldTarget()))
+                .put(
+                        "max_stall_ms",
+                        ours.stream()
+                                .mapToDouble(run -> run.handovers().longestWait())
+                                .max()
+                                .orElseThrow())
+                .put("median_stall_ms", median(ours, run -> run.handovers().longestWait()))
+                .cost("job_window_write_p99_ms", ours, run -> run.job().worstWindowP99())
+                .cost("job_longest_wait_ms", ours, run -> run.job().longestWait())
+                .put("failed_requests", ours.stream().mapToLong(JobRun::failed).sum());
+    }
+
     static <T> double median(List<T> runs, ToDoubleFunction<T> figure) {
         double[] sorted = runs.stream().mapToDouble(figure).sorted().toArray();
         return (sorted[(sorted.length - 1) / 2] + sorted[sorted.length / 2]) / 2;

@@ -64,8 +64,22 @@ final class Setup {
         }
     }
 
+    Setup() {}
+
+    /** With other defaults than those of {@code split}. */
+    Setup(int records, int rate, int shards) {
+        this.records = records;
+        this.rate = rate;
+        this.shards = shards;
+    }
+
     Rig rig(int run) {
-        return Rig.up(new FleetSpec(shards, routers, agents, Map.of()), new Employees(records, seed + run), keep);
+        return rig(run, Employees.Shape.PAY_HISTORY, Map.of());
+    }
+
+    Rig rig(int run, Employees.Shape shape, Map<String, Integer> extraStores) {
+        return Rig.up(
+                new FleetSpec(shards, routers, agents, extraStores), new Employees(records, seed + run, shape), keep);
     }
 
     /** Runs the load until the JVMs have compiled its path, then for half as long as the step {@link #BEFORE}. */

@@ -58,7 +58,7 @@ public record Checker(IntToLongFunction firstContent, int records, int shards, i
                 .flatMap(List::stream)
                 .toList());
 
-        Slicing slicing = byId(shards).towards(newShards > 0 ? byId(newShards) : null);
+        Slicing slicing = slicing();
         Map<SliceId, List<Exchange>> bySlice = new HashMap<>();
         byKey.forEach((key, ofKey) -> ofKey.stream()
                 .filter(Exchange::succeeded)
@@ -70,6 +70,11 @@ public record Checker(IntToLongFunction firstContent, int records, int shards, i
                 .flatMap(List::stream)
                 .toList());
         return violations;
+    }
+
+    /** In a move, that of the links. */
+    public Slicing slicing() {
+        return byId(shards).towards(newShards > 0 ? byId(newShards) : null);
     }
 
     private static Slicing byId(int shards) {

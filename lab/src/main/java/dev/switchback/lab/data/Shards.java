@@ -40,10 +40,17 @@ public record Shards(List<String> urls) {
     }
 
     public Connection connect(int shard) throws SQLException {
+        return connect(shard, "");
+    }
+
+    /** {@code options} is the query of the driver's URL, with its question mark. */
+    public Connection connect(int shard, String options) throws SQLException {
         URI url = URI.create(urls.get(shard));
         String[] login = url.getUserInfo().split(":", 2);
         return DriverManager.getConnection(
-                "jdbc:postgresql://" + url.getHost() + ":" + url.getPort() + url.getPath(), login[0], login[1]);
+                "jdbc:postgresql://" + url.getHost() + ":" + url.getPort() + url.getPath() + options,
+                login[0],
+                login[1]);
     }
 
     /** Runs the statements on all shards at once. */

@@ -26,6 +26,10 @@ public abstract class Steps implements AutoCloseable {
     /** The steps across which the stall is measured. */
     public static final Set<String> HANDOVERS = Set.of("cutover", "rollback");
 
+    /** The steps in which the new store is dead and not yet detached, so that requests must fail. */
+    public static final Set<String> OUTAGE = Set.of("outage", "detach");
+
+    private static final Duration UNNOTICED = Duration.ofSeconds(1);
     private static final int RAMP_STEPS = 10;
     private static final Duration STATUS_INTERVAL = Duration.ofMillis(100);
     private static final Duration CONTRACT_PATIENCE = Duration.ofMinutes(1);
@@ -89,7 +93,16 @@ public abstract class Steps implements AutoCloseable {
      * @param watcher gets each status meanwhile, on the caller's thread
      */
     public Verified start(List<String> flags, Consumer<MigrationStatus> watcher) {
-        load.mark("start");
+        return start("start", flags, watcher);
+    }
+
+    /** Starts a detached move again, in a step that the figures of the first start leave out. */
+    public Verified reattach() {
+        return start("re-attach", List.of(), status -> {});
+    }
+
+    private Verified start(String step, List<String> flags, Consumer<MigrationStatus> watcher) {
+        load.mark(step);
         long writesBefore = load.acknowledgedWrites();
         CompletableFuture<OperatorCall> command = CompletableFuture.supplyAsync(
                 () -> operator.run(waiting("start", planFile, flags)),
@@ -134,6 +147,23 @@ public abstract class Steps implements AutoCloseable {
     public OperatorCall step(String verb, String... flags) {
         load.mark(verb);
         return operator.run(waiting(verb, migration, List.of(flags)));
+    }
+
+    /** Kills the server with requests in flight, and leaves the load to run into it for a while. */
+    public void killNewStore(Rig rig, String server) {
+        load.mark("outage");
+        // Requests count for the step in which they were due, so those of the last one must end first.
+        load.awaitWrites(load.rate() / 2);
+        rig.kill(server);
+        Waiting.sleep(UNNOTICED);
+    }
+
+    /** Runs {@code rollback --detach --wait}. The outage ends when that returns. */
+    public OperatorCall detach() {
+        load.mark("detach");
+        OperatorCall call = operator.run(waiting("rollback", migration, List.of("--detach")));
+        load.mark("detached");
+        return call;
     }
 
     /** Reads the tables under load. It is a step of its own, since it is the lab's work and not the product's. */

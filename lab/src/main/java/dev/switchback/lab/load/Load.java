@@ -9,19 +9,24 @@ import dev.switchback.lab.data.Stores;
 import dev.switchback.lab.history.Exchange;
 import dev.switchback.lab.history.Snapshot;
 import dev.switchback.lab.history.Snapshot.Layouts;
+import dev.switchback.protocol.SliceId;
+import dev.switchback.protocol.spec.Slicing;
 import io.vertx.core.Deployable;
 import io.vertx.core.DeploymentOptions;
 import io.vertx.core.Future;
 import io.vertx.core.Vertx;
 import io.vertx.core.VertxOptions;
 import java.net.URI;
+import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 
 /**
  * Traffic on Quillmark's adopted dataset, at a fixed rate whatever the fleet does, with one read for each write.
@@ -87,8 +92,7 @@ public final class Load extends Traffic {
         mark("end");
         stop();
         snapshots.addAll(stores.readAtRest(layouts, timeline.current(), PATIENCE));
-        return new Checker(employees::firstContent, employees.count(), stores.oldShards(), stores.newShards())
-                .check(exchanges(), snapshots);
+        return checker().check(exchanges(), snapshots);
     }
 
     /** The requests that have ended so far. */
@@ -101,6 +105,18 @@ public final class Load extends Traffic {
         return Figures.of(exchanges, timeline.spans(steps, System.nanoTime()), stores.oldShards());
     }
 
+    /** From that moment until each slice had acknowledged a write. Infinite if one has yet to. */
+    public double secondsUntilEverySliceIsWritten(long from) {
+        Slicing slicing = checker().slicing();
+        Map<SliceId, Long> firstDone = exchanges.stream()
+                .filter(exchange -> exchange.acknowledgedWrite() && exchange.done() > from)
+                .collect(Collectors.toMap(
+                        write -> slicing.sliceOf(List.of(Integer.toString(write.key()))), Exchange::done, Math::min));
+        return firstDone.size() < slicing.routedShards() * Slicing.BUCKETS
+                ? Double.POSITIVE_INFINITY
+                : (Collections.max(firstDone.values()) - from) / 1e9;
+    }
+
     @Override
     public void close() {
         stopSending();
@@ -111,6 +127,10 @@ public final class Load extends Traffic {
     void sendNext(long due) {
         URI router = routers.get(random.nextInt(routers.size()));
         lanes.get(random.nextInt(lanes.size())).send(workload.next(), router, due);
+    }
+
+    private Checker checker() {
+        return new Checker(employees::firstContent, employees.count(), stores.oldShards(), stores.newShards());
     }
 
     private void record(Exchange exchange) {

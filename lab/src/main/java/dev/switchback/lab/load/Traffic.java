@@ -44,6 +44,10 @@ public abstract class Traffic implements AutoCloseable {
         this.writesPerSecond = writesPerSecond;
     }
 
+    public final int rate() {
+        return writesPerSecond;
+    }
+
     /** Ends the current step, and begins one that {@link #figures} can be asked about. */
     public final void mark(String step) {
         timeline.mark(step, System.nanoTime());

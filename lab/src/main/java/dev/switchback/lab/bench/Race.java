@@ -1,0 +1,86 @@
+package dev.switchback.lab.bench;
+
+import dev.switchback.lab.job.Job;
+import dev.switchback.lab.job.Steps;
+import dev.switchback.lab.load.Waiting;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.function.ObjIntConsumer;
+import picocli.CommandLine.Option;
+
+/** The flags and the steps of a scenario that runs the main job beside a peer and an offline limit. */
+final class Race {
+    static final Duration BETWEEN_STEPS = Duration.ofSeconds(3);
+
+    private static final int RECORDS_PER_WRITE = 3;
+    private static final int SHORTEST_PACED_COPY_SECONDS = 60;
+
+    enum Side {
+        SWITCHBACK,
+        PEER,
+        LIMIT
+    }
+
+    enum Feedback {
+        ON,
+        OFF
+    }
+
+    @Option(
+            names = "--ratio",
+            description = "Pace the copy to one write for 3 employees, and to 60 s or more. Runs no peer or limit.")
+    private boolean ratio;
+
+    @Option(names = "--throttle", paramLabel = "on|off", description = "Default: on.")
+    private Feedback throttle = Feedback.ON;
+
+    @Option(names = "--only", split = ",", paramLabel = "switchback|peer|limit", description = "Run only these sides.")
+    private List<Side> only = new ArrayList<>();
+
+    /** Gives each side its turn in each run. */
+    void alternate(Setup setup, ObjIntConsumer<Side> turn) {
+        List<Side> sides = !only.isEmpty() ? only : ratio ? List.of(Side.SWITCHBACK) : List.of(Side.values());
+        for (int run = 0; run < setup.runs; run++) {
+            for (Side side : sides) {
+                Bench.progress("run %d of %d, seed %d: %s"
+                        .formatted(
+                                run + 1,
+                                setup.runs,
+                                setup.seed + run,
+                                side.name().toLowerCase(Locale.ROOT)));
+                turn.accept(side, run);
+            }
+        }
+    }
+
+    /** Warms up, starts, cuts over, rolls back and cuts over again. */
+    Steps.Verified toLastCutover(Setup setup, Job job) {
+        setup.warmUp(job);
+        List<String> flags = throttle == Feedback.OFF ? List.of("--off") : List.of();
+        long pace = Math.clamp(setup.records / SHORTEST_PACED_COPY_SECONDS, 1, (long) RECORDS_PER_WRITE * setup.rate);
+        Steps.Verified verified = ratio ? job.startPaced(pace, flags, status -> {}) : job.start(flags, status -> {});
+        Bench.progress(
+                "  copied after %.2f s, verified after %.2f s".formatted(verified.copySeconds(), verified.seconds()));
+        for (String verb : List.of("cutover", "rollback", "cutover")) {
+            job.step(verb);
+            Waiting.sleep(BETWEEN_STEPS);
+        }
+        return verified;
+    }
+
+    Report report(Setup setup, String scenario) {
+        return setup.report(scenario)
+                .put("paced_to_ratio", ratio)
+                .put("throttle", throttle == Feedback.ON)
+                .put("writes_per_second", setup.rate);
+    }
+
+    /** Prints the report, and gives the exit code. */
+    static int finish(Report report, List<JobRun> ours) {
+        long violations = ours.stream().mapToLong(JobRun::violations).sum();
+        System.out.println(report.put("violations", violations).json());
+        return violations == 0 ? 0 : 1;
+    }
+}
