@@ -20,6 +20,7 @@
     <module>agent</module>
     <module>fleet</module>
     <module>cli</module>
+    <module>examples/quillmark/apps</module>
     <module>lab</module>
   </modules>
 

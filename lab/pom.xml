@@ -16,6 +16,11 @@
       <version>${project.version}</version>
     </dependency>
     <dependency>
+      <groupId>dev.switchback</groupId>
+      <artifactId>quillmark-apps</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
       <groupId>org.hdrhistogram</groupId>
       <artifactId>HdrHistogram</artifactId>
     </dependency>
@@ -35,6 +40,9 @@
       <resource>
         <directory>../examples</directory>
         <targetPath>examples</targetPath>
+        <excludes>
+          <exclude>quillmark/apps/**</exclude>
+        </excludes>
       </resource>
     </resources>
     <plugins>

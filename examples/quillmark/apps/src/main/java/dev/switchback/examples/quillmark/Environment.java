@@ -1,0 +1,57 @@
+package dev.switchback.examples.quillmark;
+
+import com.zaxxer.hikari.HikariDataSource;
+import dev.switchback.client.SwitchbackClient;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+import javax.sql.DataSource;
+
+/** The settings of both programs, from environment variables. */
+final class Environment {
+    private static final int CONNECTION_TIMEOUT_MILLIS = 1000;
+
+    private Environment() {}
+
+    static int port() {
+        return Integer.parseInt(variable("PORT"));
+    }
+
+    static SwitchbackClient client() throws IOException {
+        return SwitchbackClient.builder()
+                .routers(urls("SWITCHBACK_ROUTERS"))
+                .token(Files.readString(Path.of(variable("SWITCHBACK_TOKEN_FILE"))))
+                .build();
+    }
+
+    /** A pool for each {@code postgresql://user:password@host:port/database}, in the order of the store's shards. */
+    static List<DataSource> shards() {
+        return urls("DATABASE_URLS").stream().map(Environment::pool).toList();
+    }
+
+    private static DataSource pool(URI url) {
+        String[] login = url.getUserInfo().split(":", 2);
+        HikariDataSource pool = new HikariDataSource();
+        pool.setJdbcUrl("jdbc:postgresql://" + url.getRawAuthority().replaceFirst(".*@", "") + url.getRawPath());
+        pool.setUsername(login[0]);
+        pool.setPassword(login[1]);
+        // While a store is down, a request should fail soon instead of queueing for the default 30 s.
+        pool.setConnectionTimeout(CONNECTION_TIMEOUT_MILLIS);
+        return pool;
+    }
+
+    private static List<URI> urls(String name) {
+        return Stream.of(variable(name).split(","))
+                .map(String::strip)
+                .map(URI::create)
+                .toList();
+    }
+
+    private static String variable(String name) {
+        return Objects.requireNonNull(System.getenv(name), "set the environment variable " + name);
+    }
+}
