@@ -395,3 +395,8 @@ refusals:
     in_new: CREATE TABLE other (id integer);
     to: {create: DROP TABLE other}
     says: which a rollback could not restore
+  a function that would block the removal:
+    setup: |
+      CREATE FUNCTION whole(things) RETURNS boolean LANGUAGE sql IMMUTABLE RETURN $1.name <> '';
+      ALTER TABLE things ADD CHECK (whole(things));
+    says: rollback --all could not remove

@@ -13,7 +13,9 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SequencedSet;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -43,7 +45,7 @@ final class Definitions {
         this.doomed = doomed;
         searchPath = session.texts("SHOW search_path").getFirst();
         searched = session.texts("SELECT unnest(current_schemas(false))");
-        session.execute(SCOPE.render("definitions#pin"));
+        session.execute("SET LOCAL search_path = '';" + SCOPE.render("definitions#pin_formats"));
     }
 
     static Scope scope() {
@@ -146,8 +148,8 @@ final class Definitions {
 
     /** Each after what it uses. Bodies may name each other in a circle, and there only recorded needs count. */
     List<Definition> inCreationOrder(Collection<Definition> objects) {
-        List<Definition> left = new ArrayList<>(objects);
-        left.sort(Comparator.comparing(Definition::label));
+        SequencedSet<Definition> left = new TreeSet<>(Comparator.comparing(Definition::label));
+        left.addAll(objects);
         List<Definition> ordered = new ArrayList<>();
         while (!left.isEmpty()) {
             Definition next = firstFree(left, this::uses)
@@ -159,7 +161,7 @@ final class Definitions {
         return ordered;
     }
 
-    private static Optional<Definition> firstFree(List<Definition> left, Function<Definition, List<Definition>> needs) {
+    private static Optional<Definition> firstFree(Set<Definition> left, Function<Definition, List<Definition>> needs) {
         return left.stream()
                 .filter(each -> needs.apply(each).stream().allMatch(need -> need.equals(each) || !left.contains(need)))
                 .findFirst();

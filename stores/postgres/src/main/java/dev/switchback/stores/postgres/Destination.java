@@ -51,7 +51,7 @@ record Destination(
         String given = Sql.script(List.of(
                 unpacker.statements(),
                 plan.create() == null ? "" : plan.create().strip() + "\n;"));
-        Expansion.create(session, "", given);
+        requireRemovable(Expansion.create(session, "", given));
 
         Refusals refusals = new Refusals();
         Map<String, List<String>> planned = new LinkedHashMap<>();
@@ -79,9 +79,9 @@ record Destination(
                 .flatMap(table -> definitions.attachments(table).stream())
                 .toList();
         TriggerGuard triggers = TriggerGuard.of(definitions, tables, attachments);
-        NewRules rules = new NewRules(slicing, recordKeys, blocks, SequenceState.Draw.all(session));
+        NewRules rules = new NewRules(slicing, recordKeys, planned.keySet(), blocks, SequenceState.Draw.all(session));
         definitions.restoreSearchPath();
-        rules.check(attachments, planned.keySet(), refusals, remarks);
+        rules.check(attachments, refusals, remarks);
         refusals.throwIfAny();
         additions.add(triggers.guard());
 
@@ -149,6 +149,20 @@ record Destination(
                     "already_adopted",
                     "the schema " + names.state() + " exists, so this database holds a dataset of that name",
                     "release it there first, or use another database");
+        }
+    }
+
+    /** Removal never cascades, so it fails where a function depends on a table's columns or row type. */
+    private void requireRemovable(CatalogChange created) {
+        try {
+            session.execute("SAVEPOINT removal;" + Expansion.drop(created.objects()) + "ROLLBACK TO removal");
+        } catch (StoreException e) {
+            throw e.kind() != StoreException.Kind.FAILED
+                    ? e
+                    : ProblemException.refused(
+                            "dependents",
+                            "rollback --all could not remove what the move creates: " + e.getMessage(),
+                            "give such a function a quoted body, and pass it columns, not whole rows");
         }
     }
 

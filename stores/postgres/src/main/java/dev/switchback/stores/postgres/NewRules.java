@@ -12,14 +12,16 @@ import java.util.Set;
  *
  * @param slicing the old one, towards the new one
  * @param recordKeys of each of the new layout's tables
+ * @param planned those that the plan makes
  * @param draws on the new shard
  */
 record NewRules(
         Slicing slicing,
         Map<String, List<String>> recordKeys,
+        Set<String> planned,
         List<SequenceBlock> blocks,
         List<SequenceState.Draw> draws) {
-    void check(List<Attachment> attachments, Set<String> planned, Refusals refusals, Remarks remarks) {
+    void check(List<Attachment> attachments, Refusals refusals, Remarks remarks) {
         for (Attachment each : attachments) {
             List<String> key = Objects.requireNonNull(recordKeys.get(each.table()));
             List<String> parentKey = recordKeys.get(each.parent());
@@ -54,7 +56,8 @@ record NewRules(
         List<SequenceState.Draw> fed = draws.stream()
                 .filter(draw -> draw.sequence().equals(block.name()))
                 .toList();
-        return !fed.isEmpty() && fed.stream().allMatch(draw -> Objects.equals(draw.holds(), Long.MAX_VALUE));
+        return fed.stream().anyMatch(draw -> planned.contains(draw.table()))
+                && fed.stream().allMatch(draw -> Objects.equals(draw.holds(), Long.MAX_VALUE));
     }
 
     /** A rule without the placement column holds only within each shard. */

@@ -97,7 +97,7 @@ record Origin(
 
     static Sample sample(Session session, Names names) {
         session.begin("ISOLATION LEVEL REPEATABLE READ READ ONLY")
-                .execute(new Scope().render("definitions#pin") + "; SET LOCAL search_path TO DEFAULT");
+                .execute(new Scope().render("definitions#pin_formats"));
         return session.records(names.scope().with("sample", Rehearsal.SAMPLE).render("survey#sample"), Sample.class)
                 .getFirst();
     }

@@ -1,5 +1,6 @@
 package dev.switchback.stores.postgres;
 
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 
@@ -36,7 +37,7 @@ record SequenceBlock(
                     "make it rise, with NO CYCLE");
             return Optional.empty();
         }
-        long top = states.stream().mapToLong(SequenceState::top).max().orElseThrow();
+        long top = states.stream().mapToLong(state -> state.span().top()).max().orElseThrow();
         long max = all.stream().mapToLong(SequenceState.Options::max).max().orElseThrow();
         long min = all.stream().mapToLong(SequenceState.Options::min).min().orElseThrow();
         long limit = Math.max(0, Math.min(max, states.getFirst().columnsHold()));
@@ -68,8 +69,25 @@ record SequenceBlock(
                 start,
                 step,
                 newShards,
-                top - gap,
+                interleaved ? top - gap : startOfHighestRange(states).orElse(top - gap),
                 interleaved));
+    }
+
+    /**
+     * Present if the old shards number in ranges of their own. Only the highest range runs into the block, and if the
+     * others jumped too they would all give out the same values.
+     */
+    private static Optional<Long> startOfHighestRange(List<SequenceState> states) {
+        List<SequenceState.Span> spans = states.stream()
+                .map(SequenceState::span)
+                .sorted(Comparator.comparingLong(SequenceState.Span::last).reversed())
+                .toList();
+        long bottom = spans.getFirst().bottom();
+        return spans.size() > 1
+                        && bottom - states.getFirst().options().increment()
+                                > spans.get(1).last()
+                ? Optional.of(bottom)
+                : Optional.empty();
     }
 
     String onNewShard(int shard) {

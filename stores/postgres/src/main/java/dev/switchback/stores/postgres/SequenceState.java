@@ -8,10 +8,12 @@ import org.jspecify.annotations.Nullable;
 /**
  * A sequence on one old shard.
  *
- * @param top the highest value that it has given out, or that one of the dataset's columns fed by it holds
- * @param columnsHold the most that all of those columns can take
+ * @param columnsHold the most that all of the dataset's columns that it feeds can take
  */
-record SequenceState(String name, Options options, long top, long columnsHold) {
+record SequenceState(String name, Options options, Span span, long columnsHold) {
+    /** Where it stands, between the lowest and the highest of that and of the values in its columns. */
+    record Span(long bottom, long last, long top) {}
+
     /** It is {@code ours} if our role may alter it. */
     record Options(long increment, long min, long max, long cache, boolean cycles, boolean ours) {}
 
@@ -37,19 +39,22 @@ record SequenceState(String name, Options options, long top, long columnsHold) {
                             + ", so it cannot keep it below the new store's values",
                     "give it the tables' owner, with ALTER SEQUENCE ... OWNER TO");
         }
-        List<String> highest = new ArrayList<>(List.of("(SELECT last_value FROM " + name + ")"));
+        List<String> values = new ArrayList<>(List.of("SELECT last_value AS low, last_value AS high FROM " + name));
         long columnsHold = Long.MAX_VALUE;
         for (Draw draw : draws) {
             Long holds = draw.holds();
             if (draw.sequence().equals(name) && holds != null) {
-                highest.add("(SELECT max(" + Sql.identifier(draw.column()) + ") FROM " + draw.table() + ")");
+                values.add("SELECT min(%s), max(%1$s) FROM %s".formatted(Sql.identifier(draw.column()), draw.table()));
                 columnsHold = Math.min(columnsHold, holds);
             }
         }
-        long top = session.plainQuery(
-                        "SELECT least(greatest(0, " + String.join(", ", highest) + "), " + Long.MAX_VALUE + ")::bigint",
-                        row -> row.getLong(1))
+        Span span = session.plainQuery(
+                        new Scope()
+                                .with("name", name)
+                                .with("values", String.join(" UNION ALL ", values))
+                                .render("survey#span"),
+                        row -> new Span(row.getLong(1), row.getLong(2), row.getLong(3)))
                 .getFirst();
-        return new SequenceState(name, options, top, columnsHold);
+        return new SequenceState(name, options, span, columnsHold);
     }
 }

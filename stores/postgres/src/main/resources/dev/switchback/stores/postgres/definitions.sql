@@ -1,8 +1,8 @@
 -- The statements that would make an object again in another database. All of it runs with an empty search path, so
 -- that the server qualifies every name. A "piece" is a catalog row that is part of the object.
 
--- name: pin
-SET LOCAL search_path = ''; SET LOCAL timezone = 'UTC'; SET LOCAL datestyle = 'ISO, YMD'; SET LOCAL intervalstyle = 'postgres';
+-- name: pin_formats
+SET LOCAL timezone = 'UTC'; SET LOCAL datestyle = 'ISO, YMD'; SET LOCAL intervalstyle = 'postgres';
 SET LOCAL extra_float_digits = 1; SET LOCAL bytea_output = 'hex'; SET LOCAL standard_conforming_strings = on
 
 -- name: ours

@@ -20,6 +20,7 @@ final class Database implements AutoCloseable {
     private static final AtomicInteger COUNT = new AtomicInteger();
 
     private final String name = "case_" + COUNT.incrementAndGet();
+    private final LoneServer server;
     private final Connection owner;
     private final Connection application;
 
@@ -29,8 +30,18 @@ final class Database implements AutoCloseable {
 
     /** The options are those of CREATE DATABASE. */
     Database(String schema, String options) throws SQLException {
-        asSuperuser(SERVER, "CREATE DATABASE " + name + " OWNER " + SERVER.owner() + " " + options);
-        owner = connect(SERVER, name, SERVER.owner(), SERVER.ownerPassword());
+        this(SERVER, schema, options);
+    }
+
+    /** On a server of its own, which has none of the roles that other tests make. */
+    static Database elsewhere() throws SQLException {
+        return new Database(startServer(), "", "");
+    }
+
+    private Database(LoneServer server, String schema, String options) throws SQLException {
+        this.server = server;
+        asSuperuser(server, "CREATE DATABASE " + name + " OWNER " + server.owner() + " " + options);
+        owner = connect(server, name, server.owner(), server.ownerPassword());
         application = connectApplication();
         alter(
                 "ALTER DEFAULT PRIVILEGES IN SCHEMA public GRANT SELECT, INSERT, UPDATE, DELETE, TRUNCATE ON TABLES TO application");
@@ -39,12 +50,12 @@ final class Database implements AutoCloseable {
 
     String url() {
         return "postgresql://%s@%s/%s?password=%s"
-                .formatted(SERVER.owner(), SERVER.address(), name, SERVER.ownerPassword());
+                .formatted(server.owner(), server.address(), name, server.ownerPassword());
     }
 
     /** Its settings are unusual, because nothing may depend on them. */
     Connection connectApplication() throws SQLException {
-        Connection connection = connect(SERVER, name, "application", SERVER.ownerPassword());
+        Connection connection = connect(server, name, "application", server.ownerPassword());
         execute(
                 connection,
                 "SET timezone = 'Asia/Kathmandu'; SET intervalstyle = 'iso_8601'; SET extra_float_digits = -3");
@@ -57,7 +68,7 @@ final class Database implements AutoCloseable {
     }
 
     void alterAsSuperuser(String sql) throws SQLException {
-        try (Connection connection = connect(SERVER, name, "postgres", SERVER.superuserPassword())) {
+        try (Connection connection = connect(server, name, "postgres", server.superuserPassword())) {
             execute(connection, sql);
         }
     }

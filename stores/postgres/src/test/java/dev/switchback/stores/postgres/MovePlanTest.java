@@ -102,6 +102,37 @@ class MovePlanTest {
     }
 
     @Test
+    void aRoleThatTheNewServerLacksCostsItsGrantsAndStopsItsPolicies() throws SQLException {
+        try (PlanningRig rig = new PlanningRig(FILE.get("base"));
+                Database elsewhere = Database.elsewhere()) {
+            Database old = rig.old.getFirst();
+            old.alterAsSuperuser("CREATE ROLE auditor; GRANT SELECT ON things TO auditor");
+            assertThat(rig.planTowards(List.of(elsewhere)).warnings())
+                    .singleElement()
+                    .asString()
+                    .contains("the role auditor does not exist", "table public.things");
+            old.alter("CREATE POLICY audited ON things TO auditor USING (true)");
+            assertThatThrownBy(() -> rig.planTowards(List.of(elsewhere)))
+                    .hasMessageContaining("policy audited on public.things names the role auditor");
+        }
+    }
+
+    @ParameterizedTest
+    @MethodSource("dev.switchback.stores.postgres.LadderTest#cases")
+    void aLayoutThatAMigrationMadeCanMoveInItsTurn(String name) throws SQLException {
+        try (Rig rig = Rig.ofCase(name);
+                Database next = new Database("")) {
+            rig.adopt()
+                    .migrate(Fixtures.plan(
+                            Fixtures.yaml("cases/" + name + "/plan.yaml").get("to")))
+                    .contract();
+            PlanPreview preview = rig.rehearseMove(Fixtures.plan(Json.MAPPER.createObjectNode()), next);
+            assertThat(preview.sampledRecords()).isEqualTo(rig.records().size());
+            assertThat(preview.warnings()).noneMatch(warning -> warning.code().equals("misfits"));
+        }
+    }
+
+    @Test
     void whatAnAbandonedMoveLeftCountsAsAbsent() throws SQLException {
         try (PlanningRig rig = new PlanningRig(FILE.get("base"))) {
             Transplant first = rig.expand();
@@ -171,6 +202,17 @@ class MovePlanTest {
                 assertThat(shard.texts("SELECT max_value FROM pg_sequences WHERE sequencename = 'things_id_seq'"))
                         .containsExactly(String.valueOf(Integer.MAX_VALUE));
             }
+        }
+    }
+
+    @Test
+    void ofShardsThatNumberInRangesOnlyTheHighestMustJumpOverTheBlock() throws SQLException {
+        try (PlanningRig rig = new PlanningRig(named("a merge in which values collide"))) {
+            assertThat(Transplant.of(rig.plan().design()).sequences().getFirst().floor())
+                    .isNegative();
+            rig.old.getLast().alter("DELETE FROM things; ALTER SEQUENCE things_id_seq RESTART 1000001");
+            assertThat(Transplant.of(rig.plan().design()).sequences())
+                    .containsExactly(new Transplant.Sequence("public.things_id_seq", 1_000_001));
         }
     }
 

@@ -73,6 +73,11 @@ final class Rig implements AutoCloseable {
         return driver.rehearse(new Inspection.OfPlan(store, slicing, layout, rehearsed, null));
     }
 
+    PlanPreview rehearseMove(Plan rehearsed, Database target) {
+        return driver.rehearse(
+                new Inspection.OfPlan(store, slicing, layout, rehearsed, new StoreSpec("next", List.of(target.url()))));
+    }
+
     Rig expand(Plan started) {
         rehearse(started);
         plan = started;

@@ -1,0 +1,30 @@
+# Sequences across stores
+## Problem
+No value may be given out twice, across any number of handoffs. In one database both layouts share a sequence. Two stores cannot, and a
+sequence belongs to a shard, while authority belongs to a slice.
+
+## Options
+The first two were rejected by argument and never built, so they have no numbers.
+
+| Option | Outcome |
+|---|---|
+| Advance the receiving store's sequence past the giving store's at each handoff. This was the first design. | Unsafe. In a canary both stores take inserts after the handoff, from the same point. After a detach the new store cannot be asked how far it got, and it may have given out values that never reached the old store. |
+| Interleave the two stores, with odd values in one and even values in the other. | Safe, but it changes the old store's increments, which an application that reserves ids in batches relies on. It also breaks ids that are interleaved to fit `modulo` placement: 3 old shards and 5 new ones cannot share the remainders of one step and each keep its own. |
+| Give the new store a block above the old one's values, and cap the old sequences below it. | Chosen. Nothing happens at a handoff, so canaries, crashes and detaches cannot affect it. The cost is one visible jump in the ids. |
+
+## The size of the gap
+The old store must not run out during the window, and the values must fit the old columns, because every write goes back there. The
+gap is `max(10^9, top)`, but at most a quarter of the room that is left. A fresh `integer` key jumps to about 537 million and keeps three
+quarters of its range, and a `bigint` at 2 billion jumps to 4 billion, far below the 2^53 at which JavaScript loses digits.
+
+`top` takes the columns' values as well as the sequence, because imports insert ids past it, and so does an earlier move that was rolled back.
+
+## A wrong guess: which old shards jump at `rollback --all`
+The old tables then hold ids from the block, so a sequence that could reach them must jump over them. The rule was "every shard that is
+past `top - gap`". Since the gap is usually at least `top`, that is every shard. Quillmark's leave requests number from 1, 10^9 + 1 and
+2 * 10^9 + 1 on their three shards, and working through that example showed that all three would jump to one place and then give out the
+same ids. Now, where the highest shard's values all lie above the other shards' sequences, only that shard jumps.
+
+## Checks
+`MovePlanTest` draws from each of three new shards after a plan from two interleaved ones, drives the old sequences into their cap, and
+plans over an id that was inserted past its sequence.
