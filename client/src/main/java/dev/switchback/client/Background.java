@@ -1,6 +1,5 @@
 package dev.switchback.client;
 
-import java.sql.SQLException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -24,15 +23,14 @@ final class Background {
 
     private Background() {}
 
-    /** Whether it has ended by then, well or badly. */
-    static boolean await(CompletableFuture<?> work, Duration patience) throws SQLException {
+    /** Whether it has ended by then, well or badly. An interrupt ends the wait, and stays set. */
+    static boolean await(CompletableFuture<?> work, Duration patience) {
         try {
             work.get(patience.toNanos(), TimeUnit.NANOSECONDS);
         } catch (ExecutionException | TimeoutException toldByTheFuture) {
             // The caller looks at the future itself.
         } catch (InterruptedException interrupted) {
             Thread.currentThread().interrupt();
-            throw SqlFailures.noStore("interrupted", interrupted);
         }
         return work.isDone();
     }

@@ -68,8 +68,9 @@ final class LogicalStatement extends Facade {
     private @Nullable Object passOn(Call call) throws SQLException {
         try {
             Statement current = statement;
-            // Results stay readable on a session that the connection has left.
-            boolean usable = current != null && session != null && !session.isBroken();
+            // Results stay where they are, also on a session that the connection has left or lost.
+            boolean usable =
+                    session != null && (!session.isBroken() || call.name().startsWith("get"));
             Object result = call.on(current != null && usable ? current : on(connection.anySession()));
             replay.note(call);
             return result;

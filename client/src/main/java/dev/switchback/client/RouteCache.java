@@ -3,7 +3,6 @@ package dev.switchback.client;
 import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.Route;
 import dev.switchback.protocol.routing.DatasetRoutes;
-import java.sql.SQLException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -42,13 +41,13 @@ final class RouteCache {
     }
 
     /** Only the first fetch is waited for: without routers, SQL goes on wherever the stores allow it. */
-    void awaitFirst() throws SQLException {
+    void awaitFirst() {
         if (!everAnswered) {
             awaitRefresh();
         }
     }
 
-    void awaitRefresh() throws SQLException {
+    void awaitRefresh() {
         Background.await(refreshIfOlderThan(FRESH), FETCH_TIMEOUT);
     }
 

@@ -118,7 +118,7 @@ final class Search {
         boolean unsure = stores.routes().latest() == null;
         while (!Background.await(connecting, unsure || pointsAwayFrom(server) ? GLANCE : Watch.INTERVAL)) {
             stores.routes().refresh();
-            if (unsure || isInVain(server)) {
+            if (unsure || isInVain(server) || Thread.currentThread().isInterrupted()) {
                 throw SqlFailures.noStore("it has not taken a connection", null);
             }
         }

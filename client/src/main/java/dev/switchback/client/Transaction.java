@@ -119,9 +119,7 @@ final class Transaction {
             stores.settler().settle(ticket, id);
         } catch (SQLException unsettled) {
             // The store may have been detached, and the next transaction must not go there too.
-            if (!Thread.currentThread().isInterrupted()) {
-                stores.routes().awaitRefresh();
-            }
+            stores.routes().awaitRefresh();
             throw unsettled;
         }
     }
