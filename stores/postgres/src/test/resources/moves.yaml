@@ -237,6 +237,11 @@ remarks:
       - the function public.one() belongs to postgres
       - next-0 sorts text by ICU sv
 
+  JSON nulls in a further table:
+    setup: ALTER TABLE parts ADD held jsonb DEFAULT 'null', ADD spare jsonb;
+    warns: [public.parts.held holds JSON nulls]
+    notes: [JSON null in public.parts.spare]
+
   a reshaping move:
     dataset: {things: [id]}
     schema: |

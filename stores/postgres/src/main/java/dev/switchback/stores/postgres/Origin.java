@@ -79,7 +79,7 @@ record Origin(
                             what + " is not carried over",
                             "set it up in the new store if it is needed there"));
         }
-        old.tables().forEach(table -> warnOfJson(table, remarks));
+        old.tables().forEach(table -> warnOfJson(session, table, remarks));
         return new Origin(
                 DatabaseTraits.read(session),
                 keyColumns,
@@ -159,7 +159,7 @@ record Origin(
                 .map(column -> table.name() + "." + column);
     }
 
-    private static void warnOfJson(MappedTable table, Remarks remarks) {
+    private static void warnOfJson(Session session, MappedTable table, Remarks remarks) {
         for (Column column : table.source() == TableSpec.Source.ARRAY ? table.stored() : List.<Column>of()) {
             String name = table.name() + "." + column.name();
             if (column.baseType().equals("json")) {
@@ -170,8 +170,18 @@ record Origin(
                         "make it text first if they matter");
             }
             if (column.isJson() && !column.notNull()) {
-                remarks.note(
-                        "The record cannot tell a JSON null in " + name + " from NULL, so the new store gets NULL.");
+                String loss =
+                        "The record cannot tell a JSON null in " + name + " from NULL, so the new store gets NULL.";
+                String holdsOne = "SELECT EXISTS (SELECT FROM %s WHERE to_jsonb(%s) = 'null')"
+                        .formatted(table.name(), column.quoted());
+                if (session.plainQuery(holdsOne, row -> row.getBoolean(1)).getFirst()) {
+                    remarks.warn(
+                            "not_carried",
+                            name + " holds JSON nulls. " + loss,
+                            "make the column NOT NULL if the difference matters");
+                } else {
+                    remarks.note(loss);
+                }
             }
         }
     }
