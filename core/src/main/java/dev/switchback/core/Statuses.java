@@ -88,7 +88,7 @@ public final class Statuses {
         Standing standing = new Standing(dataset);
         Set<Blocker> blockers = new LinkedHashSet<>(work.halts());
         String next = null;
-        if (blockers.isEmpty() && dataset.moving()) {
+        if (dataset.moving()) {
             Optional<Work.Stall> stall = stall(migration.name(), work);
             stall.ifPresent(found -> blockers.addAll(found.blockers()));
             next = stall.map(Work.Stall::next).orElse(null);

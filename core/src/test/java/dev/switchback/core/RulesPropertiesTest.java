@@ -3,12 +3,14 @@ package dev.switchback.core;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.switchback.core.state.Event;
+import dev.switchback.core.state.Shard;
 import dev.switchback.core.state.State;
 import dev.switchback.protocol.Json;
 import dev.switchback.protocol.operator.ClusterStatus;
 import dev.switchback.protocol.operator.MigrationStatus;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import net.jqwik.api.EdgeCasesMode;
 import net.jqwik.api.ForAll;
@@ -33,11 +35,24 @@ class RulesPropertiesTest {
         assertThat(status.datasets())
                 .noneMatch(dataset -> dataset.busy() || !dataset.blockers().isEmpty());
         assertThat(status.migrations()).noneMatch(MigrationStatus::busy);
-        for (Simulation.Branch branch : Simulation.Branch.values()) {
-            Statistics.label(branch.name())
-                    .collect(simulation.reached.contains(branch))
-                    .coverage(coverage -> coverage.check(true).count(runs -> runs >= 3));
-        }
+        requireCoverage(Simulation.Branch.values(), simulation.reached);
+    }
+
+    @Property(tries = 200, seed = "3", shrinking = ShrinkingMode.OFF, edgeCases = EdgeCasesMode.NONE)
+    @StatisticsReport(onFailureOnly = true)
+    void noScheduleOfAMoveBreaksARuleOrLeavesWorkStuck(@ForAll long seed) {
+        MoveSimulation simulation = new MoveSimulation(seed);
+        IntStream.range(0, 2 * STEPS).forEach(_ -> simulation.step());
+        simulation.finish();
+
+        Scenario rules = simulation.world.rules;
+        assertThat(rules.statuses().cluster(null).migrations()).noneMatch(MigrationStatus::busy);
+        assertThat(rules.state.dataset(Scenario.DATASET).shards()).allMatch(Shard::reported);
+        assertThat(rules.orders().leftovers()).isNull();
+        assertThat(State.EMPTY.apply(stored(rules.log)))
+                .isEqualTo(rules.state)
+                .isEqualTo(Json.read(Json.bytes(rules.state), State.class));
+        requireCoverage(MoveSimulation.Branch.values(), simulation.reached);
     }
 
     @Property(tries = 30, seed = "2", shrinking = ShrinkingMode.OFF, edgeCases = EdgeCasesMode.NONE)
@@ -48,11 +63,23 @@ class RulesPropertiesTest {
         int covered = simulation.scenario.log.size();
         IntStream.range(0, STEPS).forEach(_ -> simulation.step());
 
-        List<Event> log = simulation.scenario.log.stream()
-                .map(event -> Json.read(Json.bytes(event), Event.class))
-                .toList();
+        List<Event> log = stored(simulation.scenario.log);
 
         assertThat(State.EMPTY.apply(log)).isEqualTo(simulation.scenario.state);
         assertThat(snapshot.apply(log.subList(covered, log.size()))).isEqualTo(simulation.scenario.state);
+    }
+
+    private static List<Event> stored(List<Event> log) {
+        return log.stream()
+                .map(event -> Json.read(Json.bytes(event), Event.class))
+                .toList();
+    }
+
+    private static <B extends Enum<B>> void requireCoverage(B[] branches, Set<B> reached) {
+        for (B branch : branches) {
+            Statistics.label(branch.name())
+                    .collect(reached.contains(branch))
+                    .coverage(coverage -> coverage.check(true).count(runs -> runs >= 3));
+        }
     }
 }

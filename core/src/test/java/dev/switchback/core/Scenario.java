@@ -11,11 +11,13 @@ import dev.switchback.protocol.operator.CommandRequest;
 import dev.switchback.protocol.operator.History;
 import dev.switchback.protocol.operator.MigrationStatus;
 import dev.switchback.protocol.orders.DatasetOrders;
+import dev.switchback.protocol.orders.Inspection;
 import dev.switchback.protocol.orders.MigrationOrders;
 import dev.switchback.protocol.orders.ShardReport;
 import dev.switchback.protocol.orders.Throttle;
 import dev.switchback.protocol.routing.DatasetRoutes;
 import dev.switchback.protocol.spec.DatasetSpec;
+import dev.switchback.protocol.spec.MoveDesign;
 import dev.switchback.protocol.spec.Placement;
 import dev.switchback.protocol.spec.Plan;
 import dev.switchback.protocol.spec.Slicing;
@@ -46,8 +48,6 @@ final class Scenario {
     static final Command APPROVE = new Command.Approve(SPLIT);
     static final Command CONTRACT = new Command.Contract(SPLIT);
     static final Command RELEASE = new Command.Release(DATASET);
-    private static final Slicing SLICING =
-            new Slicing(List.of("id"), 0, Slicing.ValueType.INTEGER, Placement.Rule.MODULO, List.of(), 3, null);
 
     final List<ModelShard> shards = List.of(new ModelShard(0), new ModelShard(1), new ModelShard(2));
     final List<Event> log = new ArrayList<>();
@@ -117,11 +117,28 @@ final class Scenario {
         return new CommandRequest("id-" + ++commands, "ann", false, command);
     }
 
+    private static MoveDesign design(Outcome.Question question) {
+        return question instanceof Outcome.InspectPlan(Inspection.OfPlan plan) && plan.target() != null
+                ? new MoveDesign(slicing(plan.target()), "tables")
+                : null;
+    }
+
+    private static Slicing slicing(StoreSpec store) {
+        return new Slicing(
+                List.of("id"),
+                0,
+                Slicing.ValueType.INTEGER,
+                Placement.Rule.MODULO,
+                List.of(),
+                store.shards().size(),
+                null);
+    }
+
     /** Sends the request, and lets any inspection pass. */
     Outcome send(CommandRequest request) {
         Outcome outcome = input(new Input.Operate(request, null));
         return outcome instanceof Outcome.Question question
-                ? input(new Input.Operate(request, new Findings(question, SLICING, null, null)))
+                ? input(new Input.Operate(request, new Findings(question, slicing(STORE), design(question), null)))
                 : outcome;
     }
 
@@ -215,8 +232,12 @@ final class Scenario {
         return Views.routing(state).datasets().get(DATASET);
     }
 
+    Progress progress() {
+        return (_, shard) -> Optional.ofNullable(heard.get(shard));
+    }
+
     Statuses statuses() {
-        return new Statuses(state, (_, shard) -> Optional.ofNullable(heard.get(shard)), now);
+        return new Statuses(state, progress(), now);
     }
 
     MigrationStatus status() {

@@ -276,11 +276,14 @@ final class Simulation {
         }
     }
 
-    /** Usually the last, and otherwise one of the last few. */
     private <T> T recent(List<T> items, int few) {
-        return random.nextBoolean()
-                ? items.getLast()
-                : pick(items.subList(Math.max(0, items.size() - few), items.size()));
+        return recent(random, items, few);
+    }
+
+    /** Usually the last, and otherwise one of the last few. */
+    static <T> T recent(Random random, List<T> items, int few) {
+        int choices = random.nextBoolean() ? 0 : Math.min(few, items.size());
+        return choices == 0 ? items.getLast() : items.get(items.size() - choices + random.nextInt(choices));
     }
 
     private <T> T pick(List<T> items) {

@@ -1,0 +1,210 @@
+package dev.switchback.core;
+
+import static dev.switchback.core.MoveScenario.CUTOVER;
+import static dev.switchback.core.MoveScenario.DETACH;
+import static dev.switchback.core.MoveScenario.LEAVE;
+import static dev.switchback.core.MoveScenario.MOVE;
+import static dev.switchback.core.MoveScenario.REMOVE;
+import static dev.switchback.core.MoveScenario.ROLLBACK;
+import static dev.switchback.core.MoveScenario.START;
+import static dev.switchback.core.MoveScenario.VOUCH;
+import static dev.switchback.core.Scenario.codes;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.switchback.protocol.Epoch;
+import dev.switchback.protocol.Route;
+import dev.switchback.protocol.operator.Command;
+import dev.switchback.protocol.operator.MigrationStatus;
+import dev.switchback.protocol.operator.MigrationStatus.Phase;
+import dev.switchback.protocol.orders.DatasetOrders;
+import dev.switchback.protocol.orders.MigrationOrders;
+import dev.switchback.protocol.orders.ShardOrders;
+import dev.switchback.protocol.orders.ShardReport;
+import dev.switchback.protocol.spec.StoreSpec;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Supplier;
+import org.junit.jupiter.api.Test;
+
+class DetachesTest {
+    private static MoveScenario withTheNewStoreDead() {
+        MoveScenario move = MoveScenario.cutOver();
+        move.leave.forEach(move::kill);
+        return move.report();
+    }
+
+    @Test
+    void aRollbackWaitsOutAShortOutageAndThenPointsToDetach() {
+        MoveScenario move = withTheNewStoreDead().run(ROLLBACK);
+
+        assertThat(move.hear(Duration.ofSeconds(10)).status().busy()).isTrue();
+        MigrationStatus status = move.hear(Duration.ofSeconds(15)).status();
+        assertThat(status.busy()).isFalse();
+        assertThat(codes(status.blockers())).startsWith("mirror_unavailable").doesNotHaveDuplicates();
+        assertThat(status.next()).isEqualTo("switchback rollback --detach move");
+        assertThat(move.run(new Command.Verify(MOVE)).status().busy())
+                .as("the store may just have come back")
+                .isTrue();
+    }
+
+    @Test
+    void aDetachOpensTheTrustedRunAloneUntilStartAttachesANewLayout() {
+        MoveScenario move = withTheNewStoreDead();
+        MigrationOrders first = move.rules.orders().migration();
+
+        Epoch epoch = move.rules.reply(DETACH).epoch();
+
+        ShardOrders link = move.rules.orders().shards().getLast();
+        assertThat(link.boot()).isEqualTo("c.0/");
+        assertThat(link.routes())
+                .containsOnly(new Route(epoch, move.rules.orders().layout().id()));
+        assertThat(move.status().phase()).isEqualTo(Phase.ROLLBACK);
+        assertThat(move.rules.refusal(START)).containsExactly("intent_unreported");
+
+        MigrationStatus status = move.stepAll().status();
+        assertThat(status.phase()).isEqualTo(Phase.DETACHED);
+        assertThat(status.notes()).containsExactly("each write has one copy, in store main");
+        assertThat(status.next()).isEqualTo("switchback start FILE");
+        assertThat(move.rules.refusal(CUTOVER)).containsExactly("detached");
+        assertThat(move.rules.reply(DETACH).changed()).isFalse();
+        assertThat(move.rules.reply(ROLLBACK).changed()).isFalse();
+
+        move.restart(move.main.getFirst()).settle();
+        assertThat(move.rules.orders().shards().getFirst().boot()).isEqualTo("a.1/");
+        assertThat(move.status().busy()).isFalse();
+
+        move.leave.forEach(move::restart);
+        assertThat(move.run(START).settle().status().phase()).isEqualTo(Phase.VERIFIED);
+        assertThat(move.rules.orders().migration().layout().id())
+                .isNotEqualTo(first.layout().id());
+        assertThat(move.rules.orders().migration().move()).isEqualTo(first.move());
+    }
+
+    @Test
+    void aDetachAfterTheOldServerRestartedNeedsAStatementWhichIsRecorded() {
+        MoveScenario move = withTheNewStoreDead();
+        List<ShardReport> beforeTheRestart = move.lookAtAll();
+        move.restart(move.main.get(1)).report();
+        beforeTheRestart.forEach(move.rules::deliver);
+
+        assertThat(move.rules.problem(DETACH).detail())
+                .startsWith("main-1→leave-0, main-1→leave-1: ")
+                .contains("--old-store-lost-nothing");
+        assertThat(move.rules.refusal(REMOVE)).containsExactly("old_store_restarted");
+
+        assertThat(move.run(VOUCH).settle().status().phase()).isEqualTo(Phase.DETACHED);
+        assertThat(move.rules.state.audit().history(MOVE).entries())
+                .anyMatch(entry ->
+                        entry.actor().equals("ann") && entry.detail().contains("states that store main lost nothing"));
+    }
+
+    @Test
+    void aRestartedOldServerIsTrustedOnlyOnceItsReadmitHasOpenedTheLink() {
+        MoveScenario move = MoveScenario.cutOver();
+
+        move.restart(move.main.getFirst()).report().stepAll();
+        assertThat(move.rules.refusal(DETACH)).containsExactly("old_store_restarted");
+
+        assertThat(move.stepAll().run(DETACH).rules.orders().shards().getFirst().boot())
+                .isEqualTo("a.1/");
+    }
+
+    @Test
+    void aRestartBetweenADetachAndItsReportIsNeverReadmittedUnasked() {
+        MoveScenario move = withTheNewStoreDead().run(DETACH);
+        move.step(move.rules.orders(), 0);
+        ShardReport applied = move.look(move.rules.orders(), 0);
+        DatasetOrders ordered = move.rules.orders();
+
+        move.restart(move.main.getFirst()).settle().rules.deliver(applied);
+
+        MigrationStatus status = move.settle().status();
+        assertThat(move.rules.orders()).isEqualTo(ordered);
+        assertThat(status.busy()).isFalse();
+        assertThat(status.next()).isEqualTo("switchback rollback --detach --old-store-lost-nothing move");
+        assertThat(move.rules.refusal(DETACH)).containsExactly("old_store_restarted");
+        assertThat(move.run(VOUCH).settle().status().phase()).isEqualTo(Phase.DETACHED);
+    }
+
+    @Test
+    void aWipedOldServerDoesNotLetTheNewStoreBeClearedUnasked() {
+        MoveScenario move = MoveScenario.cutOver();
+        move.kill(move.main.getFirst()).run(REMOVE).settle();
+        Runnable reportWiped = () -> move.lookAtAll()
+                .subList(0, 2)
+                .forEach(look -> move.rules.deliver(new ShardReport(
+                        look.dataset(), look.shard(), 0, look.ordersEpoch(), null, true, look.progress(), "a.9")));
+
+        reportWiped.run();
+        assertThat(move.rules.orders().leftovers()).isNull();
+        assertThat(codes(move.status().blockers())).containsExactly("schema_lost", "old_store_restarted");
+
+        move.run(VOUCH);
+        reportWiped.run();
+        assertThat(move.rules.orders().leftovers()).isNotNull();
+    }
+
+    @Test
+    void aLinkThatNeverReportedIsDetachedInTheRunFromBeforeTheStart() {
+        MoveScenario move = MoveScenario.adopted();
+        move.restart(move.main.getFirst())
+                .settle()
+                .kill(move.leave.getFirst())
+                .run(START)
+                .settle();
+
+        assertThat(move.run(DETACH).rules.orders().shards().getFirst().boot()).isEqualTo("a.1/");
+        assertThat(move.settle().status().phase()).isEqualTo(Phase.DETACHED);
+    }
+
+    @Test
+    void thePlansPolicyDetachesAfterItsLimitAndUnderTheSameGate() {
+        Duration limit = Duration.ofSeconds(30);
+        Supplier<MoveScenario> dead = () -> {
+            MoveScenario move = MoveScenario.adopted()
+                    .run(MoveScenario.start(MOVE, LEAVE, limit))
+                    .settle();
+            return move.run(CUTOVER).settle().kill(move.leave.getLast()).run(ROLLBACK);
+        };
+
+        MoveScenario move = dead.get().hear(limit.minusSeconds(1)).tick();
+        assertThat(move.rules.actions()).doesNotContain("detach");
+        assertThat(move.status().busy()).as("no operator is needed").isTrue();
+        assertThat(move.hear(limit).tick().settle().status().phase()).isEqualTo(Phase.DETACHED);
+        assertThat(move.rules.actions()).containsOnlyOnce("detach");
+
+        MoveScenario doubted = dead.get();
+        doubted.restart(doubted.main.getFirst()).hear(limit).tick();
+        assertThat(doubted.rules.actions()).doesNotContain("detach");
+        assertThat(doubted.status().busy()).isFalse();
+    }
+
+    @Test
+    void onlyADetachedStoreCanBeReplacedAndOnlyByAsManyShards() {
+        MoveScenario move = withTheNewStoreDead();
+        StoreSpec fresh = new StoreSpec("leave", List.of("postgresql://v/db", "postgresql://w/db"));
+        assertThat(move.rules.refusal(new Command.DefineStore(fresh))).containsExactly("store_in_use");
+
+        move.run(DETACH).settle();
+
+        assertThat(move.rules.refusal(new Command.DefineStore(
+                        new StoreSpec("leave", fresh.shards().subList(0, 1)))))
+                .containsExactly("store_in_use");
+        assertThat(move.rules.refusal(new Command.DefineStore(
+                        new StoreSpec("leave", Scenario.STORE.shards().subList(0, 2)))))
+                .containsExactly("shard_shared");
+        assertThat(move.run(MoveScenario.start(MOVE, fresh, null))
+                        .rules
+                        .orders()
+                        .migration()
+                        .move()
+                        .store())
+                .isEqualTo(fresh);
+    }
+
+    @Test
+    void aMigrationInOneStoreHasNothingToDetach() {
+        assertThat(Scenario.verified().refusal(new Command.Rollback(Scenario.SPLIT, false, false, false, true, false)))
+                .containsExactly("not_a_move");
+    }
+}
