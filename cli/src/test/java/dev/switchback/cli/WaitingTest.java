@@ -49,6 +49,12 @@ class WaitingTest extends CliFixture {
             contract split --yes | CONTRACTED | | 0
             contract split --yes | CONTRACT | step_failed | 3
             approve split --wait | WINDOW | window_open | 0
+            start plan.yaml --wait | VERIFIED | unwrapped_writers | 0
+            start plan.yaml --wait | DETACHED | detached | 3
+            cutover split | CANARY | mirror_unavailable | 3
+            rollback split | ROLLBACK | mirror_unavailable | 3
+            rollback split --detach | DETACHED | detached | 0
+            rollback split --detach | ROLLBACK | old_store_restarted | 3
             """)
     void theStatusAtRestGivesTheExitCode(String commandLine, Phase phase, String blockers, int exitCode) {
         controller.on(

@@ -130,6 +130,41 @@ class ControllerNodeTest {
     }
 
     @Test
+    void theLeaderDetachesAStoreThatHasBeenOutOfReachForThePlansLimit() {
+        StoreSpec leave = new StoreSpec("leave", List.of("postgresql://x/db", "postgresql://y/db"));
+        Plan move = new Plan(
+                "split",
+                "people",
+                Duration.ZERO,
+                "leave",
+                List.of(),
+                List.of(),
+                null,
+                List.of(),
+                null,
+                null,
+                null,
+                null,
+                Duration.ofMillis(100));
+        client = trio.only((trio.leader() + 1) % 3);
+        try (var _ = new ObedientAgent("agent-0", trio)) {
+            adopt();
+            PlanPreview preview = answered(() ->
+                    client.post(PlanPreview.PATH, new PlanPreview.Request(move, leave), PlanPreview.class, PATIENCE));
+            assertThat(preview.design()).isNull();
+            assertThat(refusal(new Command.Start(move, Throttle.DEFAULT, false, null)))
+                    .containsExactly("no_such_store");
+
+            run(new Command.Start(move, Throttle.DEFAULT, false, leave));
+
+            reach(Phase.DETACHED);
+            assertThat(history().entries())
+                    .extracting(History.Entry::action)
+                    .containsSubsequence("start", "detach", "detached");
+        }
+    }
+
+    @Test
     void aCommandRetriedAcrossTheLeadersLossTakesEffectOnce() {
         try (var _ = new ObedientAgent("agent-0", trio)) {
             adopt();

@@ -2,6 +2,7 @@ package dev.switchback.controller;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.switchback.protocol.Blocker;
 import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.LayoutId;
 import dev.switchback.protocol.orders.AgentReport;
@@ -43,6 +44,26 @@ class InboxTest {
 
         take(10, 3, inStep.facts(), inStep.progress());
         assertThat(take(0, 3, null, inStep.progress())).isTrue();
+    }
+
+    @Test
+    void anOutageOfTheNewServerReachesTheLogAndIsTimedWhileReportsAreUnbroken() {
+        ShardProgress lost = new ShardProgress(0, 0, 0, 0, 0, null, Blocker.of("mirror_unavailable", "no answer", ""));
+        ShardReport oldOnly = new ShardReport("people", 0, 0, new Epoch(2), null, false, lost, "old");
+        AgentReport report = new AgentReport("agent", List.of(oldOnly));
+        take("old/new", 1, 1);
+
+        assertThat(inbox.take(report)).isTrue();
+        assertThat(inbox.looks()).hasSize(2).endsWith(oldOnly);
+        nanos.addAndGet(Duration.ofSeconds(1).toNanos());
+        assertThat(inbox.take(report)).isFalse();
+        assertThat(inbox.of("people", 0).orElseThrow().lasted()).hasSeconds(1);
+
+        nanos.addAndGet(Duration.ofMinutes(1).toNanos());
+        inbox.take(report);
+        assertThat(inbox.of("people", 0).orElseThrow().lasted()).isZero();
+        take("old/new", 2, 1);
+        assertThat(inbox.looks()).doesNotContain(oldOnly);
     }
 
     @Test

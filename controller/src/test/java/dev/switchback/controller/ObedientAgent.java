@@ -14,12 +14,14 @@ import dev.switchback.protocol.orders.DatasetOrders;
 import dev.switchback.protocol.orders.Inspection;
 import dev.switchback.protocol.orders.MigrationOrders;
 import dev.switchback.protocol.orders.MirrorFacts;
+import dev.switchback.protocol.orders.MoveFacts;
 import dev.switchback.protocol.orders.Orders;
 import dev.switchback.protocol.orders.ShardFacts;
 import dev.switchback.protocol.orders.ShardOrders;
 import dev.switchback.protocol.orders.ShardProgress;
 import dev.switchback.protocol.orders.ShardReport;
 import dev.switchback.protocol.spec.Layout;
+import dev.switchback.protocol.spec.MoveDesign;
 import dev.switchback.protocol.spec.Placement;
 import dev.switchback.protocol.spec.Slicing;
 import java.net.URI;
@@ -55,12 +57,14 @@ final class ObedientAgent implements AutoCloseable {
                 return new Slicing(
                         List.of("id"), 0, Slicing.ValueType.INTEGER, Placement.Rule.MODULO, List.of(), SHARDS, null);
             }));
-            router.post(Inspection.OfPlan.PATH).handler(server.blocking(_ -> {
+            router.post(Inspection.OfPlan.PATH).handler(server.blocking(context -> {
                 inspections.incrementAndGet();
                 if (!planBlockers.isEmpty()) {
                     throw new ProblemException(Problem.refused(planBlockers));
                 }
-                return new PlanPreview("split", List.of(), 7, 7, 0, 0, List.of(), List.of(), null);
+                Inspection.OfPlan plan = NodeServer.body(context, Inspection.OfPlan.class);
+                MoveDesign design = plan.target() == null ? null : new MoveDesign(plan.slicing(), "tables");
+                return new PlanPreview("split", List.of(), 7, 7, 0, 0, List.of(), List.of(), design);
             }));
         });
         ApiClient any = trio.any();
@@ -100,7 +104,9 @@ final class ObedientAgent implements AutoCloseable {
         for (DatasetOrders dataset : orders.datasets()) {
             for (int number = 0; number < SHARDS; number++) {
                 ShardOrders shard = dataset.shards().get(number);
-                if (config.name().equals(shard.agent())) {
+                if (dataset.migration() != null && dataset.migration().move() != null) {
+                    reports.add(withoutNewStore(dataset, number));
+                } else if (config.name().equals(shard.agent())) {
                     boolean released = dataset.stage() == DatasetOrders.Stage.RELEASING;
                     reports.add(new ShardReport(
                             dataset.name(),
@@ -115,6 +121,30 @@ final class ObedientAgent implements AutoCloseable {
             }
         }
         return new AgentReport(config.name(), reports);
+    }
+
+    /** The new store of a move never answers. */
+    private ShardReport withoutNewStore(DatasetOrders dataset, int number) {
+        ShardOrders link = dataset.shards().get(number);
+        boolean detached = dataset.migration().stage() == MigrationOrders.Stage.DETACHED;
+        ShardFacts alone = new ShardFacts(
+                "boot/",
+                true,
+                link.epoch(),
+                link.routes(),
+                dataset.layout().id(),
+                null,
+                new MoveFacts(true, false, List.of()));
+        Blocker waiting = detached ? null : Blocker.of("mirror_unavailable", "no answer", "");
+        return new ShardReport(
+                dataset.name(),
+                number,
+                looks.incrementAndGet(),
+                link.epoch(),
+                detached ? alone : null,
+                false,
+                new ShardProgress(0, 0, 0, 0, 0, null, waiting),
+                "boot");
     }
 
     private ShardFacts facts(DatasetOrders dataset, ShardOrders shard) {

@@ -13,6 +13,7 @@ import dev.switchback.protocol.orders.MigrationOrders;
 import dev.switchback.protocol.orders.ShardFacts;
 import dev.switchback.protocol.orders.ShardReport;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.IntStream;
 
 /** What one look, which may come late, twice or out of order, adds to the log's knowledge of a shard or link. */
@@ -105,9 +106,11 @@ final class Looks {
                 : ShardFacts.oldBootOf(report.facts().boot());
         // The trusted run is the earliest that a look under the last readmit's orders can have seen.
         boolean later = seen != null && !seen.equals(trusted) && !predatesReadmit(link, report);
+        // A run that was seen before the trust moved on may be an earlier one. A later one will be reported again.
+        String otherwise = trusted.equals(known.trustedBoot()) ? known.oldBoot() : trusted;
         Blocker waiting = report.progress().waiting();
         return new Servers(
-                seen != null && later ? seen : known.oldBoot().equals(known.trustedBoot()) ? trusted : known.oldBoot(),
+                later ? Objects.requireNonNull(seen) : otherwise,
                 trusted,
                 opened ? link.intent().epoch() : known.trustedAt(),
                 dataset.isIn(MigrationOrders.Stage.MIRRORING)

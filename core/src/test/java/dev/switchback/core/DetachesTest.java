@@ -23,6 +23,7 @@ import dev.switchback.protocol.orders.ShardReport;
 import dev.switchback.protocol.spec.StoreSpec;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 
@@ -107,6 +108,21 @@ class DetachesTest {
 
         assertThat(move.stepAll().run(DETACH).rules.orders().shards().getFirst().boot())
                 .isEqualTo("a.1/");
+    }
+
+    @Test
+    void aLateLookAtAPastRunDoesNotOutlastTheReadmitOfALaterOne() {
+        MoveScenario move = MoveScenario.cutOver();
+        ModelServer old = move.main.getFirst();
+        ShardReport past = move.kill(move.leave.getFirst()).restart(old).look(move.rules.orders(), 0);
+        ShardReport present = move.restart(move.leave.getFirst()).restart(old).look(move.rules.orders(), 0);
+
+        move.rules.input(new Input.Observe(List.of(present, past), Map.of()));
+        move.step(move.rules.orders(), 0);
+        move.step(move.rules.orders(), 0);
+
+        assertThat(move.settle().run(DETACH).rules.orders().shards().getFirst().boot())
+                .isEqualTo("a.2/");
     }
 
     @Test

@@ -8,6 +8,7 @@ import dev.switchback.core.state.State;
 import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.Problem;
 import dev.switchback.protocol.operator.Command;
+import dev.switchback.protocol.operator.MigrationStatus;
 import dev.switchback.protocol.orders.DatasetOrders;
 import dev.switchback.protocol.orders.MigrationOrders;
 import dev.switchback.protocol.orders.ShardReport;
@@ -93,6 +94,12 @@ final class MoveSimulation {
         if (rules.state.migrating(MOVE).isPresent()
                 && Scenario.codes(world.status().blockers()).contains("old_store_restarted")) {
             world.run(MoveScenario.VOUCH).settle().hear(Duration.ofHours(1));
+        }
+        if (rules.orders().migration() != null
+                && rules.orders().migration().stage() == MigrationOrders.Stage.MIRRORING) {
+            assertThat(world.run(MoveScenario.DETACH).settle().status().phase())
+                    .as("a healthy move can be detached with no statement")
+                    .isEqualTo(MigrationStatus.Phase.DETACHED);
         }
         List<String> actions = rules.state.audit().history(null).entries().stream()
                 .filter(entry -> entry.actor().equals(Draft.CONTROLLER))

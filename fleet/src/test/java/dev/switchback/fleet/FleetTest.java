@@ -121,6 +121,25 @@ class FleetTest {
     }
 
     @Test
+    void upMakesAnEmptyServerInPlaceOfOneThatWasDestroyed() throws Exception {
+        FleetInfo first = Fleet.up(dir, new FleetSpec(1, 1, 2, Map.of("leave", 1)));
+        String shard = first.stores().get("leave").getFirst();
+        query(shard, "CREATE TABLE lost (); SELECT 1");
+        Folder folder = new Folder(dir);
+        Programs.signal(
+                "KILL",
+                Daemon.recorded(folder, "leave-0").orElseThrow().family().toList());
+
+        Programs.run("rm", "-rf", folder.data("leave-0").toString());
+
+        FleetInfo second = Fleet.up(dir);
+
+        assertThat(second.stores()).isEqualTo(first.stores());
+        assertThat(pids(second).get("main-0")).isEqualTo(pids(first).get("main-0"));
+        assertThat(query(shard, "SELECT to_regclass('lost') IS NULL")).isEqualTo("t");
+    }
+
+    @Test
     void upRestartsAControllerThatDiesWhileItWaitsForAnotherNode() throws Exception {
         Map<String, Long> before = pids(Fleet.up(dir, SMALL));
         Path unready = Files.createFile(dir.resolve("agent-0.unready"));
