@@ -5,13 +5,11 @@ import dev.switchback.node.NodeServer;
 import dev.switchback.protocol.data.DataReply;
 import dev.switchback.protocol.data.DataRequest;
 import dev.switchback.protocol.data.ListRequest;
+import dev.switchback.protocol.data.SettleRequest;
 import dev.switchback.protocol.orders.Inspection;
 import dev.switchback.stores.api.StoreDriver;
 import io.vertx.ext.web.Router;
-import io.vertx.ext.web.RoutingContext;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 
 /** An agent process. */
 public final class AgentNode implements AutoCloseable {
@@ -40,30 +38,21 @@ public final class AgentNode implements AutoCloseable {
     }
 
     private void routes(Router router) {
-        router.post(DataRequest.PATH).handler(context -> {
-            DataRequest request = NodeServer.body(context, DataRequest.class);
-            serve(context, request.dataset(), request.shard(), traffic -> traffic.submit(request.operations()));
-        });
-        router.post(ListRequest.PATH).handler(context -> {
-            ListRequest request = NodeServer.body(context, ListRequest.class);
-            serve(context, request.dataset(), request.shard(), traffic -> traffic.list(request));
-        });
+        router.post(DataRequest.PATH)
+                .handler(context ->
+                        NodeServer.reply(context, shards.serve(NodeServer.body(context, DataRequest.class))));
+        router.post(ListRequest.PATH)
+                .handler(context ->
+                        NodeServer.reply(context, shards.serve(NodeServer.body(context, ListRequest.class))));
+        router.post(SettleRequest.PATH)
+                .handler(context ->
+                        NodeServer.reply(context, shards.serve(NodeServer.body(context, SettleRequest.class))));
         router.post(Inspection.OfDataset.PATH)
                 .handler(server.blocking(
                         context -> driver.inspect(NodeServer.body(context, Inspection.OfDataset.class))));
         router.post(Inspection.OfPlan.PATH)
                 .handler(
                         server.blocking(context -> driver.rehearse(NodeServer.body(context, Inspection.OfPlan.class))));
-    }
-
-    private void serve(
-            RoutingContext context, String dataset, int shard, Function<Traffic, CompletableFuture<DataReply>> call) {
-        NodeServer.reply(
-                context,
-                shards.traffic(dataset, shard)
-                        .map(call)
-                        .orElseGet(() -> CompletableFuture.completedFuture(DataReply.failed(
-                                503, "no_orders", "this agent has no orders for shard " + shard + " of " + dataset))));
     }
 
     @Override

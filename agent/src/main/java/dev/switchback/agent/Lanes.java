@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -51,9 +52,18 @@ final class Lanes {
 
     /** Answers the requests that have waited too long, as they do while the store hangs. */
     void expire() {
+        dismiss(Pending::expired);
+    }
+
+    /** Answers every request that has not been sent. */
+    void dismissAll() {
+        dismiss(_ -> true);
+    }
+
+    private void dismiss(Predicate<Pending> due) {
         List<Pending> expired = new ArrayList<>();
         synchronized (this) {
-            while (!queue.isEmpty() && queue.getFirst().expired()) {
+            while (!queue.isEmpty() && due.test(queue.getFirst())) {
                 expired.add(queue.removeFirst());
             }
         }

@@ -3,7 +3,7 @@ package dev.switchback.agent;
 import dev.switchback.protocol.Blocker;
 import dev.switchback.stores.api.Holder;
 import dev.switchback.stores.api.LockAttempt;
-import dev.switchback.stores.api.Shard;
+import dev.switchback.stores.api.Sessions;
 import dev.switchback.stores.api.StoreException;
 import java.time.Duration;
 import java.util.Collections;
@@ -18,7 +18,7 @@ import java.util.stream.Collectors;
  * outside any lock queue, for the transactions that were in its way.
  */
 record PatientStep(
-        Shard shard, Consumer<Optional<Blocker>> waiting, BooleanSupplier wanted, BooleanSupplier mayCancel) {
+        Sessions shard, Consumer<Optional<Blocker>> waiting, BooleanSupplier wanted, BooleanSupplier mayCancel) {
     private static final Duration FIRST_PATIENCE = Duration.ofMillis(25);
 
     /** Under the server's deadlock check, which could pick the application as its victim. */
@@ -27,8 +27,13 @@ record PatientStep(
     private static final Duration WORTH_TELLING = Duration.ofMillis(500);
     private static final Duration POLL = Duration.ofMillis(10);
 
+    /** One try. */
+    interface Step {
+        void accept(LockAttempt attempt) throws InterruptedException;
+    }
+
     /** Returns when the step is done or no longer wanted. */
-    void run(Consumer<LockAttempt> step) throws InterruptedException {
+    void run(Step step) throws InterruptedException {
         Duration patience = FIRST_PATIENCE;
         long began = System.nanoTime();
         for (int number = 0; wanted.getAsBoolean(); number++) {

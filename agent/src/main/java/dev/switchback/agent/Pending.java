@@ -18,7 +18,7 @@ record Pending(
         long arrivedNanos,
         CompletableFuture<DataReply> reply) {
     /** Less than a router waits, so that its client hears "not applied" rather than "unknown". */
-    private static final Duration PATIENCE = Duration.ofSeconds(4);
+    static final Duration PATIENCE = Duration.ofSeconds(4);
 
     static Pending of(List<Operation> operations) {
         List<List<String>> keys = operations.stream()
@@ -30,6 +30,10 @@ record Pending(
                 .mapToInt(each -> each.body() == null ? 0 : each.body().length())
                 .sum();
         return new Pending(operations, keys, bytes, System.nanoTime(), new CompletableFuture<>());
+    }
+
+    boolean isWrite() {
+        return !keys.isEmpty();
     }
 
     boolean isBatch() {

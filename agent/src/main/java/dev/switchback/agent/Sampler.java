@@ -1,7 +1,6 @@
 package dev.switchback.agent;
 
 import dev.switchback.protocol.orders.AgentReport;
-import dev.switchback.stores.api.Shard;
 import dev.switchback.stores.api.StoreException;
 import java.time.Duration;
 import java.util.function.Supplier;
@@ -11,12 +10,12 @@ final class Sampler {
     private static final Duration PROBE_INTERVAL = Duration.ofMillis(20);
     private static final int WRITES_THAT_SPARE_THE_PROBE = 20;
 
-    private final Shard shard;
+    private final Workplace shard;
     private final WriteLatency latency;
     private boolean routedTrafficSeen;
     private volatile double p99Millis;
 
-    Sampler(Shard shard, WriteLatency latency) {
+    Sampler(Workplace shard, WriteLatency latency) {
         this.shard = shard;
         this.latency = latency;
     }

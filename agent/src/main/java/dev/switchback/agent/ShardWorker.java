@@ -1,5 +1,6 @@
 package dev.switchback.agent;
 
+import dev.switchback.agent.Workplace.Sighting;
 import dev.switchback.protocol.Blocker;
 import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.orders.AgentReport;
@@ -20,8 +21,8 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The background work on one shard, as loops that share only the orders and the latest look: they look, apply orders,
- * copy and verify, build constraints, and feed the throttle. None remembers a step; each starts from a look.
+ * The background work on one shard or link, as loops that share only the orders and the latest look: they look, apply orders,
+ * copy and verify, build constraints, tend, and feed the throttle. None remembers a step; each starts from a look.
  */
 final class ShardWorker implements AutoCloseable {
     private static final Object ANY_ORDERS = new Object();
@@ -29,10 +30,10 @@ final class ShardWorker implements AutoCloseable {
     /** The parts of the orders that ask for work. A failure under earlier ones says nothing about these. */
     private record Asked(Epoch epoch, long verifyRound) {}
 
-    private record Sighting(Epoch ordersEpoch, Optional<Look> look) {}
+    
 
     private final int index;
-    private final Shard shard;
+    private final Workplace shard;
     private final Mirror mirror;
     private final Sampler sampler;
     private final Signal news;
@@ -45,12 +46,14 @@ final class ShardWorker implements AutoCloseable {
     private final Trouble applying;
     private final Trouble filling;
     private final Trouble building;
+private final Trouble tending;
 
     private volatile DatasetOrders orders;
     private volatile @Nullable Sighting sighting;
-    private volatile boolean adopting;
+    private volatile @Nullable Look lastLook;
+private volatile boolean adopting;
 
-    private ShardWorker(DatasetOrders orders, int index, Shard shard, WriteLatency latency, Signal news) {
+    private ShardWorker(DatasetOrders orders, int index, Workplace shard, WriteLatency latency, Signal news) {
         this.orders = orders;
         this.index = index;
         this.shard = shard;
@@ -62,9 +65,10 @@ final class ShardWorker implements AutoCloseable {
         applying = new Trouble(name);
         filling = new Trouble(name);
         building = new Trouble(name);
+tending = new Trouble(name);
     }
 
-    static ShardWorker start(DatasetOrders orders, int index, Shard shard, WriteLatency latency, Signal news) {
+    static ShardWorker start(DatasetOrders orders, int index, Workplace shard, WriteLatency latency, Signal news) {
         ShardWorker worker = new ShardWorker(orders, index, shard, latency, news);
         String name = worker.name();
         Duration interval = AgentReport.INTERVAL;
@@ -76,7 +80,8 @@ final class ShardWorker implements AutoCloseable {
                 name + " fill", worker.looked, interval, () -> worker.filling.watch(worker.asked(), worker::fill));
         worker.loops.start(
                 name + " build", worker.looked, interval, () -> worker.building.watch(worker.asked(), worker::build));
-        worker.loops.start(name + " throttle", new Signal(), Duration.ZERO, worker::throttle);
+        worker.loops.start(name + " tend", new Signal(), shard.tendInterval(), () -> worker.tending.watch(worker.asked(), worker::tend));
+worker.loops.start(name + " throttle", new Signal(), Duration.ZERO, worker::throttle);
         return worker;
     }
 
@@ -91,17 +96,17 @@ final class ShardWorker implements AutoCloseable {
 
     Optional<ShardReport> report() {
         Optional<Blocker> blind = looking.under(ANY_ORDERS);
-        Sighting seen = blind.isPresent() ? new Sighting(asked().epoch(), Optional.empty()) : sighting;
+        Sighting seen = blind.isPresent() ? new Sighting(asked().epoch(), Optional.empty(), false, null, null) : sighting;
         if (seen == null) {
             return Optional.empty();
         }
         Optional<Look> look = seen.look();
-        Blocker waiting = blind.or(() -> applying.under(asked()))
+        Blocker waiting = blind.or(() -> Optional.ofNullable(seen.waiting())).or(shard::trouble).or(() -> applying.under(asked())).or(() -> tending.under(asked()))
                 .or(() -> filling.under(asked()))
                 .or(() -> building.under(asked()))
                 .orElse(null);
         // A shard that is out of reach keeps its last figures, or its records would drop out of the totals.
-        Optional<Look> counted = latest();
+        Optional<Look> counted = Optional.ofNullable(lastLook);
         ShardProgress progress = new ShardProgress(
                 counted.map(Look::totalRecords).orElse(0L),
                 counted.map(Look::copiedRecords).orElse(0L),
@@ -116,22 +121,21 @@ final class ShardWorker implements AutoCloseable {
                 look.map(Look::number).orElse(0L),
                 seen.ordersEpoch(),
                 look.map(Look::facts).orElse(null),
-                look.isEmpty() && blind.isEmpty(),
-                progress,
-                null));
+                seen.released(), progress, seen.oldBoot()));
     }
 
     private void look() {
         DatasetOrders current = orders;
         Optional<ShardFacts> before = latest().map(Look::facts);
         boolean adoptionMayFollow = adopting && current.stage() == DatasetOrders.Stage.RELEASING;
-        Optional<Look> look = shard.look(current);
+        Sighting seen = shard.look(current);
+Optional<Look> look = seen.look();
         if (look.isEmpty() && adoptionMayFollow) {
             // Reporting this would end the release, and leave behind whatever the adoption then commits.
             return;
         }
-        sighting = new Sighting(current.shards().get(index).epoch(), look);
-        look.ifPresent(seen -> rate.observe(seen.copiedRecords() + seen.verifiedRecords()));
+        sighting = seen;
+look.ifPresent(found -> { lastLook = found; rate.observe(found.copiedRecords() + found.verifiedRecords()); });
         looked.raise();
         if (!look.map(Look::facts).equals(before)) {
             news.raise();
@@ -141,10 +145,8 @@ final class ShardWorker implements AutoCloseable {
     private void apply() throws InterruptedException {
         DatasetOrders current = orders;
         Epoch epoch = current.shards().get(index).epoch();
-        boolean behind = latest().map(
-                        look -> epoch.isAfter(look.facts().epoch()) || (look.outdated() && current.migration() == null))
-                .orElse(sighting != null && current.stage() == DatasetOrders.Stage.ADOPTING);
-        if (behind) {
+Sighting seen = sighting;
+if (seen != null && shard.isBehind(seen, current)) {
             // Set before the step asks whether it is still wanted, so that a look under newer orders cannot miss it.
             adopting = current.stage() == DatasetOrders.Stage.ADOPTING;
             try {
@@ -161,9 +163,7 @@ final class ShardWorker implements AutoCloseable {
         MigrationOrders migration = current.migration();
         Look look = latest().orElse(null);
         MirrorFacts facts = look == null ? null : look.facts().mirror();
-        if (migration == null || look == null || facts == null || !isWanted(facts)) {
-            return;
-        }
+        if (migration == null || look == null || facts == null || !isWanted(facts) || !isMirroring(look.facts())) { return; }
         BooleanSupplier wanted = () -> isWanted(facts) && asked().verifyRound() == migration.verifyRound();
         if (!facts.copied()) {
             mirror.divide();
@@ -190,6 +190,15 @@ final class ShardWorker implements AutoCloseable {
         }
     }
 
+    private void tend() throws InterruptedException {
+        shard.tend(orders, latest(), tending::waitFor);
+    }
+
+    /** In one database that goes on through a restart. A link must be attached and open first. */
+    private static boolean isMirroring(ShardFacts facts) {
+        return facts.move() == null || (!facts.move().alone() && facts.routes().stream().allMatch(route -> route.epoch().isAfter(Epoch.NONE)));
+    }
+
     private void throttle() throws InterruptedException {
         sampler.sample(streams, () -> latest().map(Look::replicaLag).orElse(Duration.ZERO));
     }
@@ -203,7 +212,7 @@ final class ShardWorker implements AutoCloseable {
                 && !migration.paused();
     }
 
-    private void patiently(Trouble trouble, BooleanSupplier wanted, Consumer<LockAttempt> step)
+    private void patiently(Trouble trouble, BooleanSupplier wanted, PatientStep.Step step)
             throws InterruptedException {
         BooleanSupplier mayCancel = () -> trouble.equals(applying)
                 && Optional.ofNullable(orders.migration())
@@ -231,7 +240,7 @@ final class ShardWorker implements AutoCloseable {
     }
 
     private String name() {
-        return orders.name() + "@" + orders.store().shardName(index);
+        return shard.name();
     }
 
     @Override

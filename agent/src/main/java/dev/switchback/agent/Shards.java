@@ -1,35 +1,71 @@
 package dev.switchback.agent;
 
+import dev.switchback.protocol.Epoch;
+import dev.switchback.protocol.LayoutId;
+import dev.switchback.protocol.ProblemException;
+import dev.switchback.protocol.data.DataReply;
+import dev.switchback.protocol.data.DataRequest;
+import dev.switchback.protocol.data.ListRequest;
+import dev.switchback.protocol.data.Operation;
+import dev.switchback.protocol.data.SettleRequest;
 import dev.switchback.protocol.orders.DatasetOrders;
+import dev.switchback.protocol.orders.MigrationOrders;
+import dev.switchback.protocol.orders.MoveOrders;
 import dev.switchback.protocol.orders.Orders;
+import dev.switchback.protocol.orders.ShardOrders;
 import dev.switchback.protocol.orders.ShardReport;
 import dev.switchback.protocol.spec.Slicing;
 import dev.switchback.protocol.spec.StoreSpec;
 import dev.switchback.stores.api.Shard;
 import dev.switchback.stores.api.StoreDriver;
-import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.stream.Collectors;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The shards that this agent has been asked to serve, and those that it has been ordered to work on. */
+/** The shards and links that this agent has been asked to serve, and those that it has been ordered to work on. */
 final class Shards implements AutoCloseable {
+
     private record Id(String dataset, int shard) {}
 
-    /** A dataset that is released and adopted again may come back with other shards or keys. */
-    private record Opened(StoreSpec store, Slicing slicing, Shard shard, Traffic traffic) {
-        boolean fits(@Nullable DatasetOrders dataset) {
-            return dataset != null && store.equals(dataset.store()) && slicing.equals(dataset.slicing());
+    /**
+     * What the objects for a shard were made from. A dataset that is adopted again may have other shards or keys, and a
+     * detach starts afresh so that nothing waits behind a call to the dead store.
+     */
+    private record Shape(
+            StoreSpec store,
+            Slicing slicing,
+            Epoch shapedAt,
+            @Nullable StoreSpec target,
+            @Nullable LayoutId move,
+            boolean detached) {
+
+        static Shape of(DatasetOrders dataset) {
+            MigrationOrders migration = dataset.migration();
+            MoveOrders move = migration == null ? null : migration.move();
+            return migration == null || move == null
+                    ? new Shape(dataset.store(), dataset.slicing(), dataset.shapedAt(), null, null, false)
+                    : new Shape(
+                            dataset.store(),
+                            dataset.slicing(),
+                            dataset.shapedAt(),
+                            move.store(),
+                            migration.layout().id(),
+                            migration.stage() == MigrationOrders.Stage.DETACHED);
         }
     }
+
+    private record Opened(Workplace workplace, Serving serving, WriteLatency latency) {}
 
     private final String agent;
     private final StoreDriver driver;
@@ -39,9 +75,11 @@ final class Shards implements AutoCloseable {
             Thread.ofPlatform().name("lane-", 0).daemon().factory());
     private final Admission admission = new Admission();
     private final Loops loops = new Loops();
-    private final Map<Id, Opened> opened = new ConcurrentHashMap<>();
     private final Map<Id, ShardWorker> workers = new ConcurrentHashMap<>();
-    private volatile @Nullable Map<String, DatasetOrders> datasets;
+    private volatile @Nullable Map<String, Held> datasets;
+
+    /** A dataset's orders, with objects that fit them. */
+    private record Held(DatasetOrders orders, Shape shape, Map<Integer, Opened> opened) {}
 
     Shards(String agent, StoreDriver driver, MeterRegistry metrics, Signal news) {
         this.agent = agent;
@@ -52,48 +90,121 @@ final class Shards implements AutoCloseable {
                 "expire",
                 new Signal(),
                 Duration.ofMillis(250),
-                () -> opened.values().forEach(each -> each.traffic().expire()));
+                () -> held().values().stream()
+                        .flatMap(dataset -> dataset.opened().values().stream())
+                        .forEach(each -> each.serving().expire()));
     }
 
     boolean hasOrders() {
         return datasets != null;
     }
 
-    Optional<Traffic> traffic(String name, int shard) {
-        Map<String, DatasetOrders> known = datasets;
-        DatasetOrders dataset = known == null ? null : known.get(name);
-        return dataset == null || shard < 0 || shard >= dataset.shards().size()
-                ? Optional.empty()
-                : Optional.of(open(dataset, shard).traffic());
+    /** The router's shard number is not used, since it may be of another shape. The epoch decides. */
+    CompletableFuture<DataReply> serve(DataRequest request) {
+        Held dataset = held().get(request.dataset());
+        if (dataset == null || request.operations().isEmpty()) {
+            return noOrders(request.dataset());
+        }
+        int shard = dataset.orders()
+                .slicing()
+                .sliceOf(request.operations().getFirst().key())
+                .shard();
+        return serve(
+                dataset,
+                shard,
+                request.operations().stream().map(Operation::epoch),
+                serving -> serving.submit(dataset.orders(), request));
+    }
+
+    CompletableFuture<DataReply> serve(ListRequest request) {
+        Held dataset = held().get(request.dataset());
+        return dataset == null || !dataset.orders().shapedAt().equals(request.shapedAt())
+                ? noOrders(request.dataset())
+                : serve(
+                        dataset,
+                        request.shard(),
+                        request.epochs().stream(),
+                        serving -> serving.list(dataset.orders(), request));
+    }
+
+    CompletableFuture<DataReply> serve(SettleRequest request) {
+        Held dataset = held().get(request.dataset());
+        if (dataset == null) {
+            return noOrders(request.dataset());
+        }
+        List<Epoch> epochs = request.part().epochs();
+        if (dataset.orders().shapedAt().isAfter(epochs.stream().reduce(Epoch.NONE, Epoch::max))) {
+            return CompletableFuture.completedFuture(
+                    request.transaction() == 0
+                            ? DataReply.failed(409, "stale_read", "its move has ended")
+                            : DataReply.failed(
+                                    504, "outcome_unknown", "the move ended before the transaction was settled"));
+        }
+        if (epochs.size() != dataset.orders().slicing().bucketsPerShard()) {
+            throw new ProblemException(400, "bad_request", "a ticket has one epoch for each slice");
+        }
+        return serve(dataset, request.part().shard(), epochs.stream(), serving -> serving.settle(request));
+    }
+
+    /** An epoch past the orders may belong to a move that this agent has not heard of, whose writes it could not settle. */
+    private CompletableFuture<DataReply> serve(
+            Held dataset, int shard, Stream<Epoch> epochs, Function<Serving, CompletableFuture<DataReply>> call) {
+        List<ShardOrders> shards = dataset.orders().shards();
+        return shard < 0
+                        || shard >= shards.size()
+                        || epochs.anyMatch(
+                                epoch -> epoch.isAfter(shards.get(shard).epoch()))
+                ? noOrders(dataset.orders().name())
+                : call.apply(open(dataset, shard).serving());
+    }
+
+    private static CompletableFuture<DataReply> noOrders(String dataset) {
+        return CompletableFuture.completedFuture(DataReply.failed(
+                503, "no_orders", "this agent's orders for " + dataset + " are not those of the request"));
     }
 
     synchronized void obey(Orders orders) {
-        Map<String, DatasetOrders> next =
-                orders.datasets().stream().collect(Collectors.toMap(DatasetOrders::name, dataset -> dataset));
+        Map<String, Held> before = held();
+        Map<String, Held> next = new HashMap<>();
+        for (DatasetOrders dataset : orders.datasets()) {
+            Held earlier = before.get(dataset.name());
+            Shape shape = Shape.of(dataset);
+            next.put(
+                    dataset.name(),
+                    new Held(
+                            dataset,
+                            shape,
+                            earlier != null && earlier.shape().equals(shape)
+                                    ? earlier.opened()
+                                    : new ConcurrentHashMap<>()));
+        }
         datasets = next;
-        opened.entrySet()
-                .removeIf(
-                        entry -> !entry.getValue().fits(next.get(entry.getKey().dataset())));
+        Predicate<String> kept = name -> next.containsKey(name)
+                && before.containsKey(name)
+                && next.get(name).shape().equals(before.get(name).shape());
+        before.forEach((name, dataset) -> {
+            if (!kept.test(name)) {
+                dataset.opened().values().forEach(each -> each.serving().retire());
+            }
+        });
         for (Id id : List.copyOf(workers.keySet())) {
-            DatasetOrders dataset = next.get(id.dataset());
-            if (dataset == null || !opened.containsKey(id) || !isOurs(dataset, id.shard())) {
+            if (!kept.test(id.dataset())
+                    || !isOurs(Objects.requireNonNull(next.get(id.dataset())).orders(), id.shard())) {
                 Objects.requireNonNull(workers.remove(id)).close();
             }
         }
-        for (DatasetOrders dataset : orders.datasets()) {
-            for (int shard = 0; shard < dataset.shards().size(); shard++) {
-                if (isOurs(dataset, shard)) {
-                    Opened store = open(dataset, shard);
-                    workers.computeIfAbsent(
-                                    new Id(dataset.name(), shard),
-                                    id -> ShardWorker.start(
-                                            dataset,
-                                            id.shard(),
-                                            store.shard(),
-                                            store.traffic().latency(),
-                                            news))
-                            .obey(dataset);
-                }
+        next.values().forEach(this::work);
+    }
+
+    private void work(Held held) {
+        DatasetOrders dataset = held.orders();
+        for (int shard = 0; shard < dataset.shards().size(); shard++) {
+            if (isOurs(dataset, shard)) {
+                Opened store = open(held, shard);
+                workers.computeIfAbsent(
+                                new Id(dataset.name(), shard),
+                                id -> ShardWorker.start(dataset, id.shard(), store.workplace(), store.latency(), news))
+                        .obey(dataset);
             }
         }
     }
@@ -104,19 +215,32 @@ final class Shards implements AutoCloseable {
                 .toList();
     }
 
+    private Map<String, Held> held() {
+        return Objects.requireNonNullElse(datasets, Map.of());
+    }
+
     private boolean isOurs(DatasetOrders dataset, int shard) {
         return agent.equals(dataset.shards().get(shard).agent());
     }
 
-    private Opened open(DatasetOrders dataset, int index) {
-        return opened.computeIfAbsent(new Id(dataset.name(), index), id -> {
-            Shard shard = driver.open(dataset, index);
-            Counter stale = metrics.counter("switchback.agent.stale.rejections", "dataset", dataset.name());
+    private Opened open(Held held, int shard) {
+        DatasetOrders dataset = held.orders();
+        return held.opened().computeIfAbsent(shard, index -> {
+            Traffic.Shared shared = new Traffic.Shared(
+                    threads,
+                    admission,
+                    metrics.counter("switchback.agent.stale.rejections", "dataset", dataset.name()),
+                    new WriteLatency());
+            if (held.shape().move() != null) {
+                Ends ends = Ends.open(driver, dataset, index, threads);
+                return new Opened(
+                        new LinkWork(dataset, ends), new LinkTraffic(ends, dataset, shared), shared.latency());
+            }
+            Shard whole = driver.open(dataset, index);
             return new Opened(
-                    dataset.store(),
-                    dataset.slicing(),
-                    shard,
-                    new Traffic(shard.authority(), dataset.slicing(), index, threads, admission, stale));
+                    new WholeShard(dataset, index, whole, driver::openRemnant),
+                    new WholeTraffic(new Traffic(whole.authority(), Confirmer.NONE, dataset.slicing(), index, shared)),
+                    shared.latency());
         });
     }
 
@@ -124,6 +248,9 @@ final class Shards implements AutoCloseable {
     public synchronized void close() {
         loops.close();
         workers.values().forEach(ShardWorker::close);
+        held().values()
+                .forEach(dataset ->
+                        dataset.opened().values().forEach(each -> each.serving().retire()));
         threads.shutdown();
     }
 }

@@ -1,5 +1,8 @@
 package dev.switchback.agent;
 
+import dev.switchback.stores.api.Answers;
+import dev.switchback.protocol.data.RecordResult;
+import java.util.Objects;
 import dev.switchback.protocol.ProblemException;
 import dev.switchback.protocol.data.DataReply;
 import dev.switchback.protocol.data.ListRequest;
@@ -18,10 +21,11 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
-/** The routed reads and writes of one shard. */
+/** The routed reads and writes of one shard, or of one end of a link. */
 final class Traffic {
     private static final int WRITE_LANES = 3;
     private static final int READ_LANES = 2;
+private static final int SKIPPED_AT_ONCE = 200;
 
     /** A group gives up on a locked record quickly, and that record's write then waits apart from the others. */
     private static final Duration GROUP_ROW_WAIT = Duration.ofMillis(50);
@@ -38,26 +42,22 @@ final class Traffic {
     private final Lanes reads;
     private final Semaphore waitingApart = new Semaphore(4, true);
     private final Semaphore lists = new Semaphore(2, true);
-    private final WriteLatency latency = new WriteLatency();
+    private final WriteLatency latency;
+    private final Confirmer confirmer;
 
-    Traffic(
-            Authority authority,
-            Slicing slicing,
-            int shard,
-            Executor threads,
-            Admission admission,
-            Counter staleRejections) {
+    /** What it has from its agent, and shares with the other end of a link. */
+    record Shared(Executor threads, Admission admission, Counter staleRejections, WriteLatency latency) {}
+
+    Traffic(Authority authority, Confirmer confirmer, Slicing slicing, int shard, Shared shared) {
         this.authority = authority;
+        this.confirmer = confirmer;
         this.slicing = slicing;
         this.shard = shard;
-        this.admission = admission;
-        this.staleRejections = staleRejections;
-        this.writes = new Lanes(WRITE_LANES, threads, this::write);
-        this.reads = new Lanes(READ_LANES, threads, this::read);
-    }
-
-    WriteLatency latency() {
-        return latency;
+        this.admission = shared.admission();
+        this.staleRejections = shared.staleRejections();
+        this.latency = shared.latency();
+        this.writes = new Lanes(WRITE_LANES, shared.threads(), this::write);
+        this.reads = new Lanes(READ_LANES, shared.threads(), this::read);
     }
 
     CompletableFuture<DataReply> submit(List<Operation> operations) {
@@ -70,7 +70,9 @@ final class Traffic {
             throw new ProblemException(
                     400, "bad_request", "a request is one read, or some writes, of this shard's records");
         }
-        return admission.admit(pending.bytes(), () -> {
+        Optional<DataReply> refusal = read ? Optional.empty() : confirmer.refusalOfWrites();
+if (refusal.isPresent()) { return CompletableFuture.completedFuture(refusal.get()); }
+return admission.admit(pending.bytes(), () -> {
             (read ? reads : writes).submit(pending);
             return pending.reply();
         });
@@ -79,7 +81,7 @@ final class Traffic {
     CompletableFuture<DataReply> list(ListRequest request) {
         Pending pending = Pending.of(List.of());
         return admission.admit(0, () -> {
-            inTurn(lists, pending, () -> Optional.of(attemptRead(() -> authority.list(request))));
+            inTurn(lists, pending, () -> Optional.of(page(request)));
             return pending.reply();
         });
     }
@@ -89,9 +91,35 @@ final class Traffic {
         reads.expire();
     }
 
+    void retire() {
+        writes.dismissAll();
+        reads.dismissAll();
+    }
+
+    /** A server may hold several links' records, and only an empty page means that this one has no more. */
+    private CompletableFuture<DataReply> page(ListRequest request) {
+        try {
+            ListRequest rest = request;
+            while (true) {
+                Answers answers = authority.list(rest);
+                if (!(answers.replies().getFirst() instanceof DataReply.Served(List<RecordResult> found)) || found.isEmpty() || slicing.target() == null) {
+                    return confirmer.confirm(request, answers);
+                }
+                List<RecordResult> own = found.stream()
+                        .filter(each -> slicing.sliceOf(Objects.requireNonNull(each.key())).shard() == shard).limit(request.limit()).toList();
+                if (!own.isEmpty()) {
+                    return confirmer.confirm(request, new Answers(List.of(new DataReply.Served(own)), answers.mirrored()));
+                }
+                rest = new ListRequest(request.dataset(), shard, request.epochs(), found.getLast().key(), Math.max(request.limit(), SKIPPED_AT_ONCE), request.shapedAt());
+            }
+        } catch (StoreException e) {
+            return CompletableFuture.completedFuture(failedRead(e));
+        }
+    }
+
     private void read(List<Pending> group) {
         try {
-            answer(group, authority.read(operationsOf(group)));
+            answer(group, confirmer.confirm(group, authority.read(operationsOf(group))));
         } catch (StoreException e) {
             if (e.kind() == StoreException.Kind.REJECTED && group.size() > 1) {
                 halves(group, this::read);
@@ -103,8 +131,8 @@ final class Traffic {
 
     private void write(List<Pending> group) {
         try {
-            List<DataReply> replies = send(group, GROUP_ROW_WAIT);
-            group.forEach(pending -> latency.record(System.nanoTime() - pending.arrivedNanos()));
+            List<CompletableFuture<DataReply>> replies = send(group, GROUP_ROW_WAIT);
+ for (Pending pending : group) { var _ = pending.reply().thenRun(() -> latency.record(System.nanoTime() - pending.arrivedNanos())); }
             answer(group, replies);
         } catch (StoreException e) {
             boolean oneIsAtFault = e.kind() == StoreException.Kind.REJECTED || e.kind() == StoreException.Kind.FAILED;
@@ -126,17 +154,17 @@ final class Traffic {
                 return Optional.of(send(List.of(pending), first.getAndSet(false) ? Duration.ofMillis(5) : LONE_ROW_WAIT)
                         .getFirst());
             } catch (StoreException e) {
-                return e.kind() == StoreException.Kind.CONTENDED ? Optional.empty() : Optional.of(failedWrite(e));
+                return e.kind() == StoreException.Kind.CONTENDED ? Optional.empty() : Optional.of(CompletableFuture.completedFuture(failedWrite(e)));
             }
         });
     }
 
     /** Tries on a thread of its own, a few at a time, until there is a reply or the request has waited too long. */
-    private void inTurn(Semaphore turns, Pending pending, Supplier<Optional<DataReply>> attempt) {
+    private void inTurn(Semaphore turns, Pending pending, Supplier<Optional<CompletableFuture<DataReply>>> attempt) {
         Thread.startVirtualThread(() -> {
-            DataReply reply = DataReply.failed(504, "outcome_unknown", "see the agent's log");
+            CompletableFuture<DataReply> reply = CompletableFuture.completedFuture(DataReply.failed(504, "outcome_unknown", "see the agent's log"));
             try {
-                Optional<DataReply> got = Optional.empty();
+                Optional<CompletableFuture<DataReply>> got = Optional.empty();
                 while (got.isEmpty() && !pending.expired()) {
                     turns.acquireUninterruptibly();
                     try {
@@ -145,26 +173,29 @@ final class Traffic {
                         turns.release();
                     }
                 }
-                reply = got.orElseGet(() -> DataReply.failed(
-                        503, "shard_busy", "other transactions held the shard or the record for too long"));
+                reply = got.orElseGet(() -> CompletableFuture.completedFuture(DataReply.failed(
+                        503, "shard_busy", "other transactions held the shard or the record for too long")));
             } finally {
                 answer(List.of(pending), List.of(reply));
             }
         });
     }
 
-    private List<DataReply> send(List<Pending> group, Duration rowWait) {
-        return group.getFirst().isBatch()
-                ? List.of(authority.writeAtomically(group.getFirst().operations(), rowWait))
-                : authority.write(operationsOf(group), rowWait);
+    private List<CompletableFuture<DataReply>> send(List<Pending> group, Duration rowWait) {
+        return confirmer.confirm(group, group.getFirst().isBatch()
+                ? authority.writeAtomically(group.getFirst().operations(), rowWait)
+                : authority.write(operationsOf(group), rowWait));
     }
 
-    private void answer(List<Pending> group, List<DataReply> replies) {
+    private void answer(List<Pending> group, List<CompletableFuture<DataReply>> replies) {
         for (int i = 0; i < group.size(); i++) {
-            if (replies.get(i) instanceof DataReply.Stale) {
-                staleRejections.increment();
-            }
-            group.get(i).answer(replies.get(i));
+            Pending pending = group.get(i);
+            var _ = replies.get(i).thenAccept(reply -> {
+                if (reply instanceof DataReply.Stale) {
+                    staleRejections.increment();
+                }
+                pending.answer(reply);
+            });
         }
     }
 
@@ -175,14 +206,6 @@ final class Traffic {
 
     private static List<Operation> operationsOf(List<Pending> group) {
         return group.stream().map(pending -> pending.operations().getFirst()).toList();
-    }
-
-    private static DataReply attemptRead(Supplier<DataReply> read) {
-        try {
-            return read.get();
-        } catch (StoreException e) {
-            return failedRead(e);
-        }
     }
 
     private static DataReply failedRead(StoreException e) {

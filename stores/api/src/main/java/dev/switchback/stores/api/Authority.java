@@ -1,6 +1,5 @@
 package dev.switchback.stores.api;
 
-import dev.switchback.protocol.data.DataReply;
 import dev.switchback.protocol.data.ListRequest;
 import dev.switchback.protocol.data.Operation;
 import java.time.Duration;
@@ -9,9 +8,9 @@ import java.util.List;
 /** A shard's side of routed reads and writes. Each call is one transaction. */
 public interface Authority {
     /** One reply for each operation. */
-    List<DataReply> read(List<Operation> gets);
+    Answers read(List<Operation> gets);
 
-    DataReply list(ListRequest request);
+    Answers list(ListRequest request);
 
     /**
      * Commits independent writes together, in order, with one reply for each. A write that is stale or whose condition
@@ -19,8 +18,8 @@ public interface Authority {
      *
      * @param rowWait how long to wait for a record that someone else has locked
      */
-    List<DataReply> write(List<Operation> writes, Duration rowWait);
+    Answers write(List<Operation> writes, Duration rowWait);
 
     /** Applies all of the writes or none. */
-    DataReply writeAtomically(List<Operation> writes, Duration rowWait);
+    Answers writeAtomically(List<Operation> writes, Duration rowWait);
 }

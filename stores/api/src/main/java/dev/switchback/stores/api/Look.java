@@ -7,7 +7,7 @@ import java.time.Duration;
  * What a shard holds.
  *
  * @param number orders the looks of one boot
- * @param outdated the tables have changed under a dataset with no migration, and {@link Shard#apply} will follow them
+ * @param outdated the tables or the release have changed under a dataset with no migration, and {@link Shard#apply} will follow
  * @param attached {@link Mirror#attach} is done
  */
 public record Look(
@@ -18,4 +18,9 @@ public record Look(
         long totalRecords,
         long copiedRecords,
         long verifiedRecords,
-        Duration replicaLag) {}
+        Duration replicaLag) {
+
+    public Look with(ShardFacts other) {
+        return new Look(number, other, outdated, attached, totalRecords, copiedRecords, verifiedRecords, replicaLag);
+    }
+}

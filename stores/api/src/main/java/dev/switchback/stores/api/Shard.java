@@ -1,11 +1,11 @@
 package dev.switchback.stores.api;
 
 import dev.switchback.protocol.orders.DatasetOrders;
-import java.util.List;
 import java.util.Optional;
 
 /** One dataset on one shard. Every call may fail with a {@link StoreException}. */
-public interface Shard {
+public interface Shard extends Sessions {
+
     Authority authority();
 
     Mirror mirror();
@@ -15,11 +15,6 @@ public interface Shard {
 
     /** Brings the structures and fences up to the orders, unless they are there or past them. */
     void apply(DatasetOrders orders, LockAttempt attempt);
-
-    List<Holder> stillRunning(List<Holder> holders);
-
-    /** Ends the session, if it is still in that transaction. */
-    void cancel(Holder holder);
 
     /** One small durable write, whose time stands in for that of traffic which the agent cannot see. */
     void probe();

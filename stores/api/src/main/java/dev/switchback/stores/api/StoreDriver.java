@@ -16,6 +16,12 @@ public interface StoreDriver extends AutoCloseable {
     /** Connects only when first used. */
     Shard open(DatasetOrders dataset, int shard);
 
+    /** One end of a link of the dataset's move. */
+    Side openSide(DatasetOrders dataset, int link, boolean old);
+
+    /** One shard's part of the dataset's leftovers. */
+    Remnant openRemnant(DatasetOrders dataset, int shard);
+
     @Override
     void close();
 }

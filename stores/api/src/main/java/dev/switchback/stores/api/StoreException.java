@@ -42,6 +42,11 @@ public final class StoreException extends RuntimeException {
         return new StoreException(kind, code, getMessage(), this, others);
     }
 
+    /** For a caller that works on more than one shard. */
+    public StoreException about(String shard) {
+        return new StoreException(kind, code, shard + ": " + getMessage(), this, holders);
+    }
+
     @Override
     public String getMessage() {
         return Objects.requireNonNull(super.getMessage());

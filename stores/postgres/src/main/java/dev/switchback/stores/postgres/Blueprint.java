@@ -11,13 +11,15 @@ import org.jspecify.annotations.Nullable;
  * All that a shard's functions and triggers are generated from.
  *
  * @param old the only layout, or the old one of two; it defines the record
+ * @param move present if its other layout is in another store
  */
 record Blueprint(
         Keys keys,
         long generation,
         Mapping old,
         List<Field> fields,
-        @Nullable Migration migration) {
+        @Nullable Migration migration,
+        @Nullable Move move) {
     /**
      * Pinned on every entry point. Text forms must not depend on the caller's settings, and a plan that was cached
      * while a table was empty must stay good once it is not.
@@ -34,7 +36,7 @@ record Blueprint(
             Session session, Keys keys, long generation, Layout layout, List<Field> remembered, List<Doomed> doomed) {
         Mapping only = new Resolver(session, keys.names(), keys.slicing().keyColumns(), doomed, List.of())
                 .resolve(layout, null);
-        return new Blueprint(keys, generation, only, Field.of(only, remembered), null);
+        return new Blueprint(keys, generation, only, Field.of(only, remembered), null, null);
     }
 
     /** A move's new layout, alone in its database, whose record has the fields and types of the old store's. */
@@ -42,14 +44,24 @@ record Blueprint(
         Mapping own = Resolver.plain(session, keys.names(), keys.slicing().keyColumns())
                 .resolve(layout, transplant.record());
         Mapping only = new Mapping(layout, own.tables(), own.root(), own.query(), transplant.record());
-        return new Blueprint(keys, generation, only, Field.of(only, transplant.fields()), null);
+        return new Blueprint(keys, generation, only, Field.of(only, transplant.fields()), null, null);
     }
 
     Blueprint beside(Session session, Layout layout, Expansion expansion, boolean attached) {
         Mapping next = new Resolver(
                         session, keys.names(), keys.slicing().keyColumns(), expansion.doomed(), expansion.heldBack())
                 .resolve(layout, old.fields());
-        return new Blueprint(keys, generation, old, fields, new Migration(next, expansion, attached));
+        return new Blueprint(keys, generation, old, fields, new Migration(next, expansion, attached), null);
+    }
+
+    Blueprint in(Move part) {
+        return new Blueprint(keys, generation, old, fields, null, part);
+    }
+
+    /** The other layout, in this database or another. */
+    @Nullable
+    Layout next() {
+        return migration != null ? migration.next().layout() : move != null ? move.layout() : null;
     }
 
     List<MappedTable> tables() {
@@ -101,7 +113,9 @@ record Blueprint(
 
     Scope scope() {
         MappedTable root = old.root();
-        return keys.scope()
+        Scope ordinary = keys.scope()
+                .with("fences", keys.names().state() + ".fences")
+                .with("reasonOfError", new Scope().render("layout#reason_of_error"))
                 .with("pinned", PINNED)
                 .with("generation", generation)
                 .with("dataErrors", Errors.DATA_ERRORS)
@@ -109,6 +123,7 @@ record Blueprint(
                 .with("root", root.name())
                 .with("rootName", Sql.literal(root.name()))
                 .with("rootKey", keys.of("t.", root.key()))
+                .with("rootKeyColumns", Sql.columns("t.", root.key()))
                 .with("rootKeyDescending", Sql.list(root.key(), column -> "t." + Sql.identifier(column) + " DESC"))
                 .with("rootMatches", keys.matches("t.", root.key()))
                 .with("oldName", Sql.literal(old.layout().name()))
@@ -121,6 +136,7 @@ record Blueprint(
                 .with(
                         "mirror",
                         migration == null ? 0 : migration.next().layout().id().value());
+        return move == null ? ordinary : MoveCode.scope(ordinary, keys, move);
     }
 
     /** Creates the code schema and its functions. It locks none of the user's tables. */
@@ -128,13 +144,18 @@ record Blueprint(
         // Our triggers run as the tables' owner, so a caller's temporary table must never stand in for a real one.
         session.texts("SELECT set_config('search_path', current_setting('search_path') || ', pg_temp', true)");
         LayoutCode layouts = new LayoutCode(this);
+        MoveCode moving = move == null ? null : new MoveCode(this, move, layouts);
         List<String> parts = new ArrayList<>(List.of(
                 "CREATE SCHEMA " + keys.names().code() + ";",
-                scope().render("fences"),
+                scope().render("fences#shared"),
+                moving == null ? scope().render("fences#in_one_database") : moving.fences(),
                 layouts.functions(),
                 new RoutedCode(this, layouts).functions()));
         if (migration != null) {
             parts.add(new MirrorCode(this, layouts).functions());
+        }
+        if (moving != null) {
+            parts.add(moving.functions());
         }
         parts.add(new TriggerCode(this).functions(session, layouts));
         session.execute(String.join("\n", parts));

@@ -2,6 +2,7 @@ package dev.switchback.stores.postgres;
 
 import dev.switchback.protocol.Blocker;
 import dev.switchback.protocol.Json;
+import dev.switchback.protocol.Problem;
 import dev.switchback.protocol.ProblemException;
 import dev.switchback.protocol.spec.Layout;
 import dev.switchback.protocol.spec.Plan;
@@ -57,6 +58,16 @@ record Doomed(String table, @Nullable String column) {
                     table.name(), table.column(entry.substring(dot + 1)).name()));
         }
         return doomed.stream().distinct().toList();
+    }
+
+    static List<Doomed> tables(List<String> names) {
+        return names.stream().map(name -> new Doomed(name, null)).toList();
+    }
+
+    static void requireNoDependents(Session session, Names names, List<Doomed> doomed) {
+        dependents(session, names, doomed).ifPresent(blocker -> {
+            throw new ProblemException(Problem.refused(List.of(blocker)));
+        });
     }
 
     /** The objects that stand in the way of dropping these, as one blocker. */

@@ -14,8 +14,11 @@ final class Errors {
     static final String DATA_ERRORS = "cardinality_violation OR data_exception OR integrity_constraint_violation"
             + " OR program_limit_exceeded OR plpgsql_error";
 
-    /** The code of a call that one of its operations refused: the message is the outcome, the detail its number. */
+    /** The code of a call that one of its operations refused: the message is the outcome, the detail its number and any mark. */
     static final String OPERATION_REFUSED = "SB412";
+
+    /** The code of a call that waited for a lock while the functions were replaced. */
+    static final String CODE_REPLACED = "code_replaced";
 
     /** The classes in which the server or our own SQL is at fault. A user's trigger may raise any other. */
     private static final Set<String> SYSTEM_CLASSES = Set.of(
@@ -42,6 +45,7 @@ final class Errors {
         }
         return switch (state) {
             case "55P03", "40001", "40P01" -> new StoreException(Kind.CONTENDED, "contended", message, error);
+            case "SB410" -> new StoreException(Kind.NOT_READY, CODE_REPLACED, message, error);
             case "SB503" -> new StoreException(Kind.NOT_READY, "shard_not_ready", message, error);
             case OPERATION_REFUSED ->
                 new StoreException(Kind.REJECTED, state, message + " " + server.getDetail(), error);

@@ -192,11 +192,14 @@ record Expansion(
                 spec.recordKey().stream()
                         .map(table::column)
                         .filter(column -> !column.notNull())
-                        .forEach(column -> checks.add(
-                                "EXISTS (SELECT FROM " + table.name() + " WHERE " + column.quoted() + " IS NULL)"));
+                        .forEach(column -> checks.add(strayCheck(table, column)));
             }
         }
         return checks;
+    }
+
+    static String strayCheck(Table table, Table.Column keyColumn) {
+        return "EXISTS (SELECT FROM " + table.name() + " WHERE " + keyColumn.quoted() + " IS NULL)";
     }
 
     /** A condition: the old tables hold rows that no record covers. */
@@ -206,6 +209,7 @@ record Expansion(
 
     /** The statements that drop what {@code create} made. They never cascade. */
     String dropObjects() {
+
         return drop(objects);
     }
 

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param layout the only layout, or the old one of two
  * @param expansion present once a migration's tables exist
  * @param mirror present once they are being written
+ * @param moving it takes part in a move, and has a {@link Moving}
  */
 record Installed(
         int format,
@@ -26,7 +27,8 @@ record Installed(
         @Nullable Expansion expansion,
         @Nullable LayoutId mirror,
         boolean attached,
-        boolean admitted) {
+        boolean admitted,
+        boolean moving) {
     /** The version of state.sql, and of the JSON in it. */
     static final int FORMAT = 1;
 
@@ -46,12 +48,16 @@ record Installed(
     }
 
     static void requireKnownFormat(Session session, Names names) {
-        long format = session.number("SELECT format FROM " + names.state() + ".state");
-        if (format != FORMAT) {
+        requireFormat(session, names.state(), "state", FORMAT);
+    }
+
+    static void requireFormat(Session session, String schema, String table, int known) {
+        long format = session.number("SELECT format FROM " + schema + "." + table);
+        if (format != known) {
             throw new StoreException(
                     StoreException.Kind.FAILED,
                     "unknown_format",
-                    "the schema " + names.state() + " has format " + format + ", and this release knows only " + FORMAT,
+                    "the schema " + schema + " has format " + format + ", and this release knows only " + known,
                     null);
         }
     }

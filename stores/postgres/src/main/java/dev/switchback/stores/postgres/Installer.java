@@ -2,8 +2,6 @@ package dev.switchback.stores.postgres;
 
 import dev.switchback.protocol.Json;
 import dev.switchback.protocol.LayoutId;
-import dev.switchback.protocol.Problem;
-import dev.switchback.protocol.ProblemException;
 import dev.switchback.protocol.orders.DatasetOrders;
 import dev.switchback.protocol.orders.MigrationOrders;
 import dev.switchback.protocol.orders.ShardOrders;
@@ -28,6 +26,7 @@ final class Installer {
 
     private final Site site;
     private final Scope scope;
+    private final CodeSwap code;
     private final DatasetOrders dataset;
     private final ShardOrders orders;
     private final LockAttempt attempt;
@@ -35,6 +34,7 @@ final class Installer {
     Installer(Site site, DatasetOrders dataset, LockAttempt attempt) {
         this.site = site;
         this.scope = site.names().scope();
+        this.code = new CodeSwap(site.names());
         this.dataset = dataset;
         this.orders = dataset.shards().get(site.index());
         this.attempt = attempt;
@@ -56,6 +56,9 @@ final class Installer {
             return false;
         }
         Installed installed = found.get();
+        if (installed.moving()) {
+            return leaveMove(installed);
+        }
         if (!orders.epoch().isAfter(installed.epoch())) {
             if (orders.epoch().equals(installed.epoch())
                     && installed.expansion() == null
@@ -83,12 +86,7 @@ final class Installer {
         if (expansion != null && expansion.layout().equals(base.id())) {
             contract(installed, expansion, base);
         } else if (!installed.layout().equals(base.id())) {
-            throw new StoreException(
-                    StoreException.Kind.FAILED,
-                    "old_disk",
-                    "the shard holds layout " + installed.layout() + " where layout " + base.id()
-                            + " is expected, so it was restored from before a contract",
-                    null);
+            throw restoredFromBefore(installed, base);
         } else if (expansion != null
                 && (mirroring == null
                         || !expansion.layout().equals(mirroring.layout().id()))) {
@@ -100,6 +98,51 @@ final class Installer {
         } else {
             raiseFences(installed, finish());
         }
+        return true;
+    }
+
+    static StoreException restoredFromBefore(Installed installed, Layout expected) {
+        return new StoreException(
+                StoreException.Kind.FAILED,
+                "old_disk",
+                "the shard holds layout " + installed.layout() + " where layout " + expected.id()
+                        + " is expected, so it was restored from before a migration ended",
+                null);
+    }
+
+    /** The store that survives a move becomes an ordinary shard again. Orders from before the move change nothing. */
+    private boolean leaveMove(Installed found) {
+        Moving moving;
+        try (Session session = site.server().background()) {
+            moving = Moving.read(session, site.names()).orElse(null);
+        }
+        if (moving == null || orders.epoch().value() <= moving.layout().value()) {
+            return moving == null;
+        }
+        if (!found.layout().equals(dataset.layout().id())) {
+            throw restoredFromBefore(found, dataset.layout());
+        }
+        raiseFences(found, "");
+        Installed installed = site.installed().orElseThrow();
+        Transplant transplant = Transplant.of(moving.structures());
+        String restore = !moving.isOld()
+                ? transplant.atContract()
+                : transplant.unguardOld() + "\n"
+                        + scope.with("oldCode", code.oldCode())
+                                .with("floors", Sql.list(transplant.sequences(), each -> Long.toString(each.floor())))
+                                .render("move_fences#jump_sequences");
+        site.step(installed.tables(), LockMode.WRITERS, session -> {
+            if (site.beginFrom(installed, session, READ_COMMITTED) && installed.generation() == found.generation()) {
+                Blueprint blueprint = site.blueprint(session, installed, dataset.layout(), List.of());
+                code.prepare(session, blueprint);
+                session.commit(site.lock(installed.tables(), LockMode.WRITERS, attempt)
+                        + restore
+                        + code.activate(blueprint)
+                        + code.dropOld()
+                        + scope.fill("DROP SCHEMA ${move} CASCADE;")
+                        + code.seal());
+            }
+        });
         return true;
     }
 
@@ -117,8 +160,8 @@ final class Installer {
             Blueprint blueprint = Blueprint.single(session, keys, 1, dataset.layout(), List.of(), List.of());
             blueprint.createFunctions(session);
             session.commit(site.lock(blueprint.tableNames(), LockMode.WRITERS, attempt)
-                    + activate(blueprint)
-                    + seal()
+                    + code.activate(blueprint)
+                    + code.seal()
                     + fences()
                     + finish());
         });
@@ -135,8 +178,8 @@ final class Installer {
     private void release(Installed installed) {
         site.step(installed.tables(), LockMode.EVERYONE, session -> {
             if (site.beginFrom(installed, session, READ_COMMITTED)) {
-                session.commit(lockExisting(session, installed.tables(), LockMode.EVERYONE)
-                        + scope.fill("DROP SCHEMA ${code}, ${state} CASCADE;"));
+                session.commit(site.lockExisting(session, installed.tables(), LockMode.EVERYONE, attempt)
+                        + site.names().dropSchemas());
             }
         });
     }
@@ -144,14 +187,13 @@ final class Installer {
     private void followAlteredTables(Installed installed) {
         site.step(installed.tables(), LockMode.WRITERS, session -> {
             if (site.beginFrom(installed, session, READ_COMMITTED)
-                    && session.isTrue(
-                            scope.fill("SELECT shape IS DISTINCT FROM ${code}.shape() FROM ${state}.state"))) {
+                    && session.isTrue("SELECT " + scope.render("shard#outdated"))) {
                 Blueprint blueprint = site.blueprint(session, installed, dataset.layout(), List.of());
-                replaceCode(session, blueprint);
+                code.prepare(session, blueprint);
                 session.commit(site.lock(installed.tables(), LockMode.WRITERS, attempt)
-                        + activate(blueprint)
-                        + dropOldCode()
-                        + seal());
+                        + code.activate(blueprint)
+                        + code.dropOld()
+                        + code.seal());
             }
         });
     }
@@ -183,13 +225,13 @@ final class Installer {
                 Blueprint blueprint = site.blueprint(session, installed, dataset.layout(), List.of())
                         .beside(session, migration.layout(), expansion, false);
                 PlanCheck.require(session, blueprint);
-                replaceCode(session, blueprint);
+                code.prepare(session, blueprint);
                 session.commit(scope.with("layout", expansion.layout())
                                 .fill("INSERT INTO ${state}.mirror (layout) VALUES (${layout});")
                         + site.lock(blueprint.tableNames(), LockMode.WRITERS, attempt)
-                        + activate(blueprint)
-                        + dropOldCode()
-                        + seal()
+                        + code.activate(blueprint)
+                        + code.dropOld()
+                        + code.seal()
                         + fences()
                         + finish());
             }
@@ -204,20 +246,18 @@ final class Installer {
                         .render("shard#require_verdict");
                 // Asked first without the locks, so that a blocked contract does not keep stopping the application.
                 session.execute(requireVerdict);
-                Doomed.dependents(session, site.names(), expansion.doomed()).ifPresent(blocker -> {
-                    throw new ProblemException(Problem.refused(List.of(blocker)));
-                });
+                Doomed.requireNoDependents(session, site.names(), expansion.doomed());
                 String drop = Doomed.drop(session, site.names(), expansion.doomed());
                 Blueprint blueprint = site.blueprint(session, installed, next, expansion.doomed());
-                replaceCode(session, blueprint);
+                code.prepare(session, blueprint);
                 session.commit(site.lock(installed.tables(), LockMode.EVERYONE, attempt)
                         + requireVerdict
-                        + activate(blueprint)
-                        + dropOldCode()
+                        + code.activate(blueprint)
+                        + code.dropOld()
                         + forgetMirror(next)
                         + fences()
                         + drop
-                        + seal()
+                        + code.seal()
                         + finish());
             }
         });
@@ -233,7 +273,7 @@ final class Installer {
         site.step(before.tables(), LockMode.EVERYONE, session -> {
             if (site.beginFrom(before, session, READ_COMMITTED)) {
                 // The columns go first, under the lock, because an adopted record is whatever columns there are.
-                String locks = lockExisting(session, before.tables(), LockMode.EVERYONE);
+                String locks = site.lockExisting(session, before.tables(), LockMode.EVERYONE, attempt);
                 if (!unused.isEmpty()) {
                     session.execute(locks
                             + scope.fill("DROP SCHEMA ${code} CASCADE; CREATE SCHEMA ${code};")
@@ -242,13 +282,13 @@ final class Installer {
                     locks = "";
                 }
                 Blueprint blueprint = site.blueprint(session, before, old, List.of());
-                replaceCode(session, blueprint);
+                code.prepare(session, blueprint);
                 session.commit(locks
-                        + activate(blueprint)
-                        + dropOldCode()
+                        + code.activate(blueprint)
+                        + code.dropOld()
                         + expansion.dropObjects()
                         + forgetMirror(old)
-                        + seal());
+                        + code.seal());
             }
         });
     }
@@ -280,42 +320,7 @@ final class Installer {
         return scope.with("epoch", orders.epoch()).fill("\nUPDATE ${state}.state SET epoch = ${epoch};");
     }
 
-    /** The old functions stay, under another name, until the triggers have moved off them. */
-    private void replaceCode(Session session, Blueprint blueprint) {
-        session.execute(scope.with("old", oldCode()).fill("ALTER SCHEMA ${code} RENAME TO ${old}"));
-        blueprint.createFunctions(session);
-    }
-
-    private String dropOldCode() {
-        return "\nDROP SCHEMA " + oldCode() + " CASCADE;";
-    }
-
-    private String oldCode() {
-        return Sql.identifier("switchbackold_" + dataset.name());
-    }
-
-    private String activate(Blueprint blueprint) {
-        return "\n"
-                + scope.with("generation", blueprint.generation())
-                        .with("tables", Sql.textArray(blueprint.tableNames()))
-                        .with("fields", Sql.literal(Json.text(blueprint.fields())))
-                        .render("shard#describe_code")
-                + "\n" + new TriggerCode(blueprint).triggers();
-    }
-
-    private String seal() {
-        return "\n" + scope.render("shard#seal_code");
-    }
-
     private String forgetMirror(Layout remaining) {
         return "\n" + scope.with("layout", remaining.id()).render("shard#forget_mirror");
-    }
-
-    /** A way out must work even after someone has dropped one of the tables. */
-    private String lockExisting(Session session, List<String> tables, LockMode mode) {
-        List<String> existing = tables.stream()
-                .filter(table -> session.isTrue("SELECT to_regclass(?) IS NOT NULL", table))
-                .toList();
-        return existing.isEmpty() ? "" : site.lock(existing, mode, attempt);
     }
 }

@@ -1,5 +1,6 @@
 package dev.switchback.stores.postgres;
 
+import dev.switchback.protocol.spec.Layout;
 import dev.switchback.protocol.spec.TableSpec;
 import dev.switchback.stores.postgres.Table.Column;
 import java.util.ArrayList;
@@ -77,6 +78,46 @@ final class LayoutCode {
 
     /** A FROM clause: where the rows of {@code held} are not those of {@code _records}. */
     String difference(MappedTable table, String held) {
+        return difference(table, held, table.source() == TableSpec.Source.ARRAY);
+    }
+
+    /** The same, but it also finds the values that an array cannot carry exactly. */
+    String exactDifference(MappedTable table, String held) {
+        return difference(table, held, false);
+    }
+
+    /** Statements that insert the rows of {@code _records}, where the tables hold none of them. */
+    String inserts(List<MappedTable> tables) {
+        return Sql.lines(
+                tables, table -> scopeOf(table).with("wanted", wanted(table)).render("backfill#insert"));
+    }
+
+    /** The arguments of a {@code jsonb_build_object} that holds every row of the record {@code k}. */
+    String everyRow() {
+        return Sql.list(
+                blueprint.tables(),
+                table -> "%s, (SELECT jsonb_agg(t.*) FROM %s t WHERE %s)"
+                        .formatted(Sql.literal(table.name()), table.name(), keys.matches("t.", table.key())));
+    }
+
+    String holdColumns() {
+        return scope.with(
+                        "columnsInUse",
+                        Sql.join(
+                                "\nUNION ALL ",
+                                blueprint.tables(),
+                                table -> "SELECT num_nulls(ROW("
+                                        + Sql.columns(
+                                                "t.", Table.names(table.table().columns())) + ")) FROM " + table.name()
+                                        + " t"))
+                .render("layout#hold_columns");
+    }
+
+    String cutKeys() {
+        return scope.render("backfill#cut_keys");
+    }
+
+    private String difference(MappedTable table, String held, boolean asElements) {
         List<Column> compared = table.stored().stream()
                 .filter(column -> !column.equalsExactly() || !table.identity().contains(column.name()))
                 .toList();
@@ -89,18 +130,18 @@ final class LayoutCode {
                 .with("identity", Sql.columns("", table.identity()))
                 .with("wanted", wanted(table))
                 .with("held", held)
-                .with("orDiffers", Sql.join("", compared, column -> " OR " + differs(table, column)))
+                .with("orDiffers", Sql.join("", compared, column -> " OR " + differs(column, asElements)))
                 .render("layout#difference");
     }
 
-    private String differs(MappedTable table, Column column) {
+    private String differs(Column column, boolean asElement) {
         Scope named = scope.with("column", column.quoted());
         if (column.equalsExactly()) {
             return named.render("layout#value_differs");
         }
         // An array does not show a json value's spacing, or tell JSON's null from SQL's, so it cannot ask to change
         // them.
-        if (table.source() == TableSpec.Source.ARRAY) {
+        if (asElement) {
             return named.render("layout#element_differs");
         }
         return named.render(column.baseType().equals("jsonb") ? "layout#document_differs" : "layout#text_differs");
@@ -115,7 +156,7 @@ final class LayoutCode {
     private String load(String side, Mapping mapping) {
         // During a migration, no type can change.
         return scope.with("side", side)
-                .with("typesHold", blueprint.migration() == null ? scope.fill("${code}.types_hold()") : "true")
+                .with("typesHold", blueprint.next() == null ? scope.fill("${code}.types_hold()") : "true")
                 .with("loadOne", loadOne(mapping.query()))
                 .render("layout#load");
     }
@@ -176,12 +217,12 @@ final class LayoutCode {
     }
 
     private String sameWhenNormalized() {
-        Blueprint.Migration migration = blueprint.migration();
+        Layout next = blueprint.next();
+
         // The old layout's own rule still holds beside the new one: clients rely on what it accepts.
-        List<String> rules = Stream.of(
-                        blueprint.old().layout().normalize(),
-                        migration == null ? null : migration.next().layout().normalize())
+        List<String> rules = Stream.of(blueprint.old().layout().normalize(), next == null ? null : next.normalize())
                 .filter(Objects::nonNull)
+                .distinct()
                 .toList();
         return rules.isEmpty()
                 ? "false"

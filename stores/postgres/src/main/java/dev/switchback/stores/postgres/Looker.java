@@ -13,25 +13,16 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 
 /** Reads what a shard holds. */
 record Looker(Site site) {
-    private static final int COUNT_LIMIT = 10_000;
+
     private static final Duration SHORTEST_QUIET = Duration.ofSeconds(2);
     private static final Duration LONGEST_QUIET = Duration.ofHours(1);
 
     /** Every step starts from a look, the readmit after a failover too, and TCP may take hours to miss a dead host. */
     private static final Duration REPLY_LIMIT = Duration.ofSeconds(10);
-
-    private record Some(int count, List<String> keys, List<String> reasons) {
-        Optional<Blocker> blocker(String code, String what, String next) {
-            String number = count == 1 ? "1 record" : count + (count == COUNT_LIMIT ? " or more" : "") + " records";
-            return count == 0
-                    ? Optional.empty()
-                    : Optional.of(
-                            new Blocker(code, number + " " + what + ": " + String.join("; ", reasons), keys, next));
-        }
-    }
 
     private record Seen(
             Installed installed,
@@ -39,6 +30,7 @@ record Looker(Site site) {
             List<Route> routes,
             boolean open,
             boolean shapeChanged,
+            boolean outdated,
             boolean built,
             long round,
             long verifiedRound,
@@ -47,25 +39,23 @@ record Looker(Site site) {
             boolean copied,
             long copiedRecords,
             long verifiedRecords,
-            Some misfits,
-            Some differences,
+            Flagged misfits,
+            Flagged differences,
             long oldLayoutQuietMillis,
             long replicaLagMillis) {}
 
     Optional<Look> look(DatasetOrders orders) {
         Scope scope = site.names().scope();
         try (Session session = site.server().background()) {
-            session.awaitRepliesFor(REPLY_LIMIT);
-            if (!Installed.exists(session, site.names())) {
+            OptionalLong number = begin(session, site.names());
+            if (number.isEmpty()) {
                 return Optional.empty();
             }
-            Installed.requireKnownFormat(session, site.names());
-            long number = session.number(scope.with("looks", Sql.literal(scope.fill("${state}.looks")))
-                    .render("shard#begin_look"));
-            String look = scope.with("installed", scope.render("shard#installed"))
+            String look = Flagged.queries(scope, site.slicing(), site.names().state(), "true")
+                    .with("installed", scope.render("shard#installed"))
                     .with("routes", scope.render("shard#routes"))
-                    .with("keyNames", String.join(", ", Keys.parts(site.slicing())))
-                    .with("countLimit", COUNT_LIMIT)
+                    .with("replicaLag", scope.render("shard#replica_lag"))
+                    .with("outdated", scope.render("shard#outdated"))
                     .render("shard#look");
             Seen seen = session.records(look, Seen.class).getFirst();
             Installed installed = seen.installed();
@@ -78,12 +68,12 @@ record Looker(Site site) {
                             seen.built(),
                             seen.open(),
                             seen.verifiedRound(),
-                            faults(seen),
+                            Flagged.faults(seen.misfits(), seen.differences(), seen.shapeChanged(), seen.verdictVoid()),
                             seen.open() && migration != null
                                     ? contractBlockers(session, seen, migration.plan())
                                     : List.of());
             return Optional.of(new Look(
-                    number,
+                    number.getAsLong(),
                     new ShardFacts(
                             seen.boot(),
                             installed.admitted(),
@@ -92,7 +82,7 @@ record Looker(Site site) {
                             installed.layout(),
                             mirror,
                             null),
-                    seen.shapeChanged() && installed.expansion() == null,
+                    seen.outdated() && installed.expansion() == null && !installed.moving(),
                     installed.attached(),
                     seen.copied() ? seen.copiedRecords() : Math.max(seen.totalRecords(), seen.copiedRecords()),
                     seen.copiedRecords(),
@@ -101,38 +91,21 @@ record Looker(Site site) {
         }
     }
 
-    private static List<Blocker> faults(Seen seen) {
-        List<Blocker> faults = new ArrayList<>();
-        seen.misfits()
-                .blocker("misfits", "cannot be held exactly by the new layout", "correct each one, which clears it")
-                .ifPresent(faults::add);
-        seen.differences()
-                .blocker("differences", "did not match between the layouts", "run repair")
-                .ifPresent(faults::add);
-        if (seen.shapeChanged()) {
-            faults.add(Blocker.of(
-                    "schema_changed",
-                    "the columns of a migrating table have changed",
-                    "undo the change and run verify, or run rollback --all and start again"));
-        } else if (seen.verdictVoid()) {
-            faults.add(Blocker.of(
-                    "verdict_void",
-                    "one of our triggers was disabled or changed since verification began",
-                    "run verify"));
+    /** Notices a restart, and draws the look's number. Empty if the server holds nothing of ours. */
+    static OptionalLong begin(Session session, Names names) {
+        session.awaitRepliesFor(REPLY_LIMIT);
+        if (!Installed.exists(session, names)) {
+            return OptionalLong.empty();
         }
-        return faults;
+        Installed.requireKnownFormat(session, names);
+        return OptionalLong.of(session.number(names.scope()
+                .with("looks", Sql.literal(names.state() + ".looks"))
+                .render("shard#begin_look")));
     }
 
     private List<Blocker> contractBlockers(Session session, Seen seen, Plan plan) {
         Expansion expansion = Objects.requireNonNull(seen.installed().expansion());
-        List<Blocker> blockers = new ArrayList<>();
-        Doomed.dependents(session, site.names(), expansion.doomed()).ifPresent(blockers::add);
-        if (!expansion.strayChecks().isEmpty() && hasStrays(session, expansion)) {
-            blockers.add(Blocker.of(
-                    "dependents",
-                    "an old table has rows with a null record key, which are in no record",
-                    "move or delete them"));
-        }
+        List<Blocker> blockers = inTheWayOfDropping(session, site.names(), expansion.doomed(), expansion.strays());
         long quietSeconds =
                 Math.clamp(plan.reversibleFor().toSeconds(), SHORTEST_QUIET.toSeconds(), LONGEST_QUIET.toSeconds());
         if (seen.oldLayoutQuietMillis() < quietSeconds * 1000) {
@@ -144,8 +117,17 @@ record Looker(Site site) {
         return blockers;
     }
 
-    /** In a transaction for its lock timeout: a look that gave up would leave its server process waiting. */
-    private static boolean hasStrays(Session session, Expansion expansion) {
-        return session.begin("").isTrue("SELECT " + expansion.strays());
+    /** {@code strays} is a condition that finds rows which belong to no record. */
+    static List<Blocker> inTheWayOfDropping(Session session, Names names, List<Doomed> doomed, String strays) {
+        List<Blocker> blockers = new ArrayList<>();
+        Doomed.dependents(session, names, doomed).ifPresent(blockers::add);
+        // In a transaction for its lock timeout: a look that gave up would leave its server process waiting.
+        if (!strays.equals("false") && session.begin("").isTrue("SELECT " + strays)) {
+            blockers.add(Blocker.of(
+                    "dependents",
+                    "an old table has rows with a null record key, which are in no record",
+                    "move or delete them"));
+        }
+        return blockers;
     }
 }

@@ -16,15 +16,7 @@ record MirrorCode(Blueprint blueprint, LayoutCode layouts) {
 
     private String mirroring() {
         Scope scope = blueprint.scope();
-        return scope.with(
-                        "columnsInUse",
-                        Sql.join(
-                                "\nUNION ALL ",
-                                blueprint.tables(),
-                                table -> "SELECT num_nulls(ROW("
-                                        + Sql.columns(
-                                                "t.", Table.names(table.table().columns())) + ")) FROM " + table.name()
-                                        + " t"))
+        return scope.with("holdColumns", layouts.holdColumns())
                 .with("batchSize", BATCH_SIZE)
                 .with("batchesOfOld", batches(blueprint.old()))
                 .with(
@@ -60,18 +52,11 @@ record MirrorCode(Blueprint blueprint, LayoutCode layouts) {
     }
 
     private String backfill() {
-        Scope scope = blueprint.scope();
-        List<String> rootKey = blueprint.old().root().key();
-        return scope.with("rootKeyColumns", Sql.columns("t.", rootKey))
-                .with(
-                        "inserts",
-                        Sql.lines(
-                                blueprint.newTables(),
-                                table -> scope.with("table", table.name())
-                                        .with("names", Sql.columns("", table.storedNames()))
-                                        .with("wanted", layouts.wanted(table))
-                                        .render("backfill#insert")))
-                .render("backfill#functions");
+        return layouts.cutKeys() + "\n"
+                + blueprint
+                        .scope()
+                        .with("inserts", layouts.inserts(blueprint.newTables()))
+                        .render("backfill#functions");
     }
 
     private String verification() {
@@ -96,15 +81,10 @@ record MirrorCode(Blueprint blueprint, LayoutCode layouts) {
                                                 layouts.heldForKeys(child),
                                                 holdsJsonNull(child))))
                 .with("everyKey", Sql.join("\nUNION ", all, this::keysInRange))
+                .with("everyRow", layouts.everyRow())
                 .with(
-                        "everyRow",
-                        Sql.list(
-                                all,
-                                table -> "%s, (SELECT jsonb_agg(t.*) FROM %s t WHERE %s)"
-                                        .formatted(
-                                                Sql.literal(table.name()),
-                                                table.name(),
-                                                keys.matches("t.", table.key()))))
+                        "rangesJoinUp",
+                        new Scope().with("ranges", state + ".ranges").render("verify#ranges_join_up"))
                 .with("misfitsBetween", keys.between("t.*", state + ".misfits", keys.parts(), ""))
                 .with("differencesBetween", keys.between("t.ctid", state + ".differences", keys.parts(), ""))
                 .render("verify#functions");

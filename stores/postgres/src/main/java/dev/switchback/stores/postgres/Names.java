@@ -10,9 +10,25 @@ record Names(String dataset, String state, String code) {
     private static final int FENCE_LOCKS = 0x53574200;
     private static final int STRUCTURE_LOCKS = 0x53574201;
     private static final int HOLD_LOCKS = 0x53574202;
+    private static final int BUILD_LOCKS = 0x53574203;
+    private static final int FIRST_LINK_LOCK = 0x53580000;
 
     static Names of(String dataset) {
         return new Names(dataset, Sql.identifier("switchback_" + dataset), Sql.identifier("switchbackfn_" + dataset));
+    }
+
+    /** The schema of a move's tables. */
+    String move() {
+        return Sql.identifier("switchbackmv_" + dataset);
+    }
+
+    /** The schema of the function that wrapped SQL calls. */
+    String sql() {
+        return Sql.identifier("switchbacksql_" + dataset);
+    }
+
+    String dropSchemas() {
+        return "\nDROP SCHEMA IF EXISTS " + String.join(", ", code, sql(), move(), state) + " CASCADE;\n";
     }
 
     Scope scope() {
@@ -20,6 +36,14 @@ record Names(String dataset, String state, String code) {
         return new Scope()
                 .with("state", state)
                 .with("code", code)
+                .with("move", move())
+                .with("moveName", Sql.literal(move()))
+                .with("sql", sql())
+                .with("sqlName", Sql.literal(sql()))
+                .with("buildLock", BUILD_LOCKS + ", " + lock)
+                .with("linkLocks", ((long) lock << 32) + FIRST_LINK_LOCK)
+                .with("wrapped", Sql.literal("switchback.wrapped_" + lock))
+                .with("listedAt", Sql.literal("switchback.listed_at_" + lock))
                 .with("fenceLock", FENCE_LOCKS + ", " + lock)
                 .with("structureLock", STRUCTURE_LOCKS + ", " + lock)
                 .with("holdLock", HOLD_LOCKS + ", " + lock)

@@ -7,6 +7,7 @@ import dev.switchback.protocol.data.DataReply;
 import dev.switchback.protocol.data.ListRequest;
 import dev.switchback.protocol.data.Operation;
 import dev.switchback.protocol.data.RecordResult;
+import dev.switchback.stores.api.Answers;
 import dev.switchback.stores.api.Authority;
 import dev.switchback.stores.api.StoreException;
 import java.sql.ResultSet;
@@ -15,13 +16,17 @@ import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Calls the functions of routed.sql. */
 final class PostgresAuthority implements Authority {
     private static final int LIST_BYTES = 4 << 20;
+    private static final String MIRRORED = "MIRRORED";
+    private static final String UNSETTLED = "UNSETTLED";
 
     private final Site site;
     private final String read;
@@ -45,13 +50,17 @@ final class PostgresAuthority implements Authority {
             @Nullable String record,
             @Nullable List<String> key) {
         static Row read(ResultSet row) throws SQLException {
-            java.sql.Array key = row.getArray(6);
+
             return new Row(
                     row.getInt(1),
                     row.getString(2),
                     new Version(new Epoch(row.getLong(3)), row.getLong(4)),
                     row.getString(5),
-                    key == null ? null : List.of((String[]) key.getArray()));
+                    Parcels.texts(row, 6));
+        }
+
+        boolean isResult() {
+            return !outcome.equals(MIRRORED) && !outcome.equals(UNSETTLED);
         }
 
         RecordResult result() {
@@ -60,12 +69,12 @@ final class PostgresAuthority implements Authority {
     }
 
     @Override
-    public List<DataReply> read(List<Operation> gets) {
+    public Answers read(List<Operation> gets) {
         return separately(call(read, keyParts(gets), epochs(gets)));
     }
 
     @Override
-    public DataReply list(ListRequest request) {
+    public Answers list(ListRequest request) {
         String[] after =
                 request.after() == null ? new String[0] : request.after().toArray(String[]::new);
         long[] epochs = request.epochs().stream().mapToLong(Epoch::value).toArray();
@@ -73,12 +82,12 @@ final class PostgresAuthority implements Authority {
     }
 
     @Override
-    public List<DataReply> write(List<Operation> writes, Duration rowWait) {
+    public Answers write(List<Operation> writes, Duration rowWait) {
         return separately(callWrite(writes, false, rowWait));
     }
 
     @Override
-    public DataReply writeAtomically(List<Operation> writes, Duration rowWait) {
+    public Answers writeAtomically(List<Operation> writes, Duration rowWait) {
         return together(() -> callWrite(writes, true, rowWait));
     }
 
@@ -101,7 +110,7 @@ final class PostgresAuthority implements Authority {
         } catch (StoreException e) {
             // A call that waited while the functions were replaced fails, having done nothing. The next one finds the
             // new ones.
-            if (e.kind() == StoreException.Kind.FAILED || e.kind() == StoreException.Kind.NOT_READY) {
+            if (e.kind() == StoreException.Kind.FAILED || e.code().equals(Errors.CODE_REPLACED)) {
                 return callOnce(sql, parameters);
             }
             throw e;
@@ -116,29 +125,52 @@ final class PostgresAuthority implements Authority {
         }
     }
 
-    private List<DataReply> separately(List<Row> rows) {
+    private Answers separately(List<Row> rows) {
         DataReply stale = rows.stream().anyMatch(row -> row.outcome().equals("STALE")) ? stale() : null;
-        return rows.stream()
-                .map(row -> switch (row.outcome()) {
-                    case "STALE" -> Objects.requireNonNull(stale);
-                    case "NOT_FOUND", "PRECONDITION_FAILED" -> refusal(row.outcome(), "");
-                    default -> new DataReply.Served(List.of(row.result()));
-                })
-                .toList();
+        return new Answers(
+                rows.stream()
+                        .filter(Row::isResult)
+                        .map(row -> switch (row.outcome()) {
+                            case "STALE" -> Objects.requireNonNull(stale);
+                            case "NOT_FOUND", "PRECONDITION_FAILED" -> refusal(row.outcome(), "");
+                            default -> new DataReply.Served(List.of(row.result()));
+                        })
+                        .toList(),
+                mirrored(rows));
     }
 
-    private DataReply together(Supplier<List<Row>> call) {
+    private Answers together(Supplier<List<Row>> call) {
         try {
-            return new DataReply.Served(call.get().stream().map(Row::result).toList());
+            List<Row> rows = call.get();
+            return new Answers(
+                    List.of(new DataReply.Served(
+                            rows.stream().filter(Row::isResult).map(Row::result).toList())),
+                    mirrored(rows));
         } catch (StoreException e) {
             if (!e.code().equals(Errors.OPERATION_REFUSED)) {
                 throw e;
             }
-            String[] outcomeAndNumber = e.getMessage().split(" ", 2);
-            return outcomeAndNumber[0].equals("STALE")
-                    ? stale()
-                    : refusal(outcomeAndNumber[0], " (operation " + outcomeAndNumber[1] + "), so nothing was applied");
+            List<String> words = List.of(e.getMessage().split(" ", -1));
+            return new Answers(
+                    List.of(
+                            words.get(0).equals("STALE")
+                                    ? stale()
+                                    : refusal(
+                                            words.get(0), " (operation " + words.get(1) + "), so nothing was applied")),
+                    words.size() < 3 ? null : new Answers.Mirrored(Long.parseLong(words.get(2)), Set.of()));
         }
+    }
+
+    /** The row that says so has the number 0, and the mark in the place of a counter. */
+    private static Answers.@Nullable Mirrored mirrored(List<Row> rows) {
+        return rows.isEmpty() || !rows.getFirst().outcome().equals(MIRRORED)
+                ? null
+                : new Answers.Mirrored(
+                        rows.getFirst().version().counter(),
+                        rows.stream()
+                                .filter(row -> row.outcome().equals(UNSETTLED))
+                                .map(row -> row.number() - 1)
+                                .collect(Collectors.toSet()));
     }
 
     private static DataReply refusal(String outcome, String which) {

@@ -4,13 +4,20 @@ import dev.switchback.protocol.ProblemException;
 import dev.switchback.protocol.operator.PlanPreview;
 import dev.switchback.protocol.orders.DatasetOrders;
 import dev.switchback.protocol.orders.Inspection;
+import dev.switchback.protocol.orders.Leftovers;
+import dev.switchback.protocol.orders.MoveOrders;
 import dev.switchback.protocol.spec.Plan;
 import dev.switchback.protocol.spec.Slicing;
 import dev.switchback.protocol.spec.StoreSpec;
+import dev.switchback.stores.api.Remnant;
 import dev.switchback.stores.api.Shard;
+import dev.switchback.stores.api.Side;
 import dev.switchback.stores.api.StoreDriver;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 
 /** The entry to PostgreSQL stores. It keeps the connections to each server for all the datasets on it. */
@@ -81,6 +88,25 @@ public final class PostgresDriver implements StoreDriver {
     public Shard open(DatasetOrders dataset, int shard) {
         return new PostgresShard(
                 new Site(server(dataset.store(), shard), Names.of(dataset.name()), dataset.slicing(), shard));
+    }
+
+    @Override
+    public Side openSide(DatasetOrders dataset, int link, boolean old) {
+        Move move = Move.of(dataset, link, old);
+        MoveOrders orders = Objects.requireNonNull(
+                Objects.requireNonNull(dataset.migration()).move());
+        Server server = server(old ? dataset.store() : orders.store(), move.shard());
+        Slicing own = old ? dataset.slicing().towards(null) : move.design().slicing();
+        return new PostgresSide(new Site(server, Names.of(dataset.name()), own, move.shard()), move, link);
+    }
+
+    @Override
+    public Remnant openRemnant(DatasetOrders dataset, int shard) {
+        Leftovers leftovers = Objects.requireNonNull(dataset.leftovers());
+        return new PostgresRemnant(
+                new Site(server(leftovers.store(), shard), Names.of(dataset.name()), dataset.slicing(), shard),
+                moving -> moving.isOld() == leftovers.contracted()
+                        && moving.layout().value() <= leftovers.move().value());
     }
 
     private Server server(StoreSpec store, int shard) {

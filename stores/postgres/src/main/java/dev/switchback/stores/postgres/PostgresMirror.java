@@ -94,8 +94,7 @@ final class PostgresMirror implements Mirror {
     public void beginRound(DatasetOrders orders, LockAttempt attempt) {
         MigrationOrders migration = Objects.requireNonNull(orders.migration());
         // Writes that slip past a disabled trigger would undo the round's work behind it.
-        if (call("SELECT triggers <> (SELECT count(*) FROM ${code}.triggers WHERE armed) AND shape = ${code}.shape() FROM ${state}.state")
-                .equals("t")) {
+        if (call(scope.render("shard#disarmed")).equals("t")) {
             armTriggers(site.installed().orElseThrow(), orders, attempt, "");
         }
         call(

@@ -46,8 +46,9 @@ record PostgresShard(Site site) implements Shard {
     public void cancel(Holder holder) {
         try (Session session = site.server().background()) {
             session.texts(
-                    "SELECT pg_terminate_backend(pid) FROM pg_locks WHERE locktype = 'virtualxid' AND granted AND virtualxid = ?",
-                    holder.transaction());
+                    "SELECT pg_terminate_backend(pid) FROM pg_locks WHERE locktype = 'virtualxid' AND granted AND virtualxid = ? AND pid = ?",
+                    holder.transaction(),
+                    holder.pid());
         }
     }
 

@@ -13,6 +13,7 @@ record RoutedCode(Blueprint blueprint, LayoutCode layouts) {
         List<String> keyFields = blueprint.keys().slicing().keyColumns();
         Scope scope = blueprint.scope().with("loadOld", layouts.loadOne(old.query()));
         Blueprint.Migration migration = blueprint.migration();
+        boolean moving = blueprint.move() != null;
         return scope.with("fieldNames", Sql.textArray(Table.names(old.fields())))
                 .with(
                         "keyAsJson",
@@ -22,7 +23,17 @@ record RoutedCode(Blueprint blueprint, LayoutCode layouts) {
                 .with("keptChecks", old.adopted() ? arraysKept(keyFields) : mappedKept())
                 .with(
                         "mirrorForward",
-                        migration == null ? "" : scope.fill("_ignored := ${code}.mirror_forward(_keys, _records);"))
+                        moving
+                                ? scope.fill("_ignored := ${code}.post(_keys, _atomic);")
+                                : migration == null
+                                        ? ""
+                                        : scope.fill("_ignored := ${code}.mirror_forward(_keys, _records);"))
+                .with(
+                        "epochOfK",
+                        moving ? scope.render("move_outbox#epoch_of_key") : scope.fill("_fences[${sliceOfK} + 1]"))
+                .with("beforeWrite", moving ? scope.render("move_outbox#before_write") : "")
+                .with("afterRead", moving ? scope.render("move_outbox#after_read") : "")
+                .with("beforeList", scope.render(moving ? "move_outbox#before_list" : "routed#before_list"))
                 .with(
                         "loadAuthority",
                         migration == null

@@ -33,6 +33,14 @@ record Site(Server server, Names names, Slicing slicing, int index) {
                 .render("shard#lock_tables");
     }
 
+    /** A way out must work even after someone has dropped one of the tables. */
+    String lockExisting(Session session, List<String> tables, LockMode mode, LockAttempt attempt) {
+        List<String> existing = tables.stream()
+                .filter(table -> session.isTrue("SELECT to_regclass(?) IS NOT NULL", table))
+                .toList();
+        return existing.isEmpty() ? "" : lock(existing, mode, attempt);
+    }
+
     /** Runs a step, and names the transactions in its way if it gives up on a lock. */
     void step(List<String> tables, LockMode mode, Consumer<Session> work) {
         try (Session session = server.background()) {

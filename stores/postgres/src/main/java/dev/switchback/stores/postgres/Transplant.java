@@ -54,8 +54,8 @@ record Transplant(
      */
     record Sequence(String name, long floor) {}
 
-    static Transplant of(MoveDesign design) {
-        int format = Json.MAPPER.readTree(design.structures()).path("format").asInt(0);
+    static Transplant of(String structures) {
+        int format = Json.MAPPER.readTree(structures).path("format").asInt(0);
         if (format != FORMAT) {
             throw new StoreException(
                     StoreException.Kind.FAILED,
@@ -63,6 +63,6 @@ record Transplant(
                     "the move's design has format " + format + ", and this release knows only " + FORMAT,
                     null);
         }
-        return Json.read(design.structures(), Transplant.class);
+        return Json.read(structures, Transplant.class);
     }
 }

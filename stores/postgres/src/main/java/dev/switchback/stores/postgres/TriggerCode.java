@@ -27,13 +27,22 @@ final class TriggerCode {
         List<String> parts = new ArrayList<>();
         for (MappedTable table : blueprint.old().tables()) {
             parts.add(written(
-                    table, migration == null ? scope.render("triggers#only_layout_written") : oldTableWritten(table)));
+                    table,
+                    migration != null
+                            ? oldTableWritten(table)
+                            : scope.render(
+                                    blueprint.move() == null
+                                            ? "triggers#only_layout_written"
+                                            : "move_outbox#written")));
             if (!referencedColumns(table).isEmpty()) {
                 parts.add(scopeOf(table)
                         .with("key", blueprint.keys().of("OLD.", table.key()))
                         .with("isRoot", table.equals(blueprint.old().root()))
                         .render("triggers#release"));
             }
+        }
+        if (blueprint.next() != null) {
+            parts.add(scope.render("triggers#refuse_truncate"));
         }
         if (migration != null) {
             parts.add(scope.render("triggers#guards"));
@@ -55,8 +64,10 @@ final class TriggerCode {
         List<String> all = new ArrayList<>();
         for (MappedTable table : blueprint.old().tables()) {
             all.add(afterWrites(table));
-            if (migration != null) {
+            if (blueprint.next() != null) {
                 all.add(noTruncate(table));
+            }
+            if (migration != null) {
                 all.add(trigger(
                         table,
                         "switchback_statement",

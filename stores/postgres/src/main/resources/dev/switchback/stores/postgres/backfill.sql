@@ -11,9 +11,6 @@ END $switchback$;
 CREATE FUNCTION ${code}.divide() RETURNS void LANGUAGE plpgsql ${pinned} AS $switchback$
 #variable_conflict use_column
 DECLARE
-  _percent float8 := least(100, 100.0 * 256 * 8192 / greatest(pg_relation_size(${rootName}), 1));
-  _sample ${code}.key[];
-  _last ${code}.key;
   _bounds ${code}.key[];
   _records bigint;
 BEGIN
@@ -24,14 +21,7 @@ BEGIN
   IF EXISTS (SELECT FROM ${state}.ranges) THEN
     RETURN;
   END IF;
-  _sample := ARRAY(SELECT ${rootKey} FROM ${root} t TABLESAMPLE SYSTEM (_percent) ORDER BY ${rootKeyColumns});
-  _records := cardinality(_sample) * 100 / _percent;
-  _last := (SELECT ${rootKey} FROM ${root} t ORDER BY ${rootKeyDescending} LIMIT 1);
-  _bounds := ARRAY(
-    SELECT DISTINCT bound FROM (
-      SELECT _sample[cardinality(_sample) * i / parts] FROM least(64, _records / 1000) parts, generate_series(1, parts - 1) i
-      UNION ALL SELECT _last) b(bound)
-    WHERE (bound).k1 IS NOT NULL ORDER BY 1);
+  SELECT * INTO _records, _bounds FROM ${code}.cut_keys();
   -- Whatever lies past the last key was written since mirroring began, so that range needs no copy.
   INSERT INTO ${state}.ranges (id, after, upto, copied)
   SELECT i, ${code}.parts_of(_bounds[i - 1]), ${code}.parts_of(_bounds[i]), i > cardinality(_bounds)
@@ -112,3 +102,22 @@ SELECT ${code}.refit(keys), cardinality(keys)
 FROM (SELECT ARRAY(SELECT DISTINCT ${key} FROM ${table} t
                    WHERE (${columns}) IS NOT NULL AND NOT EXISTS (SELECT FROM ${parent} p WHERE (${parentColumns}) = (${columns}))
                    LIMIT 200) AS keys) violators
+
+-- name: cut_keys
+-- An estimate of the number of records, and keys that cut them into even ranges. The last bound is the last key.
+CREATE FUNCTION ${code}.cut_keys(OUT _records bigint, OUT _bounds ${code}.key[]) LANGUAGE plpgsql STABLE AS $switchback$
+#variable_conflict use_column
+DECLARE
+  _percent float8 := least(100, 100.0 * 256 * 8192 / greatest(pg_relation_size(${rootName}), 1));
+  _sample ${code}.key[];
+  _last ${code}.key;
+BEGIN
+  _sample := ARRAY(SELECT ${rootKey} FROM ${root} t TABLESAMPLE SYSTEM (_percent) ORDER BY ${rootKeyColumns});
+  _records := cardinality(_sample) * 100 / _percent;
+  _last := (SELECT ${rootKey} FROM ${root} t ORDER BY ${rootKeyDescending} LIMIT 1);
+  _bounds := ARRAY(
+    SELECT DISTINCT bound FROM (
+      SELECT _sample[cardinality(_sample) * i / parts] FROM least(64, _records / 1000) parts, generate_series(1, parts - 1) i
+      UNION ALL SELECT _last) b(bound)
+    WHERE (bound).k1 IS NOT NULL ORDER BY 1);
+END $switchback$;

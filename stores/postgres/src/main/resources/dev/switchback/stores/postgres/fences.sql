@@ -1,5 +1,6 @@
 -- The fence. Every write holds the dataset's advisory lock shared while it reads its fence, and until it commits.
 
+-- name: shared
 CREATE FUNCTION ${code}.shape() RETURNS text LANGUAGE sql STABLE AS $switchback$
   SELECT md5(string_agg(concat_ws(' ', t.name, a.attname, format_type(a.atttypid, a.atttypmod), a.attgenerated),
                         ',' ORDER BY t.n, a.attnum))
@@ -17,6 +18,26 @@ CREATE FUNCTION ${code}.fingerprint() RETURNS text LANGUAGE sql STABLE AS $switc
   SELECT md5(concat(${code}.shape(), string_agg(concat_ws(' ', oid, changed_by, armed), ',' ORDER BY oid)))
   FROM ${code}.triggers
 $switchback$;
+
+-- The one function that applications call, so it has a schema that lasts and that any role may use.
+CREATE SCHEMA IF NOT EXISTS ${sql};
+GRANT USAGE ON SCHEMA ${sql} TO PUBLIC;
+CREATE OR REPLACE FUNCTION ${sql}.begin(placement text) RETURNS text LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $switchback$
+BEGIN
+  RETURN ${code}.begin_sql(placement);
+END $switchback$;
+GRANT EXECUTE ON FUNCTION ${sql}.begin TO PUBLIC;
+
+-- name: in_one_database
+-- There is nothing to settle, and the lock keeps a move from attaching its mirror until the transaction ends.
+CREATE FUNCTION ${code}.begin_sql(_placement text) RETURNS text LANGUAGE plpgsql AS $switchback$
+BEGIN
+  PERFORM pg_advisory_xact_lock_shared(${fenceLock});
+  IF (SELECT generation FROM ${state}.state) IS DISTINCT FROM ${generation} THEN
+    RAISE SQLSTATE 'SB421' USING MESSAGE = 'switchback: the layouts have just changed', HINT = 'Retry the transaction.';
+  END IF;
+  RETURN NULL;
+END $switchback$;
 
 CREATE FUNCTION ${code}.verdict_stands() RETURNS boolean LANGUAGE sql STABLE AS $switchback$
   SELECT EXISTS (SELECT FROM ${state}.mirror WHERE built AND verdict_fingerprint = ${code}.fingerprint())
@@ -80,6 +101,9 @@ BEGIN
   FROM ${state}.boot, ${state}.state
   WHERE admitted AND started_at = pg_postmaster_start_time() AND generation = ${generation};
   IF NOT FOUND THEN
+    IF (SELECT generation FROM ${state}.state) <> ${generation} THEN
+      RAISE SQLSTATE 'SB410' USING MESSAGE = 'the functions have just been replaced';
+    END IF;
     RAISE SQLSTATE 'SB503' USING MESSAGE = 'the shard has restarted, and waits for the controllers to readmit it';
   END IF;
   RETURN _epochs;

@@ -127,3 +127,14 @@ UNION ALL (SELECT ${select} FROM ${table} t WHERE _after.k1 IS NULL AND _upto.k1
 (WITH record AS (SELECT (${record}).*) SELECT ROW(q.*)::text FROM (
 ${normalize}
 ) q)
+
+-- name: hold_columns
+-- The server refuses to drop or retype a column that a view names. Either would make the mirror fail writes, or cut values.
+CREATE VIEW ${code}.migration_in_progress AS
+${columnsInUse};
+
+-- name: reason_of_error
+-- The server names constraints in class 23, and quotes values elsewhere.
+CASE WHEN SQLSTATE LIKE '23%' THEN SQLERRM
+     WHEN SQLSTATE LIKE 'P0%' THEN 'a function of the mapping raised an error'
+     ELSE regexp_replace(SQLERRM, '".*"', '"..."') END

@@ -1,9 +1,7 @@
 -- Keeping two layouts of one database equal, in the writer's own transaction. The caller holds the version rows.
 
 -- name: functions
--- The server refuses to drop or retype a column that a view names. Either would make the mirror fail writes, or cut values.
-CREATE VIEW ${code}.migration_in_progress AS
-${columnsInUse};
+${holdColumns}
 
 CREATE TYPE ${code}.drift AS (key ${code}.key, kind text);
 
@@ -53,11 +51,7 @@ EXCEPTION WHEN ${dataErrors} THEN
     PERFORM ${code}.store_new(_keys, '{}');
     INSERT INTO ${state}.misfits
     SELECT k.*, ${code}.label_of(_keys[1]),
-           -- The server names constraints in class 23, and quotes values elsewhere.
-           CASE WHEN SQLSTATE LIKE '23%' THEN SQLERRM
-                WHEN SQLSTATE LIKE 'P0%' THEN 'a function of the mapping raised an error'
-                ELSE regexp_replace(SQLERRM, '".*"', '"..."') END,
-           SQLERRM, to_json(_records[1])
+           ${reasonOfError}, SQLERRM, to_json(_records[1])
     FROM unnest(_keys) k
     ON CONFLICT (${keyNames}) DO UPDATE SET reason = excluded.reason, detail = excluded.detail, record = excluded.record;
   END IF;

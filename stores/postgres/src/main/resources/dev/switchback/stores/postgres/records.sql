@@ -32,7 +32,7 @@ END $switchback$;
 CREATE FUNCTION ${code}.bump(_keys ${code}.key[], _step integer) RETURNS void LANGUAGE plpgsql AS $switchback$
 BEGIN
   INSERT INTO ${state}.versions AS v
-  SELECT k.*, _step * (SELECT epoch FROM ${state}.fences WHERE slice = ${sliceOfK}), _step, ${mirror} FROM unnest(_keys) k
+  SELECT k.*, _step * (SELECT epoch FROM ${fences} WHERE slice = ${sliceOfK}), _step, ${mirror} FROM unnest(_keys) k
   ON CONFLICT (${keyNames}) DO UPDATE
   SET epoch = greatest(v.epoch, excluded.epoch), counter = v.counter + _step, mirrored = excluded.mirrored;
 END $switchback$;

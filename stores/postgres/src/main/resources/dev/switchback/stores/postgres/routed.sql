@@ -79,14 +79,16 @@ DECLARE
   _given ${code}.record[];
   _records ${code}.record[];
   _bumped bigint;
+  _mark bigint;
   _ignored text;
 BEGIN
   _ignored := pg_advisory_xact_lock_shared(${structureLock});
   _ignored := pg_advisory_xact_lock_shared(${fenceLock});
   _fences := ${code}.epochs();
   _ignored := set_config('lock_timeout', _row_wait_ms::text, true);
+${beforeWrite}
 
-  SELECT array_agg(ROW(${keyOfK}, n, round, kind, epoch, epoch <> _fences[${sliceOfK} + 1], body::jsonb,
+  SELECT array_agg(ROW(${keyOfK}, n, round, kind, epoch, k.epoch IS DISTINCT FROM ${epochOfK}, body::jsonb,
                        string_to_array(if_match, ','), string_to_array(if_none_match, ','))::${code}.operation), max(round)
   INTO _operations, _rounds
   FROM (SELECT *, row_number() OVER (PARTITION BY ${keyNames} ORDER BY n) AS round
@@ -120,7 +122,7 @@ BEGIN
 
     IF _refused IS NOT NULL THEN
       IF _atomic THEN
-        RAISE SQLSTATE 'SB412' USING MESSAGE = (_refused[1]).outcome, DETAIL = (_refused[1]).n;
+        RAISE SQLSTATE 'SB412' USING MESSAGE = (_refused[1]).outcome, DETAIL = concat_ws(' ', (_refused[1]).n, _mark);
       END IF;
       RETURN QUERY SELECT * FROM unnest(_refused);
     END IF;
@@ -162,10 +164,11 @@ BEGIN
   RETURN QUERY
     SELECT n::integer, CASE WHEN stale THEN 'STALE' WHEN record IS NULL THEN 'NOT_FOUND' ELSE 'FOUND' END,
            coalesce(epoch, 0), coalesce(counter, 0), record, NULL::text[]
-    FROM (SELECT k.n, k.asked <> _fences[${sliceOfK} + 1] AS stale, v.epoch, v.counter, to_json(${loadAuthority})::text AS record
+    FROM (SELECT k.n, k.asked IS DISTINCT FROM ${epochOfK} AS stale, v.epoch, v.counter, to_json(${loadAuthority})::text AS record
           FROM unnest(_keys, _epochs) WITH ORDINALITY k(${keyNames}, asked, n)
           LEFT JOIN LATERAL (SELECT epoch, counter FROM ${state}.versions t WHERE ${versionMatches} OFFSET 0) v ON true
           OFFSET 0) found;
+${afterRead}
 END $switchback$;
 
 CREATE FUNCTION ${code}.list(_after text[], _limit integer, _epochs bigint[], _max_bytes integer)
@@ -176,9 +179,7 @@ DECLARE
   _result ${code}.result;
 BEGIN
   PERFORM pg_advisory_xact_lock_shared(${structureLock});
-  IF _epochs <> ${code}.epochs() THEN
-    RAISE SQLSTATE 'SB412' USING MESSAGE = 'STALE', DETAIL = 1;
-  END IF;
+${beforeList}
   FOREACH _key IN ARRAY ${code}.keys_between((${code}.keys_of(_after))[1], NULL, _limit) LOOP
     SELECT 1, 'FOUND', coalesce(v.epoch, 0), coalesce(v.counter, 0), to_json(${loadAuthority})::text, ${code}.parts_of(_key)
     INTO _result
@@ -215,3 +216,8 @@ END $switchback$;
 
 -- name: load_authority
 CASE WHEN (SELECT authority FROM ${state}.fences WHERE slice = ${sliceOfK}) = ${mirror} THEN ${loadNew} ELSE ${loadOld} END
+
+-- name: before_list
+  IF _epochs <> ${code}.epochs() THEN
+    RAISE SQLSTATE 'SB412' USING MESSAGE = 'STALE', DETAIL = 1;
+  END IF;

@@ -9,7 +9,8 @@ SELECT nextval(${looks})
 
 -- name: installed
 SELECT s.format, s.epoch, s.layout, s.generation, s.tables, s.fields, s.expansion, m.layout AS mirror, coalesce(m.attached, false) AS attached,
-       (SELECT admitted FROM ${state}.boot WHERE started_at = pg_postmaster_start_time()) IS TRUE AS admitted
+       (SELECT admitted FROM ${state}.boot WHERE started_at = pg_postmaster_start_time()) IS TRUE AS admitted,
+       to_regnamespace(${moveName}) IS NOT NULL AS moving
 FROM ${state}.state s LEFT JOIN ${state}.mirror m ON true
 
 -- name: routes
@@ -20,20 +21,28 @@ SELECT (SELECT to_json(i) FROM (${installed}) i) AS installed,
        b.token AS boot,
        (SELECT json_agg(r) FROM (${routes}) r) AS routes,
        (SELECT bool_or(open) FROM ${state}.fences) AS open,
-       s.shape IS DISTINCT FROM ${code}.shape() AS shape_changed,
+       s.shape IS DISTINCT FROM ${code}.shape() AS shape_changed, ${outdated} AS outdated,
        m.built, m.round, m.verified_round, m.total_records,
        m.verdict_fingerprint <> ${code}.fingerprint() AS verdict_void,
        r.copied, r.copied_records, r.verified_records,
-       (SELECT json_build_object('count', count(*), 'keys', coalesce((array_agg(label ORDER BY ${keyNames}))[:20], '{}'), 'reasons', coalesce((array_agg(DISTINCT reason))[:3], '{}'))
-        FROM (SELECT ${keyNames}, label, reason FROM ${state}.misfits ORDER BY ${keyNames} LIMIT ${countLimit}) some_misfits) AS misfits,
-       (SELECT json_build_object('count', count(*), 'keys', coalesce((array_agg(label ORDER BY ${keyNames}))[:20], '{}'), 'reasons', coalesce((array_agg(DISTINCT kind))[:4], '{}'))
-        FROM (SELECT ${keyNames}, label, kind FROM ${state}.differences ORDER BY ${keyNames} LIMIT ${countLimit}) some_differences) AS differences,
+       ${misfits} AS misfits, ${differences} AS differences,
        (extract(epoch FROM clock_timestamp()) * 1000)::bigint - (SELECT last_value FROM ${state}.old_layout_written_at) AS old_layout_quiet_millis,
-       (SELECT (extract(epoch FROM max(replay_lag)) * 1000)::bigint FROM pg_stat_replication) AS replica_lag_millis
+       ${replicaLag} AS replica_lag_millis
 FROM ${state}.state s
 JOIN ${state}.boot b ON b.started_at = pg_postmaster_start_time()
 LEFT JOIN ${state}.mirror m ON true,
 (SELECT bool_and(copied) AS copied, sum(copied_records) AS copied_records, sum(verified_records) AS verified_records FROM ${state}.ranges) r
+
+-- name: flagged
+(SELECT json_build_object('count', count(*), 'keys', coalesce((array_agg(label ORDER BY ${keyNames}))[:20], '{}'), 'reasons', coalesce((array_agg(DISTINCT reason))[:4], '{}'))
+ FROM (SELECT ${keyNames}, label, ${reason} AS reason FROM ${rows} ORDER BY ${keyNames} LIMIT ${countLimit}) some_rows)
+
+-- name: replica_lag
+(SELECT (extract(epoch FROM max(replay_lag)) * 1000)::bigint FROM pg_stat_replication)
+
+-- name: outdated
+-- The tables have been altered, or the functions are from a release that had no entry for wrapped SQL.
+(SELECT shape IS DISTINCT FROM ${code}.shape() OR to_regnamespace(${sqlName}) IS NULL FROM ${state}.state)
 
 -- name: lock_tables
 -- The weak lock first: it holds up no reader or writer, and waiting a second for it makes autovacuum give way.
@@ -108,3 +117,6 @@ BEGIN
     'reasons', ARRAY(SELECT DISTINCT reason FROM ${state}.misfits LIMIT 3),
     'unstable', ARRAY(SELECT ${code}.label_of(key) FROM (SELECT unnest(_keys) AS key) k WHERE ${code}.diagnose(key) IS NOT NULL));
 END $switchback$;
+
+-- name: disarmed
+SELECT triggers <> (SELECT count(*) FROM ${code}.triggers WHERE armed) AND shape = ${code}.shape() FROM ${state}.state

@@ -98,6 +98,13 @@ BEGIN
     HINT = 'Write the old tables until then.';
 END $switchback$;
 
+-- name: refuse_truncate
+CREATE FUNCTION ${code}.refuse_truncate() RETURNS trigger LANGUAGE plpgsql AS $switchback$
+BEGIN
+  RAISE feature_not_supported USING MESSAGE = format('switchback: %I cannot be truncated during a migration', TG_TABLE_NAME),
+    HINT = 'Use DELETE.';
+END $switchback$;
+
 -- name: guards
 CREATE FUNCTION ${code}.refuse_closed(_table text) RETURNS void LANGUAGE plpgsql AS $switchback$
 BEGIN
@@ -131,12 +138,6 @@ END $switchback$;
 CREATE FUNCTION ${code}.closed() RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER ${pinned} AS $switchback$
 BEGIN
   PERFORM ${code}.refuse_closed(TG_TABLE_NAME);
-END $switchback$;
-
-CREATE FUNCTION ${code}.refuse_truncate() RETURNS trigger LANGUAGE plpgsql AS $switchback$
-BEGIN
-  RAISE feature_not_supported USING MESSAGE = format('switchback: %I cannot be truncated during a migration', TG_TABLE_NAME),
-    HINT = 'Use DELETE.';
 END $switchback$;
 
 CREATE FUNCTION ${code}.before_old_table() RETURNS trigger LANGUAGE plpgsql AS $switchback$

@@ -151,7 +151,9 @@ BEGIN
   PERFORM FROM ${state}.mirror WHERE layout = ${mirror} FOR UPDATE;
   UPDATE ${state}.mirror SET verified_round = round, verdict_fingerprint = round_fingerprint
   WHERE layout = ${mirror} AND verified_round < round
-    AND (SELECT bool_and(verified AND verified_to IS NOT DISTINCT FROM upto AND after IS NOT DISTINCT FROM previous)
-                AND count(*) FILTER (WHERE upto IS NULL) = 1
-         FROM (SELECT *, lag(upto) OVER (ORDER BY id) AS previous FROM ${state}.ranges) r);
+    AND (${rangesJoinUp});
 END $switchback$;
+
+-- name: ranges_join_up
+SELECT bool_and(verified AND verified_to IS NOT DISTINCT FROM upto AND after IS NOT DISTINCT FROM previous) AND count(*) FILTER (WHERE upto IS NULL) = 1
+FROM (SELECT *, lag(upto) OVER (ORDER BY id) AS previous FROM ${ranges}) r

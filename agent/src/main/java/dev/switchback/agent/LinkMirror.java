@@ -1,0 +1,111 @@
+package dev.switchback.agent;
+
+import dev.switchback.protocol.orders.DatasetOrders;
+import dev.switchback.protocol.orders.MigrationOrders;
+import dev.switchback.stores.api.LockAttempt;
+import dev.switchback.stores.api.Mirror;
+import dev.switchback.stores.api.Ranges;
+import dev.switchback.stores.api.Standing;
+import dev.switchback.stores.api.StoreException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
+
+/** Takes a link's new store from empty to verified. */
+final class LinkMirror implements Mirror {
+
+    private static final int LARGEST_CATCHING_UP = 20_000;
+    private static final Duration BUILD_POLL = Duration.ofMillis(20);
+
+    private final Ends ends;
+    private final Ranges old;
+    private final Ranges next;
+    private final RangeClaims copying;
+    private final RangeClaims verifying;
+    private volatile MigrationOrders.@Nullable RepairSource repair;
+    private volatile long round;
+
+    LinkMirror(Ends ends) {
+        this.ends = ends;
+        this.old = ends.old().ranges();
+        this.next = ends.next().ranges();
+        this.copying = new RangeClaims(() -> next.unfinished(Ranges.Pass.COPY));
+        this.verifying = new RangeClaims(() -> next.unfinished(Ranges.Pass.VERIFY));
+    }
+
+    /** The last key is read after the mirror was seen attached, so every later one passes through the outbox. */
+    @Override
+    public void divide() {
+        copying.forget();
+        Standing ofNew = ends.next().fences().read().orElse(null);
+        Standing ofOld = ends.old().fences().read().orElse(null);
+        if (ofNew == null
+                || ofOld == null
+                || !ofNew.valid()
+                || !ofOld.valid()
+                || ofOld.alone()
+                || ofOld.reconciling()) {
+            throw new StoreException(
+                    StoreException.Kind.NOT_READY, "shard_not_ready", "the mirror is not attached", null);
+        }
+        next.divide(ofNew.readmit(), old.survey());
+    }
+
+    @Override
+    public int copy(int size) {
+        return copying.run(range -> {
+            Ranges.Chunk chunk = old.copyOut(range, size);
+            int records = chunk.parcel().size();
+            return next.copyIn(range, chunk)
+                    ? new RangeClaims.Step(records, range.after(chunk.ends(), records))
+                    : RangeClaims.Step.OVERTAKEN;
+        });
+    }
+
+    /** The new store has had its triggers and constraints from the start. */
+    @Override
+    public void attach(DatasetOrders orders, LockAttempt attempt) {}
+
+    @Override
+    public void build() {
+        if (!ends.next().side().build()) {
+            LockSupport.parkNanos(BUILD_POLL.toNanos());
+        }
+    }
+
+    @Override
+    public void beginRound(DatasetOrders orders, LockAttempt attempt) {
+        MigrationOrders migration = Objects.requireNonNull(orders.migration());
+        ends.next().side().armTriggers(orders, attempt);
+        next.beginRound(migration.verifyRound(), ends.old().side().armTriggers(orders, attempt));
+        repair = migration.repair();
+        round = migration.verifyRound();
+        verifying.forget();
+    }
+
+    @Override
+    public int verify(int size) {
+        return verifying.run(range -> {
+            // Inserts keep extending the last range. Its chunks grow, so that verification overtakes them.
+            int wanted = range.upto() != null
+                    ? size
+                    : Math.clamp(size + range.done() / 2, size, Math.max(size, LARGEST_CATCHING_UP));
+            Ranges.Digest chunk = old.digest(range.from(), range.upto(), wanted);
+            Long mirrored = next.digest(range.from(), chunk.ends(), 0).value();
+            Map<List<String>, String> differences = mirrored != null && mirrored.equals(chunk.value())
+                    ? Map.of()
+                    : new Drill(ends, range.round() == round ? repair : null).differences(range.from(), chunk.ends());
+            return next.noteVerified(range, chunk, differences)
+                    ? new RangeClaims.Step(chunk.size(), range.after(chunk.ends(), chunk.size()))
+                    : RangeClaims.Step.OVERTAKEN;
+        });
+    }
+
+    @Override
+    public void finishRound() {
+        next.finishRound();
+    }
+}

@@ -1,0 +1,257 @@
+package dev.switchback.agent;
+
+import dev.switchback.protocol.Blocker;
+import dev.switchback.protocol.Epoch;
+import dev.switchback.protocol.orders.AgentReport;
+import dev.switchback.protocol.orders.DatasetOrders;
+import dev.switchback.protocol.orders.MigrationOrders;
+import dev.switchback.protocol.orders.MirrorFacts;
+import dev.switchback.protocol.orders.MoveFacts;
+import dev.switchback.protocol.orders.ShardFacts;
+import dev.switchback.protocol.orders.ShardOrders;
+import dev.switchback.stores.api.Holder;
+import dev.switchback.stores.api.LockAttempt;
+import dev.switchback.stores.api.Look;
+import dev.switchback.stores.api.Mirror;
+import dev.switchback.stores.api.SideLook;
+import dev.switchback.stores.api.Standing;
+import dev.switchback.stores.api.StoreException;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.ExecutionException;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** A link of a move, which looks to its worker like one shard that holds both layouts. */
+final class LinkWork implements Workplace {
+
+    static final String MIRROR_UNAVAILABLE = "mirror_unavailable";
+
+    /** How long an unwrapped SQL write may wait for the courier. */
+    private static final Duration TEND_INTERVAL = Duration.ofMillis(25);
+
+    private static final int ENTRIES_BETWEEN_COMPACTIONS = 4_000;
+
+    private final String name;
+    private final Ends ends;
+    private final LinkMirror mirror;
+    private final boolean detached;
+
+    LinkWork(DatasetOrders orders, Ends ends) {
+        this.name = orders.name() + "@" + ends.old().name() + "→" + ends.next().name();
+        this.ends = ends;
+        this.mirror = new LinkMirror(ends);
+        this.detached = stage(orders) == MigrationOrders.Stage.DETACHED;
+    }
+
+    static MigrationOrders.Stage stage(DatasetOrders orders) {
+        return Objects.requireNonNull(orders.migration()).stage();
+    }
+
+    @Override
+    public String name() {
+        return name;
+    }
+
+    @Override
+    public Sighting look(DatasetOrders orders) {
+        ShardOrders own = orders.shards().get(ends.link());
+        if (stage(orders) == MigrationOrders.Stage.CONTRACTING) {
+            SideLook next = ends.next().side().look(orders, "").orElse(null);
+            Standing standing = next == null ? null : next.standing();
+            if (next != null && standing != null && standing.valid() && standing.alone()) {
+                return new Sighting(
+                        own.epoch(),
+                        Optional.of(alone(next, ShardFacts.bootOfLink("", next.boot()), true, null, standing)),
+                        false,
+                        null,
+                        null);
+            }
+        }
+        SideLook old = ends.old().side().look(orders, "").orElse(null);
+        if (old == null) {
+            return new Sighting(own.epoch(), Optional.empty(), true, null, null);
+        }
+        Standing ofOld = old.standing();
+        if (stage(orders) == MigrationOrders.Stage.DETACHED) {
+            boolean trusted =
+                    own.boot() != null && ShardFacts.oldBootOf(own.boot()).equals(old.boot());
+            Optional<Look> look = Optional.ofNullable(ofOld)
+                    .map(held ->
+                            alone(old, ShardFacts.bootOfLink(old.boot(), ""), trusted && held.valid(), held, null));
+            return new Sighting(own.epoch(), look, false, old.boot(), null);
+        }
+        try {
+            Optional<Look> look =
+                    ends.next().side().look(orders, old.fingerprint()).flatMap(next -> joined(old, next));
+            return new Sighting(own.epoch(), look, false, old.boot(), null);
+        } catch (StoreException e) {
+            
+            return new Sighting(
+                    own.epoch(),
+                    Optional.empty(),
+                    false,
+                    old.boot(),
+                    mirrorUnavailable(e.about(ends.next().name()).getMessage()));
+        }
+    }
+
+    private Look alone(
+            SideLook seen, String boot, boolean admitted, @Nullable Standing ofOld, @Nullable Standing ofNew) {
+        Standing only = Objects.requireNonNull(ofOld != null ? ofOld : ofNew);
+        ShardFacts facts = new ShardFacts(
+                boot,
+                admitted,
+                highest(only),
+                ends.routes(ofOld, ofNew),
+                ends.old().layout(),
+                null,
+                new MoveFacts(only.alone(), false, List.of()));
+        return new Look(seen.number(), facts, false, false, 0, 0, 0, seen.replicaLag());
+    }
+
+    private Optional<Look> joined(SideLook old, SideLook next) {
+        Standing ofOld = old.standing();
+        Standing ofNew = next.standing();
+        if (ofOld == null || ofNew == null) {
+            return Optional.empty();
+        }
+        MirrorFacts progress = next.facts();
+        ShardFacts facts = new ShardFacts(
+                ShardFacts.bootOfLink(old.boot(), next.boot()),
+                ofOld.valid() && ofNew.valid(),
+                highest(ofOld).max(highest(ofNew)),
+                ends.routes(ofOld, ofNew),
+                ends.old().layout(),
+                new MirrorFacts(
+                        progress.layout(),
+                        progress.copied(),
+                        progress.built(),
+                        false,
+                        progress.verifiedRound(),
+                        Stream.concat(old.facts().faults().stream(), progress.faults().stream())
+                                .distinct()
+                                .toList(),
+                        old.facts().contractBlockers()),
+                new MoveFacts(ofOld.alone(), false, old.writers()));
+        return Optional.of(new Look(
+                old.number(),
+                facts,
+                false,
+                progress.copied(),
+                next.totalRecords(),
+                next.copiedRecords(),
+                next.verifiedRecords(),
+                Collections.max(List.of(old.replicaLag(), next.replicaLag()))));
+    }
+
+    @Override
+    public boolean isBehind(Sighting seen, DatasetOrders orders) {
+        ShardOrders own = orders.shards().get(ends.link());
+        ShardFacts facts = seen.look().map(Look::facts).orElse(null);
+        if (facts == null) {
+            return !seen.released() && seen.waiting() == null;
+        }
+        boolean there = IntStream.range(0, own.routes().size())
+                .allMatch(bucket -> !own.routes()
+                        .get(bucket)
+                        .epoch()
+                        .isAfter(facts.routes().get(bucket).epoch()));
+        boolean alone = Objects.requireNonNull(facts.move()).alone();
+        if (stage(orders) == MigrationOrders.Stage.DETACHED) {
+            return !there
+                    && own.boot() != null
+                    && ShardFacts.oldBootOf(own.boot()).equals(seen.oldBoot());
+        }
+        boolean possible = own.readmit() ? facts.boot().equals(own.boot()) : facts.admitted() && !alone;
+        return possible && (!there || (stage(orders) == MigrationOrders.Stage.CONTRACTING && !alone));
+    }
+
+    @Override
+    public void apply(DatasetOrders orders, LockAttempt attempt) throws InterruptedException {
+        new LinkSteps(ends, orders, attempt).run();
+    }
+
+    /** Settles what unwrapped SQL has written, and what a writer or an agent left behind when it crashed. */
+    @Override
+    public void tend(DatasetOrders orders, Optional<Look> latest, Consumer<Optional<Blocker>> waiting)
+            throws InterruptedException {
+        ShardFacts facts = latest.map(Look::facts).orElse(null);
+        if (facts == null
+                || !facts.admitted()
+                || Objects.requireNonNull(facts.move()).alone()) {
+            return;
+        }
+        for (End end : ends.both()) {
+            if (facts.routes().stream().anyMatch(route -> route.authority().equals(end.layout()))) {
+                try {
+                    end.courier().settle(AgentReport.INTERVAL).get();
+                    end.courier().compactAfter(ENTRIES_BETWEEN_COMPACTIONS);
+                } catch (ExecutionException late) {
+                    // The courier goes on by itself, and says below what stops it.
+                }
+            }
+        }
+    }
+
+    @Override
+    public Optional<Blocker> trouble() {
+        return ends.next()
+                .courier()
+                .trouble()
+                .map(why -> Blocker.of(
+                        "old_store_refuses",
+                        "no write is acknowledged, because " + why,
+                        "mend the old store, which is needed until contract"))
+                .or(() -> ends.old().courier().trouble().map(LinkWork::mirrorUnavailable));
+    }
+
+    private static Blocker mirrorUnavailable(String why) {
+        return Blocker.of(
+                MIRROR_UNAVAILABLE,
+                "no write is acknowledged, because " + why,
+                "mend the new store, or go on without it: rollback --detach");
+    }
+
+    private static Epoch highest(Standing standing) {
+        return standing.fences().stream().map(Standing.Fence::epoch).reduce(Epoch.NONE, Epoch::max);
+    }
+
+    @Override
+    public Duration tendInterval() {
+        return TEND_INTERVAL;
+    }
+
+    @Override
+    public Mirror mirror() {
+        return mirror;
+    }
+
+    /** Plain SQL runs on the old store. */
+    @Override
+    public void probe() {
+        ends.old().side().shard().probe();
+    }
+
+    @Override
+    public List<Holder> stillRunning(List<Holder> holders) {
+        return reachable()
+                .flatMap(end -> end.side().shard().stillRunning(holders).stream())
+                .distinct()
+                .toList();
+    }
+
+    @Override
+    public void cancel(Holder holder) {
+        reachable().forEach(end -> end.side().shard().cancel(holder));
+    }
+
+    private Stream<End> reachable() {
+        return detached ? Stream.of(ends.old()) : ends.both().stream();
+    }
+}

@@ -1,0 +1,118 @@
+package dev.switchback.agent;
+
+import dev.switchback.protocol.Blocker;
+import dev.switchback.protocol.Epoch;
+import dev.switchback.protocol.orders.AgentReport;
+import dev.switchback.protocol.orders.DatasetOrders;
+import dev.switchback.protocol.orders.Leftovers;
+import dev.switchback.protocol.orders.MoveFacts;
+import dev.switchback.stores.api.Holder;
+import dev.switchback.stores.api.LockAttempt;
+import dev.switchback.stores.api.Look;
+import dev.switchback.stores.api.Mirror;
+import dev.switchback.stores.api.Remnant;
+import dev.switchback.stores.api.Shard;
+import dev.switchback.stores.api.StoreException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.BiFunction;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** An ordinary shard. After a move it also clears its share of the other store. */
+final class WholeShard implements Workplace {
+
+    private final String name;
+    private final int index;
+    private final Shard shard;
+    private final BiFunction<DatasetOrders, Integer, Remnant> remnants;
+    private volatile @Nullable Leftovers cleared;
+
+    WholeShard(DatasetOrders orders, int index, Shard shard, BiFunction<DatasetOrders, Integer, Remnant> remnants) {
+        this.name = orders.name() + "@" + orders.store().shardName(index);
+        this.index = index;
+        this.shard = shard;
+        this.remnants = remnants;
+    }
+
+    @Override
+    public String name() {
+        return name;
+    }
+
+    @Override
+    public Sighting look(DatasetOrders orders) {
+        boolean leftovers = hasLeftovers(orders);
+        Optional<Look> look = shard.look(orders)
+                .map(seen -> leftovers ? seen.with(seen.facts().with(new MoveFacts(true, true, List.of()))) : seen);
+        return new Sighting(orders.shards().get(index).epoch(), look, look.isEmpty(), null, null);
+    }
+
+    @Override
+    public boolean isBehind(Sighting seen, DatasetOrders orders) {
+        Epoch epoch = orders.shards().get(index).epoch();
+        return seen.look()
+                .map(look -> epoch.isAfter(look.facts().epoch()) || (look.outdated() && orders.migration() == null))
+                .orElse(orders.stage() == DatasetOrders.Stage.ADOPTING);
+    }
+
+    @Override
+    public void apply(DatasetOrders orders, LockAttempt attempt) {
+        shard.apply(orders, attempt);
+    }
+
+    @Override
+    public void tend(DatasetOrders orders, Optional<Look> latest, Consumer<Optional<Blocker>> waiting)
+            throws InterruptedException {
+        Leftovers leftovers = orders.leftovers();
+        if (leftovers == null || !hasLeftovers(orders)) {
+            return;
+        }
+        for (int other = index;
+                other < leftovers.store().shards().size();
+                other += orders.shards().size()) {
+            Remnant remnant = remnants.apply(orders, other);
+            try {
+                new PatientStep(remnant, waiting, () -> true, () -> false).run(remnant::remove);
+            } catch (StoreException e) {
+                throw e.about(leftovers.store().shardName(other));
+            }
+        }
+        cleared = leftovers;
+    }
+
+    private boolean hasLeftovers(DatasetOrders orders) {
+        return orders.leftovers() != null && !orders.leftovers().equals(cleared);
+    }
+
+    @Override
+    public Duration tendInterval() {
+        return AgentReport.INTERVAL;
+    }
+
+    @Override
+    public Optional<Blocker> trouble() {
+        return Optional.empty();
+    }
+
+    @Override
+    public Mirror mirror() {
+        return shard.mirror();
+    }
+
+    @Override
+    public void probe() {
+        shard.probe();
+    }
+
+    @Override
+    public List<Holder> stillRunning(List<Holder> holders) {
+        return shard.stillRunning(holders);
+    }
+
+    @Override
+    public void cancel(Holder holder) {
+        shard.cancel(holder);
+    }
+}

@@ -1,0 +1,38 @@
+package dev.switchback.agent;
+
+import dev.switchback.protocol.data.DataReply;
+import dev.switchback.protocol.data.DataRequest;
+import dev.switchback.protocol.data.ListRequest;
+import dev.switchback.protocol.data.SettleRequest;
+import dev.switchback.protocol.orders.DatasetOrders;
+import java.util.concurrent.CompletableFuture;
+
+/** An ordinary shard's requests. */
+record WholeTraffic(Traffic traffic) implements Serving {
+
+    @Override
+    public CompletableFuture<DataReply> submit(DatasetOrders orders, DataRequest request) {
+        return traffic.submit(request.operations());
+    }
+
+    @Override
+    public CompletableFuture<DataReply> list(DatasetOrders orders, ListRequest request) {
+        return traffic.list(request);
+    }
+
+    @Override
+    public CompletableFuture<DataReply> settle(SettleRequest request) {
+        return CompletableFuture.completedFuture(
+                DataReply.failed(504, "outcome_unknown", "the move ended before the transaction was settled"));
+    }
+
+    @Override
+    public void expire() {
+        traffic.expire();
+    }
+
+    @Override
+    public void retire() {
+        traffic.retire();
+    }
+}

@@ -1,0 +1,54 @@
+package dev.switchback.agent;
+
+import dev.switchback.protocol.Blocker;
+import dev.switchback.protocol.Epoch;
+import dev.switchback.protocol.orders.DatasetOrders;
+import dev.switchback.stores.api.LockAttempt;
+import dev.switchback.stores.api.Look;
+import dev.switchback.stores.api.Mirror;
+import dev.switchback.stores.api.Sessions;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** What a {@link ShardWorker} works on: an ordinary shard, or a link of a move. */
+interface Workplace extends Sessions {
+
+    /**
+     * One look.
+     *
+     * @param ordersEpoch of the orders that it was made under
+     * @param released the store answered, and holds nothing of ours
+     * @param oldBoot the run of a link's old server, if that answered
+     * @param waiting why there is no look, if a store did not answer
+     */
+    record Sighting(
+            Epoch ordersEpoch,
+            Optional<Look> look,
+            boolean released,
+            @Nullable String oldBoot,
+            @Nullable Blocker waiting) {}
+
+    String name();
+
+    Sighting look(DatasetOrders orders);
+
+    /** Whether {@link #apply} could get anywhere. */
+    boolean isBehind(Sighting seen, DatasetOrders orders);
+
+    void apply(DatasetOrders orders, LockAttempt attempt) throws InterruptedException;
+
+    Mirror mirror();
+
+    void probe();
+
+    /** Work that goes on beside the steps, a turn at a time. {@code waiting} takes what holds it up. */
+    void tend(DatasetOrders orders, Optional<Look> latest, Consumer<Optional<Blocker>> waiting)
+            throws InterruptedException;
+
+    Duration tendInterval();
+
+    /** What stops its traffic, if the stores answer and yet something does. */
+    Optional<Blocker> trouble();
+}

@@ -1,0 +1,22 @@
+package dev.switchback.stores.api;
+
+import dev.switchback.protocol.data.DataReply;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a store answered, before the other store has had its say.
+ *
+ * @param mirrored present if the records are also kept in another store; no reply may then be given until it is settled
+ */
+public record Answers(List<DataReply> replies, @Nullable Mirrored mirrored) {
+
+    /**
+     * What stands between the replies and their clients.
+     *
+     * @param mark how many writes had been undone before the call
+     * @param unsettled for a read, the positions of the replies whose versions the mirror may not have yet
+     */
+    public record Mirrored(long mark, Set<Integer> unsettled) {}
+}

@@ -1,0 +1,47 @@
+package dev.switchback.stores.api;
+
+import dev.switchback.protocol.Epoch;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * The steps that change one end of a link. Each is a compare-and-set, which does nothing if it comes late or twice, and
+ * returns the fences as they are afterwards. A list of epochs has one for each slice, and 0 leaves that slice alone.
+ */
+public interface Fences {
+
+    /** Why a store is being opened, which decides what the new one asks of itself. */
+    enum Occasion {
+        /** It declines unless it is verified. */
+        HANDOFF,
+        /** It declines unless it holds every record. */
+        READMIT,
+        /** There is no way back, so it fails unless it holds every record. */
+        CONTRACT
+    }
+
+    /** Empty until the move is installed. */
+    Optional<Standing> read();
+
+    /** For each slice, the epoch at which this store is its mirror, or 0. Empty if the fences are not valid. */
+    List<Epoch> mirrorEpochs();
+
+    /** Makes it the mirror of every slice, if {@code boot} is the running one. */
+    Standing beginReadmit(Epoch epoch, String boot, LockAttempt attempt);
+
+    /** Records that it has been reconciled, and moves its sequences past what the other store has seen of them. */
+    Standing endReadmit(Epoch epoch, Standing other);
+
+    /** Gives a mirror to an old store that serves alone. */
+    Standing attach(Epoch epoch, LockAttempt attempt);
+
+    Standing close(List<Epoch> epochs, LockAttempt attempt);
+
+    Standing open(List<Epoch> epochs, Occasion occasion, LockAttempt attempt);
+
+    /** Has the old store serve alone, if {@code boot} is the running one. */
+    Standing detach(Epoch epoch, String boot, LockAttempt attempt);
+
+    /** Has the new store serve alone, if it is the authority. */
+    Standing contract(Epoch epoch, LockAttempt attempt);
+}

@@ -1,0 +1,50 @@
+package dev.switchback.stores.api;
+
+import dev.switchback.protocol.Epoch;
+import dev.switchback.protocol.Version;
+import java.util.List;
+import java.util.Optional;
+
+/** How one end of a link sends its writes to the other, and receives the other's. */
+public interface Outbox {
+
+    /**
+     * The outbox and the fences, from one snapshot.
+     *
+     * @param admittedAt the epoch since which the server has not restarted
+     * @param mark how many writes have been undone
+     * @param more the parcel is only a part of the outbox
+     */
+    record Taken(
+            Epoch admittedAt,
+            boolean reconciling,
+            boolean alone,
+            List<Epoch> epochs,
+            long mark,
+            boolean more,
+            Parcel parcel) {}
+
+    /** The old store's own records, for the keys whose new versions it will never take. */
+    record Rejection(Parcel held, List<String> reasons) {}
+
+    /** Fails unless the fences are valid. */
+    Taken take();
+
+    /** Stores the records that are newer than its own, if its fences are exactly (stamp, mirror). */
+    Optional<Rejection> land(Parcel parcel);
+
+    /** Removes the entries that a parcel which has landed covers. */
+    void clear(Parcel landed);
+
+    /** Puts the mirror's records back as new versions, unless something has changed since they were sent. */
+    void undo(Parcel sent, Rejection rejection);
+
+    /** Why this version was undone, if it has been since the mark. Fails if the server has restarted since it settled. */
+    Optional<String> whyUndone(Taken settled, long mark, List<String> key, Version version);
+
+    /** Why this SQL transaction's writes were undone, if they have been since the mark. */
+    Optional<String> whyUndone(Taken settled, long mark, long transaction);
+
+    /** Reclaims the space of cleared entries, which would slow every take. */
+    void compact();
+}

@@ -1,0 +1,12 @@
+package dev.switchback.stores.api;
+
+import java.util.List;
+
+/** Other people's sessions on one server. */
+public interface Sessions {
+
+    List<Holder> stillRunning(List<Holder> holders);
+
+    /** Ends the session, if it is still in that transaction. */
+    void cancel(Holder holder);
+}

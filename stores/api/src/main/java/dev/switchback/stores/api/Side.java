@@ -1,0 +1,33 @@
+package dev.switchback.stores.api;
+
+import dev.switchback.protocol.orders.DatasetOrders;
+import java.util.Optional;
+
+/** One end of a link: its records in the old store, or in the new. Every call may fail with a {@link StoreException}. */
+public interface Side {
+
+    /** The server as a whole. */
+    Shard shard();
+
+    Fences fences();
+
+    Outbox outbox();
+
+    Ranges ranges();
+
+    /**
+     * Empty if the server holds nothing of ours for the dataset or, in the new store, only an earlier move's leftovers.
+     *
+     * @param oldFingerprint for the new store, {@link SideLook#fingerprint} of the old one
+     */
+    Optional<SideLook> look(DatasetOrders orders, String oldFingerprint);
+
+    /** Gives the server the move's structures, unless it has them. An earlier move's leftovers go first. */
+    void install(DatasetOrders orders, LockAttempt attempt);
+
+    /** Turns on again any of our triggers that was disabled, and returns the {@link SideLook#fingerprint}. */
+    String armTriggers(DatasetOrders orders, LockAttempt attempt);
+
+    /** In the new store, builds the secondary indexes. False while any link of the server is still being copied. */
+    boolean build();
+}

@@ -1,0 +1,37 @@
+package dev.switchback.stores.postgres;
+
+import dev.switchback.protocol.Json;
+
+/** The statements that put a new generation of functions and triggers in the place of the old. */
+record CodeSwap(Names names) {
+
+    /** The old functions stay, under another name, until the triggers have moved off them. */
+    void prepare(Session session, Blueprint blueprint) {
+        session.execute("ALTER SCHEMA " + names.code() + " RENAME TO " + oldCode());
+        blueprint.createFunctions(session);
+    }
+
+    /** The tables must be locked. */
+    String activate(Blueprint blueprint) {
+        return "\n"
+                + names.scope()
+                        .with("generation", blueprint.generation())
+                        .with("tables", Sql.textArray(blueprint.tableNames()))
+                        .with("fields", Sql.literal(Json.text(blueprint.fields())))
+                        .render("shard#describe_code")
+                + "\n" + new TriggerCode(blueprint).triggers();
+    }
+
+    String dropOld() {
+        return "\nDROP SCHEMA " + oldCode() + " CASCADE;";
+    }
+
+    /** Records the columns and triggers that the functions were made for. */
+    String seal() {
+        return "\n" + names.scope().render("shard#seal_code");
+    }
+
+    String oldCode() {
+        return Sql.identifier("switchbackold_" + names.dataset());
+    }
+}

@@ -1,0 +1,61 @@
+package dev.switchback.stores.postgres;
+
+import dev.switchback.protocol.Blocker;
+import dev.switchback.protocol.spec.Slicing;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * Some of the records that stand against a verdict.
+ *
+ * @param count up to {@link #COUNT_LIMIT}
+ */
+record Flagged(int count, List<String> keys, List<String> reasons) {
+
+    private static final int COUNT_LIMIT = 10_000;
+
+    /** Adds the queries {@code misfits} and {@code differences}, over the rows of this schema that meet the condition. */
+    static Scope queries(Scope scope, Slicing slicing, String schema, String condition) {
+        Scope keyed =
+                scope.with("keyNames", String.join(", ", Keys.parts(slicing))).with("countLimit", COUNT_LIMIT);
+        return scope.with(
+                        "misfits",
+                        keyed.with("rows", schema + ".misfits WHERE " + condition)
+                                .with("reason", "reason")
+                                .render("shard#flagged"))
+                .with(
+                        "differences",
+                        keyed.with("rows", schema + ".differences WHERE " + condition)
+                                .with("reason", "kind")
+                                .render("shard#flagged"));
+    }
+
+    static List<Blocker> faults(Flagged misfits, Flagged differences, boolean shapeChanged, boolean verdictVoid) {
+        List<Blocker> faults = new ArrayList<>();
+        misfits.blocker("misfits", "cannot be held exactly by the new layout", "correct each one, which clears it")
+                .ifPresent(faults::add);
+        differences
+                .blocker("differences", "did not match between the layouts", "run repair")
+                .ifPresent(faults::add);
+        if (shapeChanged) {
+            faults.add(Blocker.of(
+                    "schema_changed",
+                    "the columns of a migrating table have changed",
+                    "undo the change and run verify, or run rollback --all and start again"));
+        } else if (verdictVoid) {
+            faults.add(Blocker.of(
+                    "verdict_void",
+                    "since verification began, one of our triggers was disabled or changed, or a store lost records",
+                    "run verify"));
+        }
+        return faults;
+    }
+
+    private Optional<Blocker> blocker(String code, String what, String next) {
+        String number = count == 1 ? "1 record" : count + (count == COUNT_LIMIT ? " or more" : "") + " records";
+        return count == 0
+                ? Optional.empty()
+                : Optional.of(new Blocker(code, number + " " + what + ": " + String.join("; ", reasons), keys, next));
+    }
+}

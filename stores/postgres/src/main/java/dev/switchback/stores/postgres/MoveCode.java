@@ -1,0 +1,117 @@
+package dev.switchback.stores.postgres;
+
+import java.util.List;
+import java.util.function.Function;
+
+/** Fills in move_fences.sql, move_outbox.sql and move_ranges.sql. */
+record MoveCode(Blueprint blueprint, Move move, LayoutCode layouts) {
+
+    private static final String IN_LINK = " AND link = _link";
+
+    /** The values that differ from an ordinary shard's, and those that only a move's templates use. */
+    static Scope scope(Scope base, Keys keys, Move move) {
+        String placement = "k.k" + (keys.slicing().column() + 1);
+        List<String> sequences = move.transplant().sequences().stream()
+                .map(Transplant.Sequence::name)
+                .toList();
+        return base.with("fences", keys.names().move() + ".fences")
+                .with("sliceOfK", move.sliceOf(placement))
+                .with("linkOfK", move.ownLinkOf(placement))
+                .with("buckets", move.links().bucketsPerShard())
+                .with("linksPerShard", move.isOld() ? move.links().linksPerShard() : 1)
+                .with("isOld", move.isOld())
+                .with("sequences", Sql.textArray(sequences))
+                .with("hasSequences", !sequences.isEmpty())
+                .with("landing", Sql.literal(Transplant.LANDING));
+    }
+
+    String fences() {
+        Keys keys = blueprint.keys();
+        int column = keys.slicing().column();
+        return blueprint
+                .scope()
+                .with(
+                        "placementAsKey",
+                        "_placement::" + Keys.typeOf(keys.columns().get(column)) + " AS k" + (column + 1))
+                .render("move_fences#functions");
+    }
+
+    String functions() {
+        return String.join("\n", outbox(), layouts.cutKeys(), ranges());
+    }
+
+    private String outbox() {
+        return scope().with("holdColumns", layouts.holdColumns())
+                .with("driftOfKeys", drift(blueprint.tables(), layouts::heldForKeys))
+                .render("move_outbox#functions");
+    }
+
+    private String ranges() {
+        Keys keys = blueprint.keys();
+        Names names = keys.names();
+        MappedTable root = blueprint.old().root();
+        List<String> keyFields = keys.slicing().keyColumns();
+        String record =
+                "ROW(" + Sql.columns("t.", Table.names(blueprint.old().fields())) + ")::" + names.code() + ".record";
+        return scope().with("rootKeyAfterSkip", keyAfterSkip(root.name(), root.key()))
+                .with("versionKeyAfterSkip", keyAfterSkip(names.state() + ".versions", keys.parts()))
+                .with(
+                        "recordsBetween",
+                        keys.between(record, "(\n" + blueprint.old().query() + "\n)", keyFields, inLink(keyFields)))
+                .with("versionsBetween", keys.between("t.*", names.state() + ".versions", keys.parts(), ""))
+                .with("keyOfR", Sql.columns("r.", keyFields))
+                .with("keyOfV", Sql.columns("v.", keys.parts()))
+                .with("inserts", layouts.inserts(blueprint.tables()))
+                .with(
+                        "driftOfRange",
+                        drift(
+                                blueprint.tables(),
+                                table -> keys.between("t.*", table.name(), table.key(), inLink(table.key()))))
+                .with(
+                        "everyKey",
+                        Sql.join(
+                                "\nUNION ",
+                                blueprint.tables(),
+                                table -> keys.between(Sql.columns("t.", table.key()), table.name(), table.key(), "")))
+                .with("everyRow", layouts.everyRow())
+                .with(
+                        "differencesBetween",
+                        keys.between("t.ctid", names.move() + ".differences", keys.parts(), IN_LINK))
+                .with("misfitsBetween", keys.between("t.*", names.move() + ".misfits", keys.parts(), IN_LINK))
+                .with(
+                        "rangesJoinUp",
+                        new Scope()
+                                .with("ranges", names.move() + ".ranges WHERE link = _link")
+                                .render("verify#ranges_join_up"))
+                .render("move_ranges#functions");
+    }
+
+    /** Where a record is one row of one table as it stands, the rows cannot differ from the records. */
+    private Scope scope() {
+        return blueprint
+                .scope()
+                .with(
+                        "rowsAreRecords",
+                        blueprint.old().adopted() && blueprint.tables().size() == 1);
+    }
+
+    private String keyAfterSkip(String table, List<String> key) {
+        String columns = Sql.columns("t.", key);
+        return blueprint.keys().between(columns, table, key, "ORDER BY " + columns + " OFFSET _skip LIMIT 1");
+    }
+
+    /** A row with a null key is part of no record, and so of no link. */
+    private String inLink(List<String> key) {
+        String placement =
+                "t." + Sql.identifier(key.get(blueprint.keys().slicing().column()));
+        return "AND (" + Sql.columns("t.", key) + ") IS NOT NULL AND " + move.ownLinkOf(placement) + " = _link";
+    }
+
+    private String drift(List<MappedTable> tables, Function<MappedTable, String> held) {
+        return Sql.lines(
+                tables,
+                table -> new Scope()
+                        .with("difference", layouts.exactDifference(table, held.apply(table)))
+                        .render("mirror#drift_of_table"));
+    }
+}

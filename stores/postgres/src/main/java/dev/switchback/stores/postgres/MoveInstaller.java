@@ -1,0 +1,140 @@
+package dev.switchback.stores.postgres;
+
+import dev.switchback.protocol.Json;
+import dev.switchback.protocol.ProblemException;
+import dev.switchback.protocol.orders.DatasetOrders;
+import dev.switchback.protocol.spec.Layout;
+import dev.switchback.stores.api.LockAttempt;
+import dev.switchback.stores.api.StoreException;
+import dev.switchback.stores.postgres.Site.LockMode;
+import java.util.List;
+import java.util.stream.Collectors;
+
+/** Gives a server the structures of a move. Any of its links' workers may do so, and only the first has any effect. */
+record MoveInstaller(Site site, Move move, LockAttempt attempt) {
+
+    void install(DatasetOrders orders) {
+        if (move.isOld()) {
+            site.installed()
+                    .filter(installed -> !installed.moving())
+                    .ifPresent(installed -> installOld(installed, orders.layout()));
+        } else {
+            new PostgresRemnant(
+                            site,
+                            moving -> moving.isLeftOverBefore(move.layout().id()))
+                    .remove(attempt);
+            installNew();
+        }
+    }
+
+    String armTriggers(DatasetOrders orders) {
+        Installed installed = site.installed().orElseThrow();
+        Scope scope = site.names().scope();
+        site.step(installed.tables(), LockMode.WRITERS, session -> {
+            if (session.isTrue(scope.render("shard#disarmed"))
+                    && site.beginFrom(installed, session, "READ COMMITTED")) {
+                Blueprint blueprint = blueprint(
+                        session, Keys.installed(session, site.names(), site.slicing()), installed, orders.layout());
+                session.commit(site.lock(installed.tables(), LockMode.WRITERS, attempt)
+                        + new TriggerCode(blueprint).triggers());
+            }
+        });
+        try (Session session = site.server().background()) {
+            return session.texts(scope.fill("SELECT ${code}.fingerprint()")).getFirst();
+        }
+    }
+
+    private void installOld(Installed installed, Layout old) {
+        if (installed.epoch().value() >= move.layout().id().value()) {
+            // The move has ended, and these orders are late.
+            return;
+        }
+        if (!installed.layout().equals(old.id()) || installed.expansion() != null) {
+            throw Installer.restoredFromBefore(installed, old);
+        }
+        CodeSwap code = new CodeSwap(site.names());
+        site.step(installed.tables(), LockMode.WRITERS, session -> {
+            if (site.beginFrom(installed, session, "READ COMMITTED")) {
+                Keys keys = Keys.installed(session, site.names(), site.slicing());
+                Blueprint blueprint = blueprint(session, keys, installed, old);
+                if (!definitions(blueprint.old().fields())
+                        .equals(definitions(move.transplant().record()))) {
+                    throw ProblemException.refused(
+                            "schema_changed",
+                            "the record's fields have changed since the plan was inspected",
+                            "start it afresh");
+                }
+                session.execute(createState(keys, List.of(), strays(blueprint)));
+                code.prepare(session, blueprint);
+                session.commit(site.lock(installed.tables(), LockMode.WRITERS, attempt)
+                        + move.transplant().guardOld()
+                        + code.activate(blueprint)
+                        + code.dropOld()
+                        + code.seal()
+                        + site.names().scope().render("move_fences#take_over_fences"));
+            }
+        });
+    }
+
+    private void installNew() {
+        Transplant transplant = move.transplant();
+        Scope scope = site.names().scope();
+        try (Session session = site.server().background()) {
+            session.begin("ISOLATION LEVEL REPEATABLE READ");
+            if (!session.isTrue(scope.fill("SELECT pg_try_advisory_xact_lock(${buildLock})"))) {
+                throw new StoreException(
+                        StoreException.Kind.CONTENDED, "contended", "another link is creating the tables", null);
+            }
+            if (Installed.exists(session, site.names())) {
+                return;
+            }
+            CatalogChange created = CatalogChange.of(
+                    session,
+                    "the new store's tables",
+                    "",
+                    transplant.create() + "\n;" + transplant.createOnShard().get(move.shard()));
+            Keys keys = new Keys(site.names(), site.slicing(), transplant.keyColumns());
+            session.execute(
+                    Installer.createState(keys, move.layout().id()) + createState(keys, created.objects(), "false"));
+            Blueprint blueprint = Blueprint.transplanted(session, keys, 1, move.layout(), transplant)
+                    .in(move);
+            blueprint.createFunctions(session);
+            CodeSwap code = new CodeSwap(site.names());
+            session.commit(code.activate(blueprint) + code.seal());
+        }
+    }
+
+    private Blueprint blueprint(Session session, Keys keys, Installed installed, Layout old) {
+        long generation = installed.generation() + 1;
+        return (move.isOld()
+                        ? Blueprint.single(session, keys, generation, old, installed.fields(), List.of())
+                        : Blueprint.transplanted(session, keys, generation, move.layout(), move.transplant()))
+                .in(move);
+    }
+
+    private String createState(Keys keys, List<CatalogChange.Added> objects, String strays) {
+        return keys.scope()
+                .with("strays", Sql.literal(strays))
+                .with("format", Move.FORMAT)
+                .with("isOld", move.isOld())
+                .with("layout", move.layout().id())
+                .with("structures", Sql.literal(move.design().structures()))
+                .with("objects", Sql.literal(Json.text(objects)))
+                .with("links", Sql.list(move.ownLinks(), String::valueOf))
+                .with("buckets", move.links().bucketsPerShard())
+                .render("move_state");
+    }
+
+    private static String strays(Blueprint blueprint) {
+        return blueprint.tables().stream()
+                .flatMap(table -> table.key().stream()
+                        .map(table.table()::column)
+                        .filter(column -> !column.notNull())
+                        .map(column -> " OR " + Expansion.strayCheck(table.table(), column)))
+                .collect(Collectors.joining("", "false", ""));
+    }
+
+    private static List<String> definitions(List<Table.Column> fields) {
+        return fields.stream().map(Table.Column::definition).toList();
+    }
+}

@@ -1,0 +1,107 @@
+package dev.switchback.stores.postgres;
+
+import dev.switchback.protocol.Blocker;
+import dev.switchback.protocol.orders.DatasetOrders;
+import dev.switchback.protocol.orders.MirrorFacts;
+import dev.switchback.stores.api.SideLook;
+import dev.switchback.stores.api.Standing;
+import dev.switchback.stores.api.StoreException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
+
+/** Reads what one end of a link holds. */
+record MoveLooker(Site site, Move move, int link) {
+
+    private record Seen(
+            Standing standing,
+            String fingerprint,
+            boolean shapeChanged,
+            boolean built,
+            long round,
+            long verifiedRound,
+            @Nullable String verdictFingerprint,
+            long totalRecords,
+            boolean copied,
+            long copiedRecords,
+            long verifiedRecords,
+            Flagged misfits,
+            Flagged differences,
+            List<String> writers,
+            long replicaLagMillis) {}
+
+    Optional<SideLook> look(DatasetOrders orders, String oldFingerprint) {
+        Scope scope = site.names().scope().with("link", link);
+        try (Session session = site.server().background()) {
+            OptionalLong number = Looker.begin(session, site.names());
+            if (number.isEmpty()) {
+                return Optional.empty();
+            }
+            String boot =
+                    session.texts(scope.fill("SELECT token FROM ${state}.boot")).getFirst();
+            Optional<Moving> moving = Moving.read(session, site.names());
+            if (!move.isOld()
+                    && moving.filter(held -> held.layout().equals(move.layout().id()))
+                            .isEmpty()) {
+                return Optional.empty();
+            }
+            if (moving.isEmpty()) {
+                MirrorFacts nothing = new MirrorFacts(move.layout().id(), false, false, false, 0, List.of(), List.of());
+                return Optional.of(
+                        new SideLook(number.getAsLong(), boot, null, "", nothing, List.of(), 0, 0, 0, Duration.ZERO));
+            }
+            requireThisMove(moving.get());
+            session.execute(scope.render("move_ranges#forget_writers"));
+            Seen seen = session.records(
+                            Flagged.queries(scope, site.slicing(), site.names().move(), "link = " + link)
+                                    .with("standing", scope.render("move_fences#standing"))
+                                    .with("replicaLag", scope.render("shard#replica_lag"))
+                                    .render("move_ranges#look"),
+                            Seen.class)
+                    .getFirst();
+            boolean verdictVoid = seen.verdictFingerprint() != null
+                    && !seen.verdictFingerprint().equals(seen.fingerprint() + oldFingerprint);
+            boolean cutOver = move.isOld() && seen.standing().fences().stream().noneMatch(Standing.Fence::authority);
+            return Optional.of(new SideLook(
+                    number.getAsLong(),
+                    boot,
+                    seen.standing(),
+                    seen.fingerprint(),
+                    new MirrorFacts(
+                            move.layout().id(),
+                            seen.copied(),
+                            seen.built(),
+                            false,
+                            seen.verifiedRound(),
+                            Flagged.faults(seen.misfits(), seen.differences(), seen.shapeChanged(), verdictVoid),
+                            cutOver ? contractBlockers(session, moving.get()) : List.of()),
+                    seen.writers(),
+                    seen.copied() ? seen.copiedRecords() : Math.max(seen.totalRecords(), seen.copiedRecords()),
+                    seen.copiedRecords(),
+                    seen.round() == Objects.requireNonNull(orders.migration()).verifyRound()
+                            ? seen.verifiedRecords()
+                            : 0,
+                    Duration.ofMillis(seen.replicaLagMillis())));
+        }
+    }
+
+    private void requireThisMove(Moving moving) {
+        if (moving.isOld() != move.isOld()
+                || !moving.structures().equals(move.design().structures())) {
+            throw new StoreException(
+                    StoreException.Kind.FAILED,
+                    "old_disk",
+                    "the shard takes part in an earlier move, so it was restored from before that ended",
+                    null);
+        }
+    }
+
+    private List<Blocker> contractBlockers(Session session, Moving moving) {
+        List<String> tables =
+                Installed.read(session, site.names()).orElseThrow().tables();
+        return Looker.inTheWayOfDropping(session, site.names(), Doomed.tables(tables), moving.strays());
+    }
+}

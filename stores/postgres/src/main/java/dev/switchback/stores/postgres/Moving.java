@@ -1,0 +1,34 @@
+package dev.switchback.stores.postgres;
+
+import dev.switchback.protocol.LayoutId;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * The move that a server takes part in, as it stores it.
+ *
+ * @param layout the layout that the move added, as it was called when the server was given its structures
+ * @param objects what the move created in the new store
+ * @param strays a condition: the tables hold rows that belong to no record
+ */
+record Moving(
+        int format,
+        boolean isOld,
+        LayoutId layout,
+        String structures,
+        List<CatalogChange.Added> objects,
+        String strays) {
+
+    static Optional<Moving> read(Session session, Names names) {
+        if (!session.isTrue("SELECT to_regnamespace(?) IS NOT NULL", names.move())) {
+            return Optional.empty();
+        }
+        Installed.requireFormat(session, names.move(), "move", Move.FORMAT);
+        return Optional.of(session.records("SELECT * FROM " + names.move() + ".move", Moving.class)
+                .getFirst());
+    }
+
+    boolean isLeftOverBefore(LayoutId later) {
+        return !isOld && layout.value() < later.value();
+    }
+}

@@ -1,0 +1,122 @@
+package dev.switchback.stores.postgres;
+
+import dev.switchback.protocol.Epoch;
+import dev.switchback.stores.api.Fences;
+import dev.switchback.stores.api.LockAttempt;
+import dev.switchback.stores.api.Standing;
+import dev.switchback.stores.api.StoreException;
+import java.util.List;
+import java.util.Optional;
+
+/** Calls the functions of move_fences.sql, on the sessions that traffic keeps warm, since clients wait for each step. */
+final class PostgresFences implements Fences {
+
+    private final Site site;
+    private final Move move;
+    private final int link;
+    private final Scope scope;
+    private final String standing;
+    private final String mirrorEpochs;
+
+    PostgresFences(Site site, Move move, int link) {
+        this.site = site;
+        this.move = move;
+        this.link = link;
+        this.scope = site.names().scope().with("link", link);
+        this.standing = scope.render("move_fences#standing");
+        this.mirrorEpochs = scope.render("move_fences#mirror_epochs");
+    }
+
+    @Override
+    public Optional<Standing> read() {
+        try (Session session = site.server().foreground()) {
+            boolean installed = session.isTrue(
+                    "SELECT to_regnamespace(?) IS NOT NULL", site.names().move());
+            return installed ? read(session) : Optional.empty();
+        }
+    }
+
+    @Override
+    public List<Epoch> mirrorEpochs() {
+        try (Session session = site.server().foreground()) {
+            return session.query(mirrorEpochs, row -> Parcels.epochs(row, 1), link)
+                    .getFirst();
+        }
+    }
+
+    @Override
+    public Standing beginReadmit(Epoch epoch, String boot, LockAttempt attempt) {
+        return step("begin_readmit(?, ?, ?, ?)", millis(attempt), link, epoch.value(), boot);
+    }
+
+    @Override
+    public Standing endReadmit(Epoch epoch, Standing other) {
+        return step(
+                "end_readmit(?, ?, ?::bigint[], ?::bigint[])",
+                link,
+                epoch.value(),
+                other.peerSequences(),
+                other.sequences());
+    }
+
+    @Override
+    public Standing attach(Epoch epoch, LockAttempt attempt) {
+        return step("attach(?, ?, ?)", millis(attempt), link, epoch.value());
+    }
+
+    @Override
+    public Standing close(List<Epoch> epochs, LockAttempt attempt) {
+        return step("close(?, ?, ?)", millis(attempt), link, values(epochs));
+    }
+
+    @Override
+    public Standing open(List<Epoch> epochs, Occasion occasion, LockAttempt attempt) {
+        return step("open(?, ?, ?, ?)", millis(attempt), link, values(epochs), occasion.name());
+    }
+
+    @Override
+    public Standing detach(Epoch epoch, String boot, LockAttempt attempt) {
+        return step("detach(?, ?, ?, ?)", millis(attempt), link, epoch.value(), boot);
+    }
+
+    @Override
+    public Standing contract(Epoch epoch, LockAttempt attempt) {
+        return step("contract(?, ?, ?)", millis(attempt), link, epoch.value());
+    }
+
+    private Standing step(String call, Object... parameters) {
+        try (Session session = site.server().foreground()) {
+            session.texts("SELECT " + site.names().code() + "." + call, parameters);
+            return read(session)
+                    .orElseThrow(() -> new StoreException(
+                            StoreException.Kind.NOT_READY,
+                            "shard_not_ready",
+                            "the store holds another move's layout",
+                            null));
+        } catch (StoreException e) {
+            throw e.kind() == StoreException.Kind.CONTENDED
+                    ? e.heldUpBy(site.holders(List.of(), Site.LockMode.WRITERS))
+                    : e;
+        }
+    }
+
+    /** The old store keeps its structures through a detach, so only the new one's must be this very layout's. */
+    private Optional<Standing> read(Session session) {
+        return session
+                .records(
+                        standing + " AND (SELECT is_old OR layout = ? FROM "
+                                + site.names().move() + ".move)",
+                        Standing.class,
+                        move.layout().id().value())
+                .stream()
+                .findFirst();
+    }
+
+    private static int millis(LockAttempt attempt) {
+        return Math.toIntExact(attempt.patience().toMillis());
+    }
+
+    private static long[] values(List<Epoch> epochs) {
+        return epochs.stream().mapToLong(Epoch::value).toArray();
+    }
+}

@@ -1,0 +1,105 @@
+package dev.switchback.stores.postgres;
+
+import dev.switchback.protocol.Epoch;
+import dev.switchback.protocol.Version;
+import dev.switchback.stores.api.Outbox;
+import dev.switchback.stores.api.Parcel;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** Calls the functions of move_outbox.sql. */
+final class PostgresOutbox implements Outbox {
+
+    private static final int RECORDS_AT_ONCE = 1_000;
+
+    private final Site site;
+    private final int link;
+    private final Scope scope;
+    private final String take;
+    private final String land;
+    private final String clear;
+
+    PostgresOutbox(Site site, int link) {
+        this.site = site;
+        this.link = link;
+        this.scope = site.names().scope();
+        take = scope.fill(
+                "SELECT admitted_at, reconciling, alone, epochs, mark, more, (parcel).* FROM ${code}.take(?, ?)");
+        land = scope.fill("SELECT reasons, (parcel).* FROM ${code}.land(?, " + Parcels.ARGUMENT + ")");
+        clear = scope.fill("SELECT ${code}.clear(?, ?, ?, ?)");
+    }
+
+    @Override
+    public Taken take() {
+        return call(
+                        take,
+                        row -> new Taken(
+                                new Epoch(row.getLong(1)),
+                                row.getBoolean(2),
+                                row.getBoolean(3),
+                                Parcels.epochs(row, 4),
+                                row.getLong(5),
+                                row.getBoolean(6),
+                                Parcels.read(row, 7)),
+                        link,
+                        RECORDS_AT_ONCE)
+                .getFirst();
+    }
+
+    @Override
+    public Optional<Rejection> land(Parcel parcel) {
+        return call(land, PostgresOutbox::rejection, link, parcel).getFirst();
+    }
+
+    private static Optional<Rejection> rejection(ResultSet row) throws SQLException {
+        List<String> reasons = Parcels.texts(row, 1);
+        return reasons == null ? Optional.empty() : Optional.of(new Rejection(Parcels.read(row, 2), reasons));
+    }
+
+    @Override
+    public void clear(Parcel landed) {
+        List<@Nullable String> versions = Parcels.versions(landed);
+        call(clear, _ -> true, link, versions.get(0), versions.get(1), versions.get(2));
+    }
+
+    @Override
+    public void undo(Parcel sent, Rejection rejection) {
+        call(
+                scope.fill("SELECT ${code}.undo(?, " + Parcels.ARGUMENT + ", " + Parcels.ARGUMENT + ", ?::text[])"),
+                _ -> true,
+                link,
+                sent,
+                rejection.held(),
+                rejection.reasons());
+    }
+
+    @Override
+    public Optional<String> whyUndone(Taken settled, long mark, List<String> key, Version version) {
+        return reason(link, settled.admittedAt().value(), mark, key, version.epoch().value(), version.counter(), null);
+    }
+
+    @Override
+    public Optional<String> whyUndone(Taken settled, long mark, long transaction) {
+        return reason(link, settled.admittedAt().value(), mark, null, null, null, transaction);
+    }
+
+    @Override
+    public void compact() {
+        try (Session session = site.server().background()) {
+            session.execute(scope.fill("VACUUM (SKIP_LOCKED, INDEX_CLEANUP on) ${move}.outbox"));
+        }
+    }
+
+    private Optional<String> reason(@Nullable Object... values) { return call(scope.fill("SELECT ${code}.why_undone(?, ?, ?, ?::text[], ?, ?, ?)"), row -> Optional.ofNullable(row.getString(1)), values)
+                .getFirst();
+    }
+
+    private <T> List<T> call(String sql, Session.Row<T> reader, @Nullable Object... values) {
+        try (Session session = site.server().foreground()) {
+            return session.query(sql, reader, Parcels.parameters(values));
+        }
+    }
+}

@@ -1,0 +1,63 @@
+package dev.switchback.stores.postgres;
+
+import dev.switchback.protocol.ProblemException;
+import dev.switchback.stores.api.Holder;
+import dev.switchback.stores.api.LockAttempt;
+import dev.switchback.stores.api.Remnant;
+import dev.switchback.stores.postgres.Site.LockMode;
+import java.util.List;
+import java.util.function.Predicate;
+
+/**
+ * The layout that lost a move, on one server.
+ *
+ * @param isMeant tells this move's structures from a later one's
+ */
+record PostgresRemnant(Site site, Predicate<Moving> isMeant) implements Remnant {
+
+    @Override
+    public void remove(LockAttempt attempt) {
+        Installed installed = site.installed().filter(Installed::moving).orElse(null);
+        if (installed == null) {
+            return;
+        }
+        Names names = site.names();
+        site.step(installed.tables(), LockMode.EVERYONE, session -> {
+            if (Moving.read(session, names).filter(isMeant).isEmpty()
+                    || !site.beginFrom(installed, session, "READ COMMITTED")) {
+                return;
+            }
+            Moving moving = Moving.read(session, names).filter(isMeant).orElse(null);
+            if (moving != null) {
+                String drop = moving.isOld()
+                        ? dropOldTables(session, installed, moving)
+                        : Expansion.drop(moving.objects());
+                session.commit(site.lockExisting(session, installed.tables(), LockMode.EVERYONE, attempt)
+                        + names.dropSchemas()
+                        + drop);
+            }
+        });
+    }
+
+    private String dropOldTables(Session session, Installed installed, Moving moving) {
+        List<Doomed> doomed = Doomed.tables(installed.tables());
+        Doomed.requireNoDependents(session, site.names(), doomed);
+        if (session.isTrue("SELECT " + moving.strays())) {
+            throw ProblemException.refused(
+                    "dependents",
+                    "an old table has rows with a null record key, so nothing was dropped",
+                    "move or delete them");
+        }
+        return Transplant.of(moving.structures()).unguardOld() + "\n" + Doomed.drop(session, site.names(), doomed);
+    }
+
+    @Override
+    public List<Holder> stillRunning(List<Holder> holders) {
+        return new PostgresShard(site).stillRunning(holders);
+    }
+
+    @Override
+    public void cancel(Holder holder) {
+        new PostgresShard(site).cancel(holder);
+    }
+}

@@ -1,0 +1,229 @@
+-- The fences of a move. Each step is a compare-and-set, so a late or repeated call does nothing.
+
+-- name: functions
+-- Empty after a restart, until an agent has looked.
+CREATE VIEW ${code}.running AS SELECT token FROM ${state}.boot WHERE started_at = pg_postmaster_start_time();
+
+CREATE VIEW ${code}.valid_fences AS SELECT * FROM ${move}.fences WHERE boot = (SELECT token FROM ${code}.running);
+
+-- Routed traffic reads its fences row by row, so this only turns away a call that is still running replaced functions.
+CREATE FUNCTION ${code}.epochs() RETURNS bigint[] LANGUAGE plpgsql STABLE AS $switchback$
+BEGIN
+  IF (SELECT generation FROM ${state}.state) <> ${generation} THEN
+    RAISE SQLSTATE 'SB410' USING MESSAGE = 'the functions have just been replaced';
+  END IF;
+  RETURN NULL;
+END $switchback$;
+
+CREATE FUNCTION ${code}.require_valid(_link integer) RETURNS void LANGUAGE plpgsql STABLE AS $switchback$
+BEGIN
+  IF NOT EXISTS (SELECT FROM ${code}.valid_fences WHERE slice = _link * ${buckets}) THEN
+    RAISE SQLSTATE 'SB503' USING MESSAGE = 'the server has restarted, and waits for the controllers to readmit it';
+  END IF;
+END $switchback$;
+
+CREATE FUNCTION ${code}.lock_fences(_wait_ms integer) RETURNS void LANGUAGE plpgsql AS $switchback$
+BEGIN
+  PERFORM set_config('lock_timeout', _wait_ms::text, true), pg_advisory_xact_lock_shared(${structureLock});
+  PERFORM pg_advisory_xact_lock(${fenceLock});
+END $switchback$;
+
+-- The only way for a fence to become valid. It takes only the run that the controllers named, and says if it did.
+CREATE FUNCTION ${code}.record_run(_link integer, _epoch bigint, _boot text) RETURNS boolean LANGUAGE plpgsql AS $switchback$
+BEGIN
+  IF _boot IS DISTINCT FROM (SELECT token FROM ${code}.running) OR EXISTS (SELECT FROM ${move}.fences WHERE link = _link AND epoch >= _epoch) THEN
+    RETURN false;
+  END IF;
+  UPDATE ${move}.fences SET boot = _boot WHERE link = _link AND boot <> _boot;
+  IF FOUND THEN
+    UPDATE ${move}.links SET admitted_at = _epoch, doubt = true WHERE link = _link;
+    UPDATE ${state}.boot SET admitted = true;
+  END IF;
+  RETURN true;
+END $switchback$;
+
+CREATE FUNCTION ${code}.begin_readmit(_wait_ms integer, _link integer, _epoch bigint, _boot text) RETURNS void LANGUAGE plpgsql AS $switchback$
+BEGIN
+  PERFORM ${code}.lock_fences(_wait_ms);
+  IF ${code}.record_run(_link, _epoch, _boot) THEN
+    UPDATE ${move}.fences SET epoch = _epoch, authority = false, alone = false, stamp = _epoch WHERE link = _link;
+    UPDATE ${move}.links SET readmit = _epoch, reconciling = true WHERE link = _link;
+  END IF;
+END $switchback$;
+
+-- _given is what the other store knows this one's sequences to have given out, which a restore may have taken back.
+CREATE FUNCTION ${code}.end_readmit(_link integer, _epoch bigint, _given bigint[], _peer bigint[]) RETURNS void LANGUAGE plpgsql AS $switchback$
+BEGIN
+  PERFORM ${code}.require_valid(_link);
+  UPDATE ${move}.links SET reconciling = false, doubt = false WHERE link = _link AND readmit = _epoch AND reconciling;
+  IF FOUND THEN
+    PERFORM ${code}.advance_sequences(_given), ${code}.note_sequences(_link, _peer);
+  END IF;
+END $switchback$;
+
+-- The old store gains its mirror without closing: the copy, which starts afterwards, covers all that came before.
+CREATE FUNCTION ${code}.attach(_wait_ms integer, _link integer, _epoch bigint) RETURNS void LANGUAGE plpgsql AS $switchback$
+BEGIN
+  PERFORM ${code}.lock_fences(_wait_ms);
+  UPDATE ${code}.valid_fences SET epoch = _epoch, stamp = _epoch, alone = false WHERE link = _link AND alone AND epoch < _epoch;
+END $switchback$;
+
+-- _epochs has one element for each bucket, 0 for those that are to stay as they are.
+CREATE FUNCTION ${code}.close(_wait_ms integer, _link integer, _epochs bigint[]) RETURNS void LANGUAGE plpgsql AS $switchback$
+BEGIN
+  PERFORM ${code}.lock_fences(_wait_ms);
+  UPDATE ${code}.valid_fences SET epoch = _epochs[bucket + 1], authority = false
+  WHERE link = _link AND epoch < _epochs[bucket + 1] AND NOT alone;
+END $switchback$;
+
+CREATE FUNCTION ${code}.holds_every_record(_link integer) RETURNS boolean LANGUAGE plpgsql STABLE AS $switchback$
+BEGIN
+  RETURN (SELECT bool_and(copied) FROM ${move}.ranges WHERE link = _link) IS TRUE AND NOT EXISTS (SELECT FROM ${move}.misfits WHERE link = _link);
+END $switchback$;
+
+CREATE FUNCTION ${code}.is_verified(_link integer) RETURNS boolean LANGUAGE plpgsql STABLE AS $switchback$
+BEGIN
+  RETURN (SELECT built FROM ${move}.move) AND (SELECT verdict_fingerprint LIKE ${code}.fingerprint() || '%' FROM ${move}.links WHERE link = _link) IS TRUE
+     AND NOT EXISTS (SELECT FROM ${move}.differences WHERE link = _link);
+END $switchback$;
+
+-- A new store that is not fit declines, for good at this epoch, which is what allows the old store to open in its place.
+CREATE FUNCTION ${code}.open(_wait_ms integer, _link integer, _epochs bigint[], _occasion text) RETURNS void LANGUAGE plpgsql AS $switchback$
+DECLARE
+  -- Asked before the lock, so that writers do not wait for it.
+  _fit boolean := ${isOld} OR _occasion <> 'HANDOFF' OR ${code}.is_verified(_link);
+BEGIN
+  PERFORM ${code}.lock_fences(_wait_ms);
+  IF ${hasSequences} AND EXISTS (SELECT FROM ${move}.links WHERE doubt) THEN
+    RAISE SQLSTATE 'SB503' USING MESSAGE = 'its sequences wait until every shard that it is linked with has been reconciled';
+  END IF;
+  _fit := _fit AND (${isOld} OR ${code}.holds_every_record(_link));
+  IF NOT _fit AND _occasion = 'CONTRACT' THEN
+    RAISE SQLSTATE 'SB409' USING MESSAGE = 'the new store no longer holds every record, so nothing was dropped';
+  END IF;
+  UPDATE ${code}.valid_fences
+  SET epoch = _epochs[bucket + 1], authority = _fit,
+      stamp = CASE WHEN _fit THEN _epochs[bucket + 1] ELSE stamp END, declined = CASE WHEN _fit THEN declined ELSE _epochs[bucket + 1] END
+  WHERE link = _link AND (epoch, authority) < (_epochs[bucket + 1], true) AND declined < _epochs[bucket + 1] AND NOT alone
+    AND NOT (SELECT reconciling FROM ${move}.links WHERE link = _link);
+END $switchback$;
+
+CREATE FUNCTION ${code}.serve_alone(_link integer, _epoch bigint) RETURNS void LANGUAGE plpgsql AS $switchback$
+BEGIN
+  UPDATE ${move}.fences SET epoch = _epoch, stamp = _epoch, authority = true, alone = true WHERE link = _link;
+  UPDATE ${move}.links SET reconciling = false, doubt = false WHERE link = _link;
+  DELETE FROM ${move}.outbox WHERE link = _link;
+END $switchback$;
+
+CREATE FUNCTION ${code}.detach(_wait_ms integer, _link integer, _epoch bigint, _boot text) RETURNS void LANGUAGE plpgsql AS $switchback$
+BEGIN
+  PERFORM ${code}.lock_fences(_wait_ms);
+  IF ${code}.record_run(_link, _epoch, _boot) THEN
+    PERFORM ${code}.serve_alone(_link, _epoch);
+  END IF;
+END $switchback$;
+
+CREATE FUNCTION ${code}.contract(_wait_ms integer, _link integer, _epoch bigint) RETURNS void LANGUAGE plpgsql AS $switchback$
+BEGIN
+  PERFORM ${code}.lock_fences(_wait_ms);
+  IF (SELECT bool_and(authority AND NOT alone AND epoch <= _epoch) FROM ${code}.valid_fences WHERE link = _link) THEN
+    PERFORM ${code}.serve_alone(_link, _epoch);
+  END IF;
+END $switchback$;
+
+-- The move has ended and this store survives. Until these functions are replaced, its links follow an ordinary shard's orders.
+CREATE FUNCTION ${code}.raise_fences(_epochs bigint[], _authorities bigint[], _boot text, _close boolean)
+RETURNS void LANGUAGE plpgsql AS $switchback$
+BEGIN
+  PERFORM pg_advisory_xact_lock(${fenceLock});
+  UPDATE ${state}.boot SET admitted = true WHERE token = _boot AND started_at = pg_postmaster_start_time() AND NOT admitted;
+  UPDATE ${state}.fences SET epoch = _epochs[slice + 1], authority = _authorities[slice + 1] WHERE epoch < _epochs[slice + 1];
+  UPDATE ${move}.fences
+  SET epoch = _epochs[1], authority = true, alone = true, boot = coalesce((SELECT token FROM ${code}.running WHERE token = _boot), boot)
+  WHERE epoch < _epochs[1];
+END $switchback$;
+
+-- The slices that SQL may use now. Above READ COMMITTED a writer locks them, which fails it if its snapshot is old.
+CREATE FUNCTION ${code}.enter_slices(_slices integer[]) RETURNS ${move}.fences[] LANGUAGE plpgsql AS $switchback$
+DECLARE
+  _open ${move}.fences[];
+BEGIN
+  PERFORM pg_advisory_xact_lock_shared(${fenceLock});
+  IF current_setting('transaction_isolation') NOT LIKE 'read%committed' AND NOT current_setting('transaction_read_only')::boolean THEN
+    PERFORM FROM ${move}.fences WHERE slice = ANY (_slices) FOR SHARE;
+  END IF;
+  _open := ARRAY(SELECT ROW(f.*)::${move}.fences FROM ${code}.valid_fences f WHERE slice = ANY (_slices) AND authority);
+  IF cardinality(_open) < cardinality(_slices) THEN
+    RAISE SQLSTATE 'SB421' USING MESSAGE = 'switchback: this server is not open as the authority for the record',
+      HINT = 'It belongs on another shard or has moved to another store, or a handoff or readmit is under way.';
+  END IF;
+  RETURN _open;
+END $switchback$;
+
+CREATE FUNCTION ${code}.begin_sql(_placement text) RETURNS text LANGUAGE plpgsql ${pinned} AS $switchback$
+DECLARE
+  _open ${move}.fences[] := ${code}.enter_slices(CASE WHEN _placement IS NULL THEN ARRAY(SELECT slice FROM ${move}.fences)
+                                                      ELSE ARRAY(SELECT ${sliceOfK} FROM (SELECT ${placementAsKey}) k) END);
+BEGIN
+  IF (SELECT generation FROM ${state}.state) <> ${generation} THEN
+    RAISE SQLSTATE 'SB421' USING MESSAGE = 'switchback: the layouts have just changed', HINT = 'Retry the transaction.';
+  END IF;
+  PERFORM set_config(${wrapped}, CASE WHEN _placement IS NULL THEN 'all' ELSE (_open[1]).link::text END, true);
+  RETURN (
+    SELECT json_build_object('layout', (SELECT layout FROM ${state}.state), 'mark', ${code}.undone_mark(), 'parts', json_agg(part))
+    FROM (SELECT l.link AS shard, array_agg(coalesce(o.epoch, 0) ORDER BY b.bucket) AS epochs
+          FROM (SELECT DISTINCT link FROM unnest(_open) WHERE NOT alone) l
+          CROSS JOIN generate_series(0, ${buckets} - 1) b(bucket) LEFT JOIN unnest(_open) o USING (link, bucket)
+          GROUP BY l.link) part
+    HAVING count(*) > 0);
+END $switchback$;
+
+CREATE FUNCTION ${code}.sequences() RETURNS bigint[] LANGUAGE plpgsql AS $switchback$
+BEGIN
+  RETURN ARRAY(SELECT pg_sequence_last_value(name::regclass) FROM unnest(${sequences}) name);
+END $switchback$;
+
+CREATE FUNCTION ${code}.note_sequences(_link integer, _peer bigint[]) RETURNS void LANGUAGE plpgsql AS $switchback$
+BEGIN
+  UPDATE ${move}.links SET peer_sequences = ARRAY(SELECT greatest(known, told) FROM unnest(peer_sequences, _peer) s(known, told))
+  WHERE link = _link AND peer_sequences IS DISTINCT FROM _peer;
+END $switchback$;
+
+-- In whole steps, so that a shard keeps to its own share of the values.
+CREATE FUNCTION ${code}.advance_sequences(_past bigint[]) RETURNS void LANGUAGE plpgsql AS $switchback$
+DECLARE
+  _name text;
+  _value bigint;
+  _step bigint;
+BEGIN
+  FOR _name, _value IN SELECT * FROM unnest(${sequences}, _past) s(name, value) WHERE value IS NOT NULL LOOP
+    _step := (SELECT seqincrement FROM pg_sequence WHERE seqrelid = _name::regclass);
+    -- This changes nothing, but keeps nextval out between our read and our write.
+    EXECUTE format('ALTER SEQUENCE %s INCREMENT %s', _name, _step);
+    EXECUTE format('SELECT setval(%L, last_value + (%s - last_value + %3$s - 1) / %3$s * %3$s) FROM %1$s WHERE (last_value, is_called) < (%2$s, true)',
+                   _name, _value, _step);
+  END LOOP;
+END $switchback$;
+
+-- name: standing
+SELECT l.readmit, l.reconciling,
+       (SELECT count(*) > 0 FROM ${code}.valid_fences WHERE link = l.link) AS valid,
+       (SELECT json_agg(f ORDER BY bucket) FROM (SELECT bucket, epoch, authority, alone, declined FROM ${move}.fences WHERE link = l.link) f) AS fences,
+       ${code}.sequences()::text AS sequences, coalesce(l.peer_sequences, '{}')::text AS peer_sequences
+FROM ${move}.links l WHERE l.link = ${link}
+
+-- name: mirror_epochs
+SELECT ARRAY(SELECT CASE WHEN authority THEN 0 ELSE epoch END FROM ${code}.valid_fences WHERE link = ? ORDER BY bucket)
+
+-- name: take_over_fences
+-- The old store goes on serving at the epochs that it has, alone until its mirror is attached.
+UPDATE ${move}.fences f SET epoch = own.epoch, stamp = own.epoch, authority = true, alone = true,
+  boot = coalesce((SELECT token FROM ${state}.boot WHERE admitted AND started_at = pg_postmaster_start_time()), '')
+FROM ${state}.fences own WHERE own.slice = f.bucket;
+UPDATE ${move}.links SET doubt = NOT EXISTS (SELECT FROM ${code}.valid_fences);
+
+-- name: jump_sequences
+-- The old store goes on past the values that the new one gave out, where it could otherwise reach them.
+SELECT ${oldCode}.advance_sequences(ARRAY(
+  SELECT CASE WHEN coalesce(own, floor) >= floor THEN (SELECT max(peer_sequences[n]) FROM ${move}.links) END
+  FROM unnest(${oldCode}.sequences(), ARRAY[${floors}]::bigint[]) WITH ORDINALITY s(own, floor, n) ORDER BY n));

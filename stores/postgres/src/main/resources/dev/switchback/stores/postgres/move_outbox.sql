@@ -1,0 +1,371 @@
+-- A record's way to the other store: posted by its writer, taken, landed there, and cleared. Arrays travel as text, which
+-- both servers read alike because each entry point pins the same settings.
+
+-- name: functions
+${holdColumns}
+
+CREATE TYPE ${code}.drift AS (key ${code}.key, kind text);
+CREATE TYPE ${code}.item AS (key ${code}.key, epoch bigint, counter bigint, record ${code}.record, unit bigint, unfit boolean);
+CREATE TYPE ${code}.rejection AS (unit bigint, reason text, detail text);
+CREATE TYPE ${code}.parcel AS (size integer, stamps text, keys text, epochs text, counters text, records text, unfit text, units text, sequences text);
+
+CREATE FUNCTION ${code}.undone_mark() RETURNS bigint LANGUAGE plpgsql STABLE AS $switchback$
+BEGIN
+  RETURN (SELECT coalesce(max(id), 0) FROM ${move}.undone);
+END $switchback$;
+
+-- Null where the record's store serves alone, and so nothing has to be settled.
+CREATE FUNCTION ${code}.mark(k ${code}.key) RETURNS bigint LANGUAGE plpgsql STABLE AS $switchback$
+BEGIN
+  RETURN (SELECT (SELECT coalesce(max(id), 0) FROM ${move}.undone) FROM ${move}.fences WHERE slice = ${sliceOfK} AND NOT alone);
+END $switchback$;
+
+CREATE FUNCTION ${code}.post(_keys ${code}.key[], _together boolean) RETURNS void LANGUAGE plpgsql AS $switchback$
+BEGIN
+  INSERT INTO ${move}.outbox
+  SELECT f.link, k.*, v.epoch, v.counter, CASE WHEN _together THEN pg_current_xact_id()::text::bigint ELSE 0 END
+  FROM unnest(_keys) k, LATERAL (SELECT link FROM ${move}.fences WHERE slice = ${sliceOfK} AND NOT alone OFFSET 0) f,
+       LATERAL (SELECT epoch, counter FROM ${state}.versions t WHERE ${versionMatches} OFFSET 0) v;
+END $switchback$;
+
+-- What our triggers do about a write by SQL.
+CREATE FUNCTION ${code}.capture(_keys ${code}.key[]) RETURNS void LANGUAGE plpgsql AS $switchback$
+DECLARE
+  _open ${move}.fences[] := ${code}.enter_slices(ARRAY(SELECT DISTINCT ${sliceOfK} FROM unnest(_keys) k));
+  _wrapped text := coalesce(current_setting(${wrapped}, true), '');
+  _second text;
+BEGIN
+  IF _wrapped = '' THEN
+    IF NOT ${isOld} AND EXISTS (SELECT FROM unnest(_open) WHERE NOT alone) THEN
+      RAISE SQLSTATE 'SB421' USING MESSAGE = 'switchback: until contract, SQL may write this store only through the DataSource wrapper';
+    END IF;
+    _second := date_trunc('second', clock_timestamp());
+    IF _second IS DISTINCT FROM current_setting(${listedAt}, true) THEN
+      INSERT INTO ${move}.writers VALUES (session_user || coalesce(' (' || nullif(current_setting('application_name'), '') || ')', ''), clock_timestamp());
+      PERFORM set_config(${listedAt}, _second, false);
+    END IF;
+  ELSIF _wrapped <> 'all' AND EXISTS (SELECT FROM unnest(_open) WHERE link::text <> _wrapped AND NOT alone) THEN
+    RAISE SQLSTATE 'SB421' USING MESSAGE = 'switchback: the transaction began for a placement value of another shard';
+  END IF;
+  PERFORM ${code}.bump(_keys, 1);
+  PERFORM ${code}.post(_keys, true);
+END $switchback$;
+
+-- Where the tables' rows are not exactly the ones that these records give.
+CREATE FUNCTION ${code}.drift(_keys ${code}.key[], _records ${code}.record[]) RETURNS SETOF ${code}.drift LANGUAGE plpgsql STABLE AS $switchback$
+#variable_conflict use_column
+BEGIN
+${driftOfKeys}
+END $switchback$;
+
+-- The records, and the keys of those whose rows hold more than a record can tell.
+CREATE FUNCTION ${code}.read_out(_keys ${code}.key[], OUT _records ${code}.record[], OUT _unfit ${code}.key[]) LANGUAGE plpgsql STABLE AS $switchback$
+DECLARE
+  _half integer := cardinality(_keys) / 2;
+BEGIN
+  _records := ${code}.load_old(_keys);
+  _unfit := CASE WHEN ${rowsAreRecords} THEN '{}' ELSE ARRAY(SELECT DISTINCT key FROM ${code}.drift(_keys, _records)) END;
+EXCEPTION WHEN ${dataErrors} THEN
+  IF _half = 0 THEN
+    _records := ARRAY[_records[1]];
+    _unfit := _keys;
+  ELSE
+    SELECT a._records || b._records, a._unfit || b._unfit INTO _records, _unfit
+    FROM ${code}.read_out(_keys[:_half]) a, ${code}.read_out(_keys[_half + 1:]) b;
+  END IF;
+END $switchback$;
+
+-- STABLE, so the stamps, the versions and the records come from one snapshot.
+CREATE FUNCTION ${code}.pack(_link integer, _keys ${code}.key[], _units bigint[]) RETURNS ${code}.parcel LANGUAGE plpgsql STABLE AS $switchback$
+#variable_conflict use_column
+DECLARE
+  _parcel ${code}.parcel;
+  _records ${code}.record[];
+  _unfit ${code}.key[];
+  _slices integer[];
+BEGIN
+  SELECT * INTO _records, _unfit FROM ${code}.read_out(_keys);
+  IF NOT ${isOld} AND EXISTS (SELECT FROM ${move}.misfits) THEN
+    _records := ARRAY(SELECT coalesce((SELECT t.record::${code}.record FROM ${move}.misfits t WHERE ${versionMatches}), r.record)
+                      FROM (SELECT unnest(_keys) AS key, unnest(_records) AS record) r, LATERAL (SELECT (r.key).*) k);
+  END IF;
+  SELECT array_agg(coalesce(v.epoch, 0)), array_agg(coalesce(v.counter, 0)), array_agg(${sliceOfK}) INTO _parcel.epochs, _parcel.counters, _slices
+  FROM unnest(_keys) k LEFT JOIN LATERAL (SELECT epoch, counter FROM ${state}.versions t WHERE ${versionMatches} OFFSET 0) v ON true;
+  _parcel.stamps := ARRAY(SELECT CASE WHEN slice = ANY (_slices) THEN stamp END FROM ${move}.fences WHERE link = _link ORDER BY bucket);
+  _parcel.size := cardinality(_keys);
+  _parcel.keys := _keys;
+  _parcel.records := _records;
+  _parcel.unfit := _unfit;
+  _parcel.units := _units;
+  _parcel.sequences := CASE WHEN ${hasSequences} THEN ${code}.sequences() END;
+  RETURN _parcel;
+END $switchback$;
+
+CREATE FUNCTION ${code}.unpack(_parcel ${code}.parcel) RETURNS ${code}.item[] LANGUAGE plpgsql STABLE AS $switchback$
+DECLARE
+  _unfit ${code}.key[] := _parcel.unfit;
+BEGIN
+  RETURN ARRAY(SELECT ROW(key, epoch, counter, record, coalesce(unit, -n), key = ANY (_unfit))::${code}.item
+               FROM (SELECT unnest(_parcel.keys::${code}.key[]) AS key, unnest(_parcel.epochs::bigint[]) AS epoch,
+                            unnest(_parcel.counters::bigint[]) AS counter, unnest(_parcel.records::${code}.record[]) AS record,
+                            unnest(_parcel.units::bigint[]) AS unit, generate_series(1, _parcel.size) AS n) i);
+END $switchback$;
+
+-- A number for each key, shared by the keys that transactions tie together. They land, or are undone, as one.
+CREATE FUNCTION ${code}.units(_link integer, _keys ${code}.key[]) RETURNS bigint[] LANGUAGE plpgsql STABLE AS $switchback$
+BEGIN
+  RETURN ARRAY(
+    WITH RECURSIVE entry AS (SELECT DISTINCT ${keyNames}, xid FROM ${move}.outbox WHERE link = _link AND xid <> 0),
+    tie AS (SELECT DISTINCT a.xid, b.xid AS other FROM entry a JOIN entry b USING (${keyNames})),
+    reach AS (SELECT DISTINCT xid, xid AS root FROM entry UNION SELECT tie.other, reach.root FROM reach JOIN tie USING (xid))
+    SELECT unit FROM unnest(_keys) WITH ORDINALITY k
+    FULL JOIN (SELECT ${keyNames}, min(root) AS unit FROM entry JOIN reach USING (xid) GROUP BY ${keyNames}) u USING (${keyNames})
+    ORDER BY k.ordinality LIMIT cardinality(_keys));
+END $switchback$;
+
+-- All of the link's outbox, which is whole transactions. A backlog goes in parts: from the new store, whole slices.
+CREATE FUNCTION ${code}.take(_link integer, _limit integer,
+  OUT admitted_at bigint, OUT reconciling boolean, OUT alone boolean, OUT epochs bigint[], OUT mark bigint, OUT more boolean, OUT parcel ${code}.parcel)
+LANGUAGE plpgsql STABLE ${pinned} SET lock_timeout = '2s' AS $switchback$
+#variable_conflict use_column
+DECLARE
+  _ignored text := pg_advisory_xact_lock_shared(${structureLock});
+  _keys ${code}.key[];
+  _slice integer;
+BEGIN
+  SELECT bool_and(f.alone), array_agg(f.epoch ORDER BY f.bucket) INTO alone, epochs FROM ${code}.valid_fences f WHERE link = _link;
+  IF take.epochs IS NULL THEN
+    PERFORM ${code}.require_valid(_link);
+  END IF;
+  SELECT l.admitted_at, l.reconciling, (SELECT coalesce(max(id), 0) FROM ${move}.undone) INTO admitted_at, reconciling, mark
+  FROM ${move}.links l WHERE link = _link;
+  _keys := ARRAY(SELECT ROW(k.*)::${code}.key FROM (SELECT DISTINCT ${keyNames} FROM ${move}.outbox WHERE link = _link ORDER BY ${keyNames} LIMIT _limit) k);
+  more := cardinality(_keys) = _limit;
+  IF more AND NOT ${isOld} THEN
+    _slice := (SELECT ${sliceOfK} FROM unnest(_keys[:1]) k);
+    _keys := ARRAY(SELECT DISTINCT ROW(${keyNames})::${code}.key FROM ${move}.outbox k WHERE link = _link AND ${sliceOfK} = _slice);
+  END IF;
+  IF _keys <> '{}' THEN
+    parcel := ${code}.pack(_link, _keys, CASE WHEN NOT ${isOld} AND cardinality(_keys) > 1 THEN ${code}.units(_link, _keys) END);
+  END IF;
+END $switchback$;
+
+-- Losing this in a crash only has the records sent again, so it does not wait for the disk.
+CREATE FUNCTION ${code}.clear(_link integer, _keys text, _epochs text, _counters text) RETURNS void LANGUAGE plpgsql ${pinned} SET lock_timeout = '2s' AS $switchback$
+BEGIN
+  PERFORM set_config('synchronous_commit', 'off', true), pg_advisory_xact_lock_shared(${structureLock});
+  DELETE FROM ${move}.outbox WHERE ctid = ANY (ARRAY(
+    SELECT e.ctid FROM unnest(_keys::${code}.key[], _epochs::bigint[], _counters::bigint[]) k(${keyNames}, epoch, counter),
+      LATERAL (SELECT ctid FROM ${move}.outbox t WHERE link = _link AND ${versionMatches} AND (t.epoch, t.counter) <= (k.epoch, k.counter) OFFSET 0) e));
+END $switchback$;
+
+-- The mirror's fence. _stamps has one element for each bucket, null for those that nothing is sent for.
+CREATE FUNCTION ${code}.enter_as_mirror(_link integer, _stamps bigint[]) RETURNS void LANGUAGE plpgsql AS $switchback$
+BEGIN
+  PERFORM pg_advisory_xact_lock_shared(${structureLock}), pg_advisory_xact_lock_shared(${fenceLock}), set_config(${landing}, 'on', true);
+  IF (SELECT count(*) FILTER (WHERE _stamps[bucket + 1] IS NULL OR epoch = _stamps[bucket + 1] AND NOT authority)
+      FROM ${code}.valid_fences WHERE link = _link) <> ${buckets} THEN
+    PERFORM ${code}.require_valid(_link);
+    RAISE SQLSTATE 'SB503' USING MESSAGE = 'its fence is at another epoch';
+  END IF;
+END $switchback$;
+
+-- Whoever changes the mirror's versions holds this until commit.
+CREATE FUNCTION ${code}.lock_link(_link integer) RETURNS void LANGUAGE plpgsql AS $switchback$
+BEGIN
+  PERFORM pg_advisory_xact_lock(${linkLocks} + _link);
+END $switchback$;
+
+CREATE FUNCTION ${code}.set_versions(_items ${code}.item[]) RETURNS void LANGUAGE plpgsql AS $switchback$
+BEGIN
+  INSERT INTO ${state}.versions SELECT (key).*, epoch, counter, 0 FROM unnest(_items)
+  ON CONFLICT (${keyNames}) DO UPDATE SET epoch = excluded.epoch, counter = excluded.counter;
+END $switchback$;
+
+-- Stores the items and reads them back, in one subtransaction. When that fails, halving finds the units at fault.
+CREATE FUNCTION ${code}.try_items(_items ${code}.item[]) RETURNS SETOF ${code}.rejection LANGUAGE plpgsql AS $switchback$
+#variable_conflict use_column
+DECLARE
+  _keys ${code}.key[];
+  _records ${code}.record[];
+  _unfit boolean;
+  _reason text;
+  _units bigint[];
+BEGIN
+  SELECT array_agg(key), array_agg(record), bool_or(unfit) INTO _keys, _records, _unfit FROM unnest(_items);
+  IF _unfit THEN
+    RAISE check_violation USING MESSAGE = 'its rows hold something that the record cannot tell exactly';
+  END IF;
+  IF ${isOld} AND EXISTS (SELECT FROM ${move}.refused) THEN
+    SELECT r.reason INTO _reason FROM unnest(_items) i, LATERAL (SELECT (i.key).*) k,
+      LATERAL (SELECT reason FROM ${move}.refused t WHERE ${versionMatches} AND (t.epoch, t.counter) >= (i.epoch, i.counter) OFFSET 0) r;
+    IF FOUND THEN
+      RAISE check_violation USING MESSAGE = _reason;
+    END IF;
+  END IF;
+  SET CONSTRAINTS ALL DEFERRED;
+  PERFORM ${code}.store_old(_keys, _records);
+  SET CONSTRAINTS ALL IMMEDIATE;
+  PERFORM ${code}.require_same(_keys, _records, ${code}.load_old(_keys)), ${code}.set_versions(_items);
+  IF NOT ${isOld} AND EXISTS (SELECT FROM ${move}.misfits) THEN
+    DELETE FROM ${move}.misfits
+    WHERE ctid = ANY (ARRAY(SELECT (SELECT t.ctid FROM ${move}.misfits t WHERE ${versionMatches}) FROM unnest(_keys) k));
+  END IF;
+EXCEPTION WHEN ${dataErrors} THEN
+  _units := ARRAY(SELECT DISTINCT unit FROM unnest(_items) ORDER BY 1);
+  IF cardinality(_units) = 1 THEN
+    RETURN NEXT ROW(_units[1], ${reasonOfError}, SQLERRM);
+  ELSE
+    RETURN QUERY SELECT * FROM ${code}.try_items(ARRAY(SELECT i FROM unnest(_items) i WHERE unit <= _units[cardinality(_units) / 2]));
+    RETURN QUERY SELECT * FROM ${code}.try_items(ARRAY(SELECT i FROM unnest(_items) i WHERE unit > _units[cardinality(_units) / 2]));
+  END IF;
+END $switchback$;
+
+-- The new store keeps what it cannot hold as misfits. The old store refuses it, and returns those keys.
+CREATE FUNCTION ${code}.store_items(_link integer, _items ${code}.item[]) RETURNS ${code}.key[] LANGUAGE plpgsql AS $switchback$
+#variable_conflict use_column
+DECLARE
+  _rejections ${code}.rejection[] := ARRAY(SELECT r FROM ${code}.try_items(_items) r);
+  _keys ${code}.key[];
+BEGIN
+  IF _rejections <> '{}' THEN
+    -- One record may have wanted a unique value that a later one gave up.
+    _rejections := ARRAY(SELECT r FROM ${code}.try_items(ARRAY(SELECT i FROM unnest(_items) i WHERE unit IN (SELECT unit FROM unnest(_rejections)))) r);
+  END IF;
+  IF _rejections = '{}' THEN
+    RETURN NULL;
+  END IF;
+  _items := ARRAY(SELECT i FROM unnest(_items) i WHERE unit IN (SELECT unit FROM unnest(_rejections)));
+  _keys := ARRAY(SELECT key FROM unnest(_items));
+  IF NOT ${isOld} THEN
+    PERFORM ${code}.store_old(_keys, '{}'), ${code}.set_versions(_items);
+    INSERT INTO ${move}.misfits
+    SELECT _link, (key).*, ${code}.label_of(key), reason, detail, record::text FROM unnest(_items) i JOIN unnest(_rejections) r USING (unit)
+    ON CONFLICT (${keyNames}) DO UPDATE SET reason = excluded.reason, detail = excluded.detail, record = excluded.record;
+    RETURN NULL;
+  END IF;
+  -- After a restore these may be acknowledged writes, which nothing may undo.
+  IF (SELECT doubt FROM ${move}.links WHERE link = _link) THEN
+    RAISE SQLSTATE 'SB409' USING MESSAGE = format('the old store has restarted, and cannot take back record %s: %s',
+      (SELECT ${code}.label_of(key) FROM unnest(_items) WHERE unit = (_rejections[1]).unit LIMIT 1), (_rejections[1]).reason);
+  END IF;
+  INSERT INTO ${move}.refused AS t SELECT (key).*, epoch, counter, reason FROM unnest(_items) i JOIN unnest(_rejections) r USING (unit)
+  ON CONFLICT (${keyNames}) DO UPDATE SET epoch = excluded.epoch, counter = excluded.counter, reason = excluded.reason
+  WHERE (t.epoch, t.counter) < (excluded.epoch, excluded.counter);
+  RETURN _keys;
+END $switchback$;
+
+-- Returns nothing once the mirror holds every version or a later one. Else its own records for the keys that it refused.
+CREATE FUNCTION ${code}.land(_link integer, _parcel ${code}.parcel, OUT reasons text[], OUT parcel ${code}.parcel)
+LANGUAGE plpgsql ${pinned} SET lock_timeout = '2s' AS $switchback$
+#variable_conflict use_column
+DECLARE
+  _items ${code}.item[];
+  _refused ${code}.key[];
+BEGIN
+  PERFORM ${code}.enter_as_mirror(_link, _parcel.stamps::bigint[]), ${code}.lock_link(_link);
+  _items := ARRAY(
+    SELECT i FROM unnest(${code}.unpack(_parcel)) i, LATERAL (SELECT (i.key).*) k
+    WHERE NOT EXISTS (SELECT FROM ${state}.versions t WHERE ${versionMatches} AND (t.epoch, t.counter) >= (i.epoch, i.counter) OFFSET 0)
+       -- A late courier must not take the undoing's higher version for its own success.
+       OR ${isOld} AND EXISTS (SELECT FROM ${move}.refused t WHERE ${versionMatches} AND (t.epoch, t.counter) >= (i.epoch, i.counter) OFFSET 0));
+  IF _items <> '{}' THEN
+    _refused := ${code}.store_items(_link, _items);
+  END IF;
+  IF ${hasSequences} THEN
+    PERFORM ${code}.note_sequences(_link, _parcel.sequences::bigint[]);
+  END IF;
+  IF _refused IS NOT NULL THEN
+    reasons := ARRAY(SELECT (SELECT reason FROM ${move}.refused t WHERE ${versionMatches}) FROM unnest(_refused) k);
+    parcel := ${code}.pack(_link, _refused, NULL);
+  END IF;
+END $switchback$;
+
+-- Locks the records, and gives the items whose version this store is still at.
+CREATE FUNCTION ${code}.still_current(_items ${code}.item[]) RETURNS ${code}.item[] LANGUAGE plpgsql AS $switchback$
+DECLARE
+  _keys ${code}.key[] := ARRAY(SELECT key FROM unnest(_items));
+BEGIN
+  PERFORM ${code}.lock_roots(_keys), ${code}.bump(_keys, 0);
+  RETURN ARRAY(SELECT i FROM unnest(_items) i, LATERAL (SELECT (i.key).*) k
+               WHERE EXISTS (SELECT FROM ${state}.versions t WHERE ${versionMatches} AND (t.epoch, t.counter) = (i.epoch, i.counter) OFFSET 0));
+END $switchback$;
+
+-- Takes the mirror's records as the next version of each.
+CREATE FUNCTION ${code}.overwrite(_items ${code}.item[]) RETURNS void LANGUAGE plpgsql AS $switchback$
+DECLARE
+  _keys ${code}.key[] := ARRAY(SELECT key FROM unnest(_items));
+BEGIN
+  PERFORM set_config(${landing}, 'on', true), ${code}.store_old(_keys, ARRAY(SELECT record FROM unnest(_items)));
+  PERFORM ${code}.bump(_keys, 1);
+  PERFORM ${code}.post(_keys, true);
+END $switchback$;
+
+-- Nobody has been shown a refused version, because it never settled. If one has been written over since, the next round decides.
+CREATE FUNCTION ${code}.undo(_link integer, _sent ${code}.parcel, _held ${code}.parcel, _reasons text[])
+RETURNS void LANGUAGE plpgsql ${pinned} SET lock_timeout = '200ms' AS $switchback$
+#variable_conflict use_column
+DECLARE
+  _theirs ${code}.item[] := ${code}.unpack(_held);
+  _ours ${code}.item[] := ARRAY(SELECT i FROM unnest(${code}.unpack(_sent)) i WHERE key IN (SELECT key FROM unnest(_theirs)));
+BEGIN
+  PERFORM pg_advisory_xact_lock_shared(${structureLock}), pg_advisory_xact_lock_shared(${fenceLock});
+  PERFORM ${code}.require_valid(_link);
+  -- One at a time, so that a mark is past every row that has committed.
+  PERFORM FROM ${move}.move FOR UPDATE;
+  -- A readmit changes the stamp, and with it perhaps what either store holds.
+  IF EXISTS (SELECT FROM ${move}.fences WHERE link = _link AND stamp <> (_sent.stamps::bigint[])[bucket + 1])
+     OR cardinality(${code}.still_current(_ours)) < cardinality(_theirs)
+     OR EXISTS (SELECT FROM unnest(_ours) i, LATERAL (SELECT (i.key).*) k
+                WHERE NOT EXISTS (SELECT FROM ${move}.outbox t WHERE link = _link AND ${versionMatches} OFFSET 0)) THEN
+    RETURN;
+  END IF;
+  WITH entry AS (
+    DELETE FROM ${move}.outbox t USING (SELECT (key).*, epoch, counter, reason FROM unnest(_theirs, _reasons) h(key, epoch, counter, record, unit, unfit, reason)) k
+    WHERE link = _link AND ${versionMatches} RETURNING t.*, k.reason, (t.epoch, t.counter) > (k.epoch, k.counter) AS lost)
+  INSERT INTO ${move}.undone (link, ${keyNames}, epoch, counter, xid, reason) SELECT link, ${keyNames}, epoch, counter, xid, reason FROM entry WHERE lost;
+  PERFORM ${code}.overwrite(_theirs);
+END $switchback$;
+
+-- Of a version, or of an SQL transaction. Only the run of the server that took the write can say.
+CREATE FUNCTION ${code}.why_undone(_link integer, _admitted_at bigint, _mark bigint, _parts text[], _epoch bigint, _counter bigint, _xid bigint)
+RETURNS text LANGUAGE plpgsql STABLE ${pinned} AS $switchback$
+DECLARE
+  k ${code}.key := (${code}.keys_of(_parts))[1];
+BEGIN
+  PERFORM ${code}.require_valid(_link);
+  IF (SELECT admitted_at FROM ${move}.links WHERE link = _link) <> _admitted_at THEN
+    RAISE SQLSTATE 'SB503' USING MESSAGE = 'the server has restarted';
+  END IF;
+  RETURN (SELECT min(reason) FROM ${move}.undone t
+          WHERE id > _mark AND link = _link AND (xid = _xid OR ${versionMatches} AND (epoch, counter) = (_epoch, _counter)));
+END $switchback$;
+
+-- name: written
+  IF _keys <> '{}' THEN
+    _ignored := ${code}.capture(_keys);
+  END IF;
+
+-- name: epoch_of_key
+(SELECT f.epoch FROM ${code}.valid_fences f WHERE f.slice = ${sliceOfK} AND f.authority)
+
+-- name: before_write
+  _mark := ${code}.mark(_all[1]);
+  _ignored := set_config(${wrapped}, 'all', true);
+  IF _mark IS NOT NULL THEN
+    RETURN NEXT ROW(0, 'MIRRORED', 0::bigint, _mark, NULL::text, NULL::text[])::${code}.result;
+  END IF;
+
+-- name: after_read
+  RETURN QUERY
+    SELECT 0, 'MIRRORED', 0::bigint, mark, NULL::text, NULL::text[] FROM ${code}.mark(_keys[1]) mark WHERE mark IS NOT NULL
+    UNION ALL
+    SELECT n::integer, 'UNSETTLED', 0, 0, NULL, NULL FROM unnest(_keys) WITH ORDINALITY k(${keyNames}, n)
+    WHERE EXISTS (SELECT FROM ${move}.outbox t WHERE t.link = ${linkOfK} AND ${versionMatches} OFFSET 0);
+
+-- name: before_list
+  -- A page holds several links' records. Unless all of them are served alone, the agent checks its link's fence afterwards.
+  PERFORM ${code}.epochs();
+  IF (SELECT count(*) FROM ${code}.valid_fences WHERE alone AND epoch = _epochs[bucket + 1]) < (SELECT count(*) FROM ${move}.fences) THEN
+    RETURN NEXT ROW(0, 'MIRRORED', 0::bigint, ${code}.undone_mark(), NULL::text, NULL::text[])::${code}.result;
+  END IF;

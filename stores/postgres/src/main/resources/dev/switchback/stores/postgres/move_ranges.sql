@@ -1,0 +1,372 @@
+-- The copy, verification and reconciling between two stores. The new store keeps the progress, with the rows.
+
+-- name: functions
+CREATE FUNCTION ${code}.key_of(_parts text[]) RETURNS ${code}.key LANGUAGE sql STABLE AS $switchback$
+  SELECT (${code}.keys_of(_parts))[1]
+$switchback$;
+
+-- The key that ends a chunk of about _size of a link's records, or null if the range ends first.
+CREATE FUNCTION ${code}.chunk_end(_after ${code}.key, _upto ${code}.key, _size integer) RETURNS ${code}.key LANGUAGE plpgsql STABLE AS $switchback$
+#variable_conflict use_column
+DECLARE
+  _skip bigint := _size::bigint * ${linksPerShard} - 1;
+BEGIN
+  RETURN (SELECT ${rootKey} FROM (${rootKeyAfterSkip}) t);
+END $switchback$;
+
+CREATE FUNCTION ${code}.records_between(_link integer, _after ${code}.key, _upto ${code}.key) RETURNS ${code}.record[] LANGUAGE plpgsql STABLE AS $switchback$
+#variable_conflict use_column
+BEGIN
+  RETURN ARRAY(${recordsBetween});
+END $switchback$;
+
+CREATE FUNCTION ${code}.versions_between(_link integer, _after ${code}.key, _upto ${code}.key) RETURNS ${code}.item[] LANGUAGE plpgsql STABLE AS $switchback$
+#variable_conflict use_column
+BEGIN
+  RETURN ARRAY(SELECT ROW(ROW(${keyNames}), epoch, counter, NULL, 0, false)::${code}.item FROM (${versionsBetween}) k WHERE ${linkOfK} = _link);
+END $switchback$;
+
+CREATE FUNCTION ${code}.survey(OUT records bigint, OUT bounds json) LANGUAGE plpgsql STABLE ${pinned} AS $switchback$
+BEGIN
+  SELECT s._records / ${linksPerShard}, to_json(ARRAY(SELECT to_json(${code}.parts_of(bound)) FROM (SELECT unnest(s._bounds) AS bound) b))
+  INTO records, bounds FROM ${code}.cut_keys() s;
+END $switchback$;
+
+-- Whatever lies past the last bound was written since the mirror was attached, so that range needs no copy.
+CREATE FUNCTION ${code}.divide(_link integer, _epoch bigint, _records bigint, _bounds json) RETURNS void LANGUAGE plpgsql ${pinned} AS $switchback$
+BEGIN
+  UPDATE ${move}.links SET total_records = _records
+  WHERE link = _link AND readmit = _epoch AND NOT EXISTS (SELECT FROM ${move}.ranges WHERE link = _link);
+  IF FOUND THEN
+    INSERT INTO ${move}.ranges (link, id, after, upto, copied)
+    SELECT _link, n, lag(bound) OVER (ORDER BY n), bound, bound IS NULL
+    FROM (SELECT n, nullif(ARRAY(SELECT json_array_elements_text(_bounds -> n - 1)), '{}') AS bound
+          FROM generate_series(1, json_array_length(_bounds) + 1) n) b;
+  END IF;
+END $switchback$;
+
+-- Only the records that have been written since adoption have version rows, here and in the new store.
+CREATE FUNCTION ${code}.copy_out(_link integer, _from text[], _range_end text[], _size integer, OUT ends text[], OUT parcel ${code}.parcel)
+LANGUAGE plpgsql STABLE ${pinned} SET lock_timeout = '2s' AS $switchback$
+#variable_conflict use_column
+DECLARE
+  _ignored text := pg_advisory_xact_lock_shared(${structureLock});
+  _after ${code}.key := ${code}.key_of(_from);
+  _upto ${code}.key;
+  _records ${code}.record[];
+  _stamps bigint[] := ARRAY(SELECT stamp FROM ${code}.valid_fences WHERE link = _link AND authority AND NOT alone ORDER BY bucket);
+BEGIN
+  IF cardinality(_stamps) < ${buckets} THEN
+    RAISE SQLSTATE 'SB503' USING MESSAGE = 'the old store is not open with a mirror';
+  END IF;
+  ends := coalesce(${code}.parts_of(${code}.chunk_end(_after, ${code}.key_of(_range_end), _size)), _range_end);
+  _upto := ${code}.key_of(ends);
+  _records := ${code}.records_between(_link, _after, _upto);
+  SELECT cardinality(_records), _stamps, coalesce(array_agg(key), '{}'), array_agg(epoch), array_agg(counter), _records INTO parcel
+  FROM unnest(${code}.versions_between(_link, _after, _upto)) WHERE epoch > 0;
+END $switchback$;
+
+-- The guard: a record lands only if it has no version row here, and still has none once the couriers are locked out. A
+-- courier's record always brings one, a delete too. Returns false if someone else has copied the chunk.
+CREATE FUNCTION ${code}.copy_in(_link integer, _range integer, _from text[], _ends text[], _parcel ${code}.parcel)
+RETURNS boolean LANGUAGE plpgsql ${pinned} SET lock_timeout = '200ms' AS $switchback$
+#variable_conflict use_column
+DECLARE
+  _after ${code}.key := ${code}.key_of(_from);
+  _upto ${code}.key := ${code}.key_of(_ends);
+  _records ${code}.record[] := _parcel.records;
+  _held ${code}.item[];
+  _versions ${code}.item[];
+  _expected integer;
+  _stored boolean := true;
+BEGIN
+  PERFORM ${code}.enter_as_mirror(_link, _parcel.stamps::bigint[]), set_config('synchronous_commit', 'off', true);
+  UPDATE ${move}.ranges SET copied_to = _ends, copied = _ends = upto, copied_records = copied_records + _parcel.size
+  WHERE link = _link AND id = _range AND NOT copied AND coalesce(copied_to, after) IS NOT DISTINCT FROM _from;
+  IF NOT FOUND THEN
+    RETURN false;
+  END IF;
+
+  _held := ${code}.versions_between(_link, _after, _upto);
+  _versions := ARRAY(SELECT ROW(key, epoch, counter, NULL, 0, false)::${code}.item
+                     FROM (SELECT unnest(_parcel.keys::${code}.key[]) AS key, unnest(_parcel.epochs::bigint[]) AS epoch, unnest(_parcel.counters::bigint[]) AS counter) v
+                     WHERE key NOT IN (SELECT key FROM unnest(_held)));
+  IF _held <> '{}' THEN
+    _records := ARRAY(SELECT r FROM unnest(_records) r WHERE (${keyOfR}) NOT IN (SELECT (key).* FROM unnest(_held)));
+  END IF;
+  _expected := cardinality(_held) + cardinality(_versions);
+
+  -- A hold point: whoever has this lock stops the copy between its read and its write.
+  PERFORM pg_advisory_xact_lock_shared(${holdLock}), set_config('lock_timeout', '10ms', true);
+  BEGIN
+    INSERT INTO ${state}.versions SELECT (key).*, epoch, counter, 0 FROM unnest(_versions);
+    PERFORM set_config('switchback.storing', '0', true);
+${inserts}
+    PERFORM set_config('switchback.storing', '', true);
+    SET CONSTRAINTS ALL IMMEDIATE;
+  EXCEPTION WHEN ${dataErrors} THEN
+    _stored := false;
+    _expected := cardinality(_held);
+  END;
+
+  PERFORM ${code}.lock_link(_link);
+  IF cardinality(${code}.versions_between(_link, _after, _upto)) <> _expected THEN
+    RAISE serialization_failure USING MESSAGE = 'a newer record has landed in the chunk';
+  END IF;
+  IF NOT _stored THEN
+    PERFORM ${code}.set_versions(_versions);
+    PERFORM ${code}.store_items(_link, ARRAY(
+      SELECT ROW(ROW(${keyOfR}), coalesce(v.epoch, 0), coalesce(v.counter, 0), r, row_number() OVER (), false)::${code}.item
+      FROM unnest(_records) r LEFT JOIN (SELECT (key).*, epoch, counter FROM unnest(_versions)) v ON (${keyOfV}) = (${keyOfR})));
+  END IF;
+  RETURN true;
+END $switchback$;
+
+-- Keys whose raw rows are not the ones that their records give. Rows that belong to no record show here.
+CREATE FUNCTION ${code}.drift_between(_link integer, _after ${code}.key, _upto ${code}.key, _records ${code}.record[])
+RETURNS SETOF ${code}.drift LANGUAGE plpgsql STABLE AS $switchback$
+#variable_conflict use_column
+BEGIN
+${driftOfRange}
+END $switchback$;
+
+-- With a _size it picks the chunk's end; with none it goes to _range_end. A null digest matches nothing.
+CREATE FUNCTION ${code}.digest(_link integer, _from text[], _range_end text[], _size integer, OUT ends text[], OUT size integer, OUT digest bigint)
+LANGUAGE plpgsql STABLE ${pinned} SET lock_timeout = '2s' AS $switchback$
+#variable_conflict use_column
+DECLARE
+  _ignored text := pg_advisory_xact_lock_shared(${structureLock});
+  _after ${code}.key := ${code}.key_of(_from);
+  _upto ${code}.key;
+  _records ${code}.record[];
+BEGIN
+  ends := coalesce(CASE WHEN _size > 0 THEN ${code}.parts_of(${code}.chunk_end(_after, ${code}.key_of(_range_end), _size)) END, _range_end);
+  _upto := ${code}.key_of(ends);
+  size := 0;
+  IF ${rowsAreRecords} THEN
+    SELECT count(*), coalesce(bit_xor(hashtextextended(r::text, 0)), 0) INTO size, digest FROM (${recordsBetween}) t(r);
+  ELSE
+    _records := ${code}.records_between(_link, _after, _upto);
+    size := cardinality(_records);
+    IF NOT EXISTS (SELECT FROM ${code}.drift_between(_link, _after, _upto, _records)) THEN
+      digest := (SELECT coalesce(bit_xor(hashtextextended(r::text, 0)), 0) FROM (SELECT unnest(_records) AS r) t);
+    END IF;
+  END IF;
+EXCEPTION WHEN ${dataErrors} THEN
+  digest := NULL;
+END $switchback$;
+
+CREATE FUNCTION ${code}.hashes(_link integer, _from text[], _ends text[]) RETURNS TABLE (parts text[], hash bigint)
+LANGUAGE plpgsql STABLE ${pinned} SET lock_timeout = '2s' AS $switchback$
+#variable_conflict use_column
+DECLARE
+  _after ${code}.key := ${code}.key_of(_from);
+  _upto ${code}.key := ${code}.key_of(_ends);
+  _records ${code}.record[];
+BEGIN
+  _records := ${code}.records_between(_link, _after, _upto);
+  RETURN QUERY SELECT ${code}.parts_of(key), NULL::bigint FROM ${code}.drift_between(_link, _after, _upto, _records);
+  RETURN QUERY SELECT ${code}.parts_of(ROW(${keyOfR})::${code}.key), hashtextextended(r::text, 0) FROM unnest(_records) r;
+EXCEPTION WHEN ${dataErrors} THEN
+  RETURN QUERY SELECT ${code}.parts_of(ROW(k.*)::${code}.key), NULL::bigint FROM (${everyKey}) k(${keyNames}) WHERE ${linkOfK} = _link;
+END $switchback$;
+
+CREATE FUNCTION ${code}.pack_keys(_link integer, _parts text[]) RETURNS ${code}.parcel LANGUAGE plpgsql STABLE ${pinned} SET lock_timeout = '2s' AS $switchback$
+BEGIN
+  PERFORM ${code}.require_valid(_link);
+  RETURN ${code}.pack(_link, ${code}.keys_of(_parts), NULL);
+END $switchback$;
+
+-- Null if this store holds the item's record, or keeps it as a misfit. 'unfit' if it should be one.
+CREATE FUNCTION ${code}.diagnose(_item ${code}.item) RETURNS text LANGUAGE plpgsql STABLE AS $switchback$
+DECLARE
+  k ${code}.key := _item.key;
+  _misfit boolean := EXISTS (SELECT FROM ${move}.misfits t WHERE ${versionMatches});
+  _records ${code}.record[] := CASE WHEN NOT _misfit THEN ARRAY[_item.record] END;
+  _kind text;
+BEGIN
+  IF _item.unfit AND NOT _misfit THEN
+    RETURN 'unfit';
+  END IF;
+  SELECT string_agg(DISTINCT kind, ', ') INTO _kind FROM ${code}.drift(ARRAY[k], _records);
+  IF _kind IS NULL AND NOT _misfit THEN
+    PERFORM ${code}.require_same(ARRAY[k], _records, ${code}.load_old(ARRAY[k]));
+  END IF;
+  RETURN _kind;
+EXCEPTION WHEN ${dataErrors} THEN
+  RETURN 'unfit';
+END $switchback$;
+
+CREATE FUNCTION ${code}.compare(_link integer, _parcel ${code}.parcel) RETURNS TABLE (key text[], theirs text, ours text, kind text)
+LANGUAGE plpgsql STABLE ${pinned} SET lock_timeout = '2s' AS $switchback$
+#variable_conflict use_column
+BEGIN
+  PERFORM ${code}.require_valid(_link);
+  RETURN QUERY
+    SELECT ${code}.parts_of(i.key), concat(i.epoch, '.', i.counter), concat(coalesce(v.epoch, 0), '.', coalesce(v.counter, 0)), ${code}.diagnose(i)
+    FROM unnest(${code}.unpack(_parcel)) i CROSS JOIN LATERAL (SELECT (i.key).*) k
+    LEFT JOIN LATERAL (SELECT epoch, counter FROM ${state}.versions t WHERE ${versionMatches} OFFSET 0) v ON true;
+END $switchback$;
+
+CREATE FUNCTION ${code}.save_rows(_parts text[]) RETURNS void LANGUAGE plpgsql ${pinned} SET lock_timeout = '2s' AS $switchback$
+BEGIN
+  INSERT INTO ${state}.repairs (label, rows)
+  SELECT ${code}.label_of(ROW(k.*)::${code}.key), jsonb_build_object(${everyRow}) FROM unnest(${code}.keys_of(_parts)) k;
+END $switchback$;
+
+CREATE FUNCTION ${code}.is_served(k ${code}.key) RETURNS boolean LANGUAGE sql STABLE AS $switchback$
+  SELECT EXISTS (SELECT FROM ${code}.valid_fences WHERE slice = ${sliceOfK} AND authority)
+$switchback$;
+
+-- Gives a new version to those of the records that this store is the authority for, so that the mirror stores them again.
+CREATE FUNCTION ${code}.resend(_parts text[]) RETURNS void LANGUAGE plpgsql ${pinned} SET lock_timeout = '100ms' AS $switchback$
+DECLARE
+  _keys ${code}.key[];
+BEGIN
+  PERFORM pg_advisory_xact_lock_shared(${structureLock}), pg_advisory_xact_lock_shared(${fenceLock});
+  _keys := ARRAY(SELECT key FROM (SELECT unnest(${code}.keys_of(_parts)) AS key) k WHERE ${code}.is_served(key) ORDER BY 1);
+  PERFORM ${code}.bump(_keys, 1);
+  PERFORM ${code}.post(_keys, false);
+END $switchback$;
+
+-- A repair that takes the mirror to be right.
+CREATE FUNCTION ${code}.take_back(_parcel ${code}.parcel) RETURNS void LANGUAGE plpgsql ${pinned} SET lock_timeout = '100ms' AS $switchback$
+DECLARE
+  _item ${code}.item;
+BEGIN
+  PERFORM pg_advisory_xact_lock_shared(${structureLock}), pg_advisory_xact_lock_shared(${fenceLock});
+  FOREACH _item IN ARRAY ${code}.still_current(ARRAY(SELECT i FROM unnest(${code}.unpack(_parcel)) i WHERE NOT unfit AND ${code}.is_served(key))) LOOP
+    BEGIN
+      PERFORM ${code}.overwrite(ARRAY[_item]);
+    EXCEPTION WHEN ${dataErrors} THEN
+      NULL; -- It stays as it was, and is reported as a difference.
+    END;
+  END LOOP;
+END $switchback$;
+
+CREATE FUNCTION ${code}.begin_round(_link integer, _round bigint, _old_fingerprint text) RETURNS void LANGUAGE plpgsql ${pinned} AS $switchback$
+#variable_conflict use_column
+DECLARE
+  _open ${move}.ranges;
+  _last ${code}.key;
+BEGIN
+  UPDATE ${move}.links SET round = _round, round_fingerprint = ${code}.fingerprint() || _old_fingerprint WHERE link = _link AND round < _round;
+  IF FOUND THEN
+    UPDATE ${move}.ranges SET verified_to = NULL, verified = false, verified_records = 0 WHERE link = _link;
+    -- What has been inserted since the last round gets a range with an end.
+    SELECT * INTO _open FROM ${move}.ranges WHERE link = _link AND upto IS NULL;
+    _last := (SELECT ${rootKey} FROM ${root} t ORDER BY ${rootKeyDescending} LIMIT 1);
+    IF _last.k1 IS NOT NULL AND (_open.after IS NULL OR _last > ${code}.key_of(_open.after)) THEN
+      UPDATE ${move}.ranges SET upto = ${code}.parts_of(_last) WHERE link = _link AND id = _open.id;
+      INSERT INTO ${move}.ranges (link, id, after, copied) VALUES (_link, _open.id + 1, ${code}.parts_of(_last), true);
+    END IF;
+  END IF;
+END $switchback$;
+
+-- A chunk counts only if no round or readmit began while it ran.
+CREATE FUNCTION ${code}.note_verified(_link integer, _range integer, _round bigint, _readmit bigint, _from text[], _ends text[], _size integer,
+                                      _parts text[], _kinds text[])
+RETURNS boolean LANGUAGE plpgsql ${pinned} SET lock_timeout = '2s' AS $switchback$
+#variable_conflict use_column
+DECLARE
+  _after ${code}.key := ${code}.key_of(_from);
+  _upto ${code}.key := ${code}.key_of(_ends);
+BEGIN
+  PERFORM set_config('synchronous_commit', 'off', true), pg_advisory_xact_lock_shared(${structureLock}), ${code}.require_valid(_link);
+  PERFORM FROM ${move}.ranges WHERE link = _link AND id = _range FOR UPDATE;
+  UPDATE ${move}.ranges SET verified_to = _ends, verified = _ends IS NOT DISTINCT FROM upto, verified_records = verified_records + _size
+  WHERE link = _link AND id = _range AND NOT verified AND coalesce(verified_to, after) IS NOT DISTINCT FROM _from
+    AND EXISTS (SELECT FROM ${move}.links WHERE link = _link AND round = _round AND readmit = _readmit);
+  IF NOT FOUND THEN
+    RETURN false;
+  END IF;
+  DELETE FROM ${move}.differences WHERE ctid = ANY (ARRAY(${differencesBetween}));
+  INSERT INTO ${move}.differences
+  SELECT _link, (key).*, ${code}.label_of(key), kind FROM (SELECT unnest(${code}.keys_of(_parts)) AS key, unnest(_kinds) AS kind) d;
+  RETURN true;
+END $switchback$;
+
+CREATE FUNCTION ${code}.misfits_between(_link integer, _from text[], _ends text[]) RETURNS SETOF text[] LANGUAGE plpgsql STABLE ${pinned} AS $switchback$
+#variable_conflict use_column
+DECLARE
+  _after ${code}.key := ${code}.key_of(_from);
+  _upto ${code}.key := ${code}.key_of(_ends);
+BEGIN
+  RETURN QUERY SELECT ${code}.parts_of(ROW(${keyNames})::${code}.key) FROM (${misfitsBetween}) m;
+END $switchback$;
+
+CREATE FUNCTION ${code}.finish_round(_link integer) RETURNS void LANGUAGE plpgsql ${pinned} AS $switchback$
+BEGIN
+  PERFORM FROM ${move}.links WHERE link = _link FOR UPDATE;
+  UPDATE ${move}.links SET verified_round = round, verdict_fingerprint = round_fingerprint
+  WHERE link = _link AND verified_round < round AND (${rangesJoinUp});
+END $switchback$;
+
+CREATE FUNCTION ${code}.require_reconciling(_link integer, _epoch bigint) RETURNS void LANGUAGE plpgsql STABLE AS $switchback$
+BEGIN
+  PERFORM ${code}.require_valid(_link);
+  IF NOT EXISTS (SELECT FROM ${move}.links WHERE link = _link AND readmit = _epoch AND reconciling) THEN
+    RAISE SQLSTATE 'SB503' USING MESSAGE = 'the readmit has ended, or a later one has begun';
+  END IF;
+END $switchback$;
+
+-- A page of the link's versions, those of epochs before _since aside. There are no more once ends is null.
+CREATE FUNCTION ${code}.list_versions(_link integer, _epoch bigint, _since bigint, _from text[], _size integer, OUT ends text[], OUT parcel ${code}.parcel)
+LANGUAGE plpgsql STABLE ${pinned} SET lock_timeout = '2s' AS $switchback$
+#variable_conflict use_column
+DECLARE
+  _after ${code}.key := ${code}.key_of(_from);
+  _upto ${code}.key;
+  _skip bigint := _size;
+BEGIN
+  PERFORM ${code}.require_reconciling(_link, _epoch);
+  _upto := (SELECT ROW(t.*)::${code}.key FROM (${versionKeyAfterSkip}) t);
+  ends := ${code}.parts_of(_upto);
+  SELECT count(*), NULL, array_agg(ROW(${keyNames})::${code}.key), array_agg(epoch), array_agg(counter) INTO parcel
+  FROM (${versionsBetween}) k WHERE ${linkOfK} = _link AND epoch >= _since;
+END $switchback$;
+
+CREATE FUNCTION ${code}.behind_on(_link integer, _epoch bigint, _parcel ${code}.parcel) RETURNS SETOF text[]
+LANGUAGE plpgsql STABLE ${pinned} SET lock_timeout = '2s' AS $switchback$
+BEGIN
+  PERFORM ${code}.require_reconciling(_link, _epoch);
+  RETURN QUERY
+    SELECT ${code}.parts_of(ROW(${keyOfK})::${code}.key)
+    FROM unnest(_parcel.keys::${code}.key[], _parcel.epochs::bigint[], _parcel.counters::bigint[]) k(${keyNames}, epoch, counter)
+    WHERE NOT EXISTS (SELECT FROM ${state}.versions t WHERE ${versionMatches} AND (t.epoch, t.counter) >= (k.epoch, k.counter) OFFSET 0);
+END $switchback$;
+
+CREATE FUNCTION ${code}.pack_to_reconcile(_link integer, _epoch bigint, _parts text[]) RETURNS ${code}.parcel LANGUAGE plpgsql STABLE AS $switchback$
+BEGIN
+  PERFORM ${code}.require_reconciling(_link, _epoch);
+  RETURN ${code}.pack_keys(_link, _parts);
+END $switchback$;
+
+-- name: unfinished
+SELECT r.id, coalesce(r.${progress}_to, r.after) AS "from", r.upto, r.${progress}_records AS done, l.round, l.readmit
+FROM ${move}.ranges r JOIN ${move}.links l USING (link)
+WHERE link = ? AND NOT r.${progress} AND NOT l.reconciling ORDER BY r.id
+
+-- name: look
+SELECT (SELECT to_json(s) FROM (${standing}) s) AS standing,
+       ${code}.fingerprint() AS fingerprint,
+       (SELECT shape FROM ${state}.state) IS DISTINCT FROM ${code}.shape() AS shape_changed,
+       (SELECT built FROM ${move}.move), l.round, l.verified_round, l.verdict_fingerprint, l.total_records,
+       r.copied, r.copied_records, r.verified_records,
+       ${misfits} AS misfits, ${differences} AS differences,
+       ARRAY(SELECT DISTINCT who FROM ${move}.writers ORDER BY 1 LIMIT 10) AS writers,
+       ${replicaLag} AS replica_lag_millis
+FROM ${move}.links l,
+     (SELECT bool_and(copied) AS copied, sum(copied_records) AS copied_records, sum(verified_records) AS verified_records
+      FROM ${move}.ranges WHERE link = ${link}) r
+WHERE l.link = ${link}
+
+-- name: forget_writers
+DELETE FROM ${move}.writers
+WHERE ctid = ANY (ARRAY(SELECT ctid FROM ${move}.writers WHERE at < now() - interval '5 seconds' FOR UPDATE SKIP LOCKED))
+
+-- name: all_copied
+SELECT bool_and((SELECT bool_and(copied) FROM ${move}.ranges WHERE link = l.link) IS TRUE) FROM ${move}.links l
+
+-- name: void_verdict
+UPDATE ${move}.links SET round_fingerprint = '', verdict_fingerprint = CASE WHEN verified_round > 0 THEN '' END WHERE link = ? RETURNING link
