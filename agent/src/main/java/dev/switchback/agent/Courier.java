@@ -55,7 +55,9 @@ final class Courier {
     }
 
     /** Returns once the outbox holds nothing of what it holds now. */
-    Outbox.Taken drain() throws InterruptedException { try { return enqueue(true).get();
+    Outbox.Taken drain() throws InterruptedException {
+        try {
+            return enqueue(true).get();
         } catch (ExecutionException e) {
             throw e.getCause() instanceof StoreException failed ? failed : new IllegalStateException(e);
         }

@@ -1,11 +1,11 @@
 package dev.switchback.agent;
 
-import dev.switchback.protocol.spec.Slicing;
 import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.data.DataReply;
 import dev.switchback.protocol.data.ListRequest;
 import dev.switchback.protocol.data.Operation;
 import dev.switchback.protocol.data.SettleRequest;
+import dev.switchback.protocol.spec.Slicing;
 import dev.switchback.stores.api.Answers;
 import dev.switchback.stores.api.Outbox;
 import dev.switchback.stores.api.Standing;
@@ -16,7 +16,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.Executor;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -29,16 +28,16 @@ final class LinkConfirmer implements Confirmer {
 
     private final Ends ends;
     private final End end;
-    private final Slicing slicing; private final Outbox outbox;
+    private final Slicing slicing;
+    private final Outbox outbox;
     private final boolean detached;
-    private final Executor threads;
 
-    LinkConfirmer(Ends ends, End end, Slicing slicing, boolean detached, Executor threads) { this.slicing = slicing;
+    LinkConfirmer(Ends ends, End end, Slicing slicing, boolean detached) {
+        this.slicing = slicing;
         this.ends = ends;
         this.end = end;
         this.outbox = end.side().outbox();
         this.detached = detached;
-        this.threads = threads;
     }
 
     @Override
@@ -64,11 +63,10 @@ final class LinkConfirmer implements Confirmer {
                 replies.add(now(reply));
             } else if (pending.isWrite() && reply instanceof DataReply.Served served) {
                 replies.add(round.get()
-                        .handle((taken, late) -> late != null
-                                ? now(unknown("the other store has not confirmed it" + because()))
-                                : afterWrite(first, served, mirrored.mark(), taken))
-                        .thenCompose(Function.identity()));
-            } else if (end.equals(ends.next()) && !vouches(vouched.get(), slicing.sliceOf(first.key()).bucket(), first.epoch())) {
+                        .thenApply(taken -> afterWrite(first, served, mirrored.mark(), taken))
+                        .exceptionally(_ -> unknown("the other store has not confirmed it" + because())));
+            } else if (end.equals(ends.next())
+                    && !vouches(vouched.get(), slicing.sliceOf(first.key()).bucket(), first.epoch())) {
                 replies.add(now(notVouched(vouched.get())));
             } else if (pending.isWrite() || mirrored.unsettled().contains(i)) {
                 replies.add(whenSettled(
@@ -113,7 +111,8 @@ final class LinkConfirmer implements Confirmer {
             return wrote ? unknown(end.name() + " has restarted") : staleRead(end.name() + " has restarted");
         }
         if (taken.mark() > request.mark()) {
-            Optional<String> why = wrote ? outbox.whyUndone(taken, request.mark(), request.transaction()) : Optional.empty();
+            Optional<String> why =
+                    wrote ? outbox.whyUndone(taken, request.mark(), request.transaction()) : Optional.empty();
             if (why.isPresent() || !wrote) {
                 return why.map(this::undone).orElseGet(() -> staleRead("a write that it may have seen was undone"));
             }
@@ -127,12 +126,21 @@ final class LinkConfirmer implements Confirmer {
 
     /** The old store is still the mirror at those epochs, or has come through the same handoffs since, with no detach. */
     private boolean oldStoreAgrees(List<Epoch> epochs, Outbox.Taken taken) {
-        List<Integer> buckets = IntStream.range(0, epochs.size()).filter(bucket -> epochs.get(bucket).isAfter(Epoch.NONE)).boxed().toList();
+        List<Integer> buckets = IntStream.range(0, epochs.size())
+                .filter(bucket -> epochs.get(bucket).isAfter(Epoch.NONE))
+                .boxed()
+                .toList();
         List<Epoch> vouched = vouchedEpochs();
         return buckets.stream().allMatch(bucket -> vouches(vouched, bucket, epochs.get(bucket)))
-                || ends.old().fences().read()
+                || ends.old()
+                        .fences()
+                        .read()
                         .filter(old -> old.valid() && !old.alone())
-                        .filter(old -> buckets.stream().allMatch(bucket -> old.fences().get(bucket).epoch().equals(taken.epochs().get(bucket))))
+                        .filter(old -> buckets.stream()
+                                .allMatch(bucket -> old.fences()
+                                        .get(bucket)
+                                        .epoch()
+                                        .equals(taken.epochs().get(bucket))))
                         .isPresent();
     }
 
@@ -156,24 +164,20 @@ final class LinkConfirmer implements Confirmer {
         }
     }
 
-    private CompletableFuture<DataReply> afterWrite(
-            Operation first, DataReply.Served served, long mark, Outbox.Taken taken) {
+    private DataReply afterWrite(Operation first, DataReply.Served served, long mark, Outbox.Taken taken) {
         if (taken.admittedAt().isAfter(first.epoch())) {
-            return now(unknown(end.name() + " has restarted"));
-        }
-        if (taken.mark() == mark) {
-            return now(served);
+            return unknown(end.name() + " has restarted");
         }
         // A batch is undone whole, so its first write speaks for all.
-        return CompletableFuture.supplyAsync(
-                        () -> outbox.whyUndone(taken, 
-                                        mark,
-                                        first.key(),
-                                        served.results().getFirst().version())
-                                .map(this::undone)
-                                .orElse(served),
-                        threads)
-                .exceptionally(failure -> unknown(String.valueOf(failure.getMessage())));
+        return taken.mark() == mark
+                ? served
+                : outbox.whyUndone(
+                                taken,
+                                mark,
+                                first.key(),
+                                served.results().getFirst().version())
+                        .map(this::undone)
+                        .orElse(served);
     }
 
     private CompletableFuture<DataReply> whenSettled(

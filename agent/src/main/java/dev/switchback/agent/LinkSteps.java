@@ -88,7 +88,9 @@ final class LinkSteps {
         from.courier().drain();
         requireAt(from.fences().close(epochs, attempt), epochs);
         // An outbox that is empty at any other epoch may be that of a restored disk.
-        if (!areAt(from.courier().drain().epochs(), epochs)) { throw overtaken(); }
+        if (!areAt(from.courier().drain().epochs(), epochs)) {
+            throw overtaken();
+        }
         open(to, epochs, Fences.Occasion.HANDOFF);
     }
 
@@ -107,11 +109,13 @@ final class LinkSteps {
         requireAt(ofOld, everySlice());
         if (ofOld.reconciling() && ofNew.reconciling()) {
             requireReadmit(ofOld);
-old.courier().drain();
-next.courier().drain();
-reconcile(old);
-// At contract the new store may have taken writes alone, which the old one need not be able to hold.
-if (!contracting) { reconcile(next); }
+            old.courier().drain();
+            next.courier().drain();
+            reconcile(old);
+            // At contract the new store may have taken writes alone, which the old one need not be able to hold.
+            if (!contracting) {
+                reconcile(next);
+            }
         }
         ofNew = next.fences().endReadmit(epoch, ofOld);
         ofOld = old.fences().endReadmit(epoch, ofNew);
@@ -201,14 +205,16 @@ if (!contracting) { reconcile(next); }
     }
 
     private static void requireAt(Standing standing, List<Epoch> epochs) {
-        if (!standing.valid() || !areAt(standing.fences().stream().map(Standing.Fence::epoch).toList(), epochs)) {
+        if (!standing.valid()
+                || !areAt(standing.fences().stream().map(Standing.Fence::epoch).toList(), epochs)) {
             throw overtaken();
         }
     }
 
     private static boolean areAt(List<Epoch> held, List<Epoch> wanted) {
         return IntStream.range(0, wanted.size())
-                .allMatch(bucket -> wanted.get(bucket).equals(Epoch.NONE) || wanted.get(bucket).equals(held.get(bucket)));
+                .allMatch(bucket -> wanted.get(bucket).equals(Epoch.NONE)
+                        || wanted.get(bucket).equals(held.get(bucket)));
     }
 
     private void requireReadmit(Standing standing) {

@@ -29,7 +29,7 @@ final class LinkTraffic implements Serving {
         boolean detached = LinkWork.stage(orders) == MigrationOrders.Stage.DETACHED;
         this.admission = shared.admission();
         for (End end : detached ? List.of(ends.old()) : ends.both()) {
-            LinkConfirmer confirmer = new LinkConfirmer(ends, end, orders.slicing(), detached, shared.threads());
+            LinkConfirmer confirmer = new LinkConfirmer(ends, end, orders.slicing(), detached);
             gates.put(
                     end.layout(),
                     new Gate(

@@ -91,7 +91,7 @@ final class LinkWork implements Workplace {
                     ends.next().side().look(orders, old.fingerprint()).flatMap(next -> joined(old, next));
             return new Sighting(own.epoch(), look, false, old.boot(), null);
         } catch (StoreException e) {
-            
+
             return new Sighting(
                     own.epoch(),
                     Optional.empty(),

@@ -10,14 +10,11 @@ import dev.switchback.protocol.orders.MirrorFacts;
 import dev.switchback.protocol.orders.ShardFacts;
 import dev.switchback.protocol.orders.ShardProgress;
 import dev.switchback.protocol.orders.ShardReport;
-import dev.switchback.stores.api.LockAttempt;
 import dev.switchback.stores.api.Look;
 import dev.switchback.stores.api.Mirror;
-import dev.switchback.stores.api.Shard;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,8 +26,6 @@ final class ShardWorker implements AutoCloseable {
 
     /** The parts of the orders that ask for work. A failure under earlier ones says nothing about these. */
     private record Asked(Epoch epoch, long verifyRound) {}
-
-    
 
     private final int index;
     private final Workplace shard;
@@ -46,12 +41,12 @@ final class ShardWorker implements AutoCloseable {
     private final Trouble applying;
     private final Trouble filling;
     private final Trouble building;
-private final Trouble tending;
+    private final Trouble tending;
 
     private volatile DatasetOrders orders;
     private volatile @Nullable Sighting sighting;
     private volatile @Nullable Look lastLook;
-private volatile boolean adopting;
+    private volatile boolean adopting;
 
     private ShardWorker(DatasetOrders orders, int index, Workplace shard, WriteLatency latency, Signal news) {
         this.orders = orders;
@@ -65,7 +60,7 @@ private volatile boolean adopting;
         applying = new Trouble(name);
         filling = new Trouble(name);
         building = new Trouble(name);
-tending = new Trouble(name);
+        tending = new Trouble(name);
     }
 
     static ShardWorker start(DatasetOrders orders, int index, Workplace shard, WriteLatency latency, Signal news) {
@@ -80,8 +75,12 @@ tending = new Trouble(name);
                 name + " fill", worker.looked, interval, () -> worker.filling.watch(worker.asked(), worker::fill));
         worker.loops.start(
                 name + " build", worker.looked, interval, () -> worker.building.watch(worker.asked(), worker::build));
-        worker.loops.start(name + " tend", new Signal(), shard.tendInterval(), () -> worker.tending.watch(worker.asked(), worker::tend));
-worker.loops.start(name + " throttle", new Signal(), Duration.ZERO, worker::throttle);
+        worker.loops.start(
+                name + " tend",
+                new Signal(),
+                shard.tendInterval(),
+                () -> worker.tending.watch(worker.asked(), worker::tend));
+        worker.loops.start(name + " throttle", new Signal(), Duration.ZERO, worker::throttle);
         return worker;
     }
 
@@ -96,12 +95,16 @@ worker.loops.start(name + " throttle", new Signal(), Duration.ZERO, worker::thro
 
     Optional<ShardReport> report() {
         Optional<Blocker> blind = looking.under(ANY_ORDERS);
-        Sighting seen = blind.isPresent() ? new Sighting(asked().epoch(), Optional.empty(), false, null, null) : sighting;
+        Sighting seen =
+                blind.isPresent() ? new Sighting(asked().epoch(), Optional.empty(), false, null, null) : sighting;
         if (seen == null) {
             return Optional.empty();
         }
         Optional<Look> look = seen.look();
-        Blocker waiting = blind.or(() -> Optional.ofNullable(seen.waiting())).or(shard::trouble).or(() -> applying.under(asked())).or(() -> tending.under(asked()))
+        Blocker waiting = blind.or(() -> Optional.ofNullable(seen.waiting()))
+                .or(shard::trouble)
+                .or(() -> applying.under(asked()))
+                .or(() -> tending.under(asked()))
                 .or(() -> filling.under(asked()))
                 .or(() -> building.under(asked()))
                 .orElse(null);
@@ -121,7 +124,9 @@ worker.loops.start(name + " throttle", new Signal(), Duration.ZERO, worker::thro
                 look.map(Look::number).orElse(0L),
                 seen.ordersEpoch(),
                 look.map(Look::facts).orElse(null),
-                seen.released(), progress, seen.oldBoot()));
+                seen.released(),
+                progress,
+                seen.oldBoot()));
     }
 
     private void look() {
@@ -129,13 +134,16 @@ worker.loops.start(name + " throttle", new Signal(), Duration.ZERO, worker::thro
         Optional<ShardFacts> before = latest().map(Look::facts);
         boolean adoptionMayFollow = adopting && current.stage() == DatasetOrders.Stage.RELEASING;
         Sighting seen = shard.look(current);
-Optional<Look> look = seen.look();
+        Optional<Look> look = seen.look();
         if (look.isEmpty() && adoptionMayFollow) {
             // Reporting this would end the release, and leave behind whatever the adoption then commits.
             return;
         }
         sighting = seen;
-look.ifPresent(found -> { lastLook = found; rate.observe(found.copiedRecords() + found.verifiedRecords()); });
+        look.ifPresent(found -> {
+            lastLook = found;
+            rate.observe(found.copiedRecords() + found.verifiedRecords());
+        });
         looked.raise();
         if (!look.map(Look::facts).equals(before)) {
             news.raise();
@@ -145,8 +153,8 @@ look.ifPresent(found -> { lastLook = found; rate.observe(found.copiedRecords() +
     private void apply() throws InterruptedException {
         DatasetOrders current = orders;
         Epoch epoch = current.shards().get(index).epoch();
-Sighting seen = sighting;
-if (seen != null && shard.isBehind(seen, current)) {
+        Sighting seen = sighting;
+        if (seen != null && shard.isBehind(seen, current)) {
             // Set before the step asks whether it is still wanted, so that a look under newer orders cannot miss it.
             adopting = current.stage() == DatasetOrders.Stage.ADOPTING;
             try {
@@ -163,7 +171,9 @@ if (seen != null && shard.isBehind(seen, current)) {
         MigrationOrders migration = current.migration();
         Look look = latest().orElse(null);
         MirrorFacts facts = look == null ? null : look.facts().mirror();
-        if (migration == null || look == null || facts == null || !isWanted(facts) || !isMirroring(look.facts())) { return; }
+        if (migration == null || look == null || facts == null || !isWanted(facts) || !isMirroring(look.facts())) {
+            return;
+        }
         BooleanSupplier wanted = () -> isWanted(facts) && asked().verifyRound() == migration.verifyRound();
         if (!facts.copied()) {
             mirror.divide();
@@ -196,7 +206,10 @@ if (seen != null && shard.isBehind(seen, current)) {
 
     /** In one database that goes on through a restart. A link must be attached and open first. */
     private static boolean isMirroring(ShardFacts facts) {
-        return facts.move() == null || (!facts.move().alone() && facts.routes().stream().allMatch(route -> route.epoch().isAfter(Epoch.NONE)));
+        return facts.move() == null
+                || (!facts.move().alone()
+                        && facts.routes().stream()
+                                .allMatch(route -> route.epoch().isAfter(Epoch.NONE)));
     }
 
     private void throttle() throws InterruptedException {
@@ -212,8 +225,7 @@ if (seen != null && shard.isBehind(seen, current)) {
                 && !migration.paused();
     }
 
-    private void patiently(Trouble trouble, BooleanSupplier wanted, PatientStep.Step step)
-            throws InterruptedException {
+    private void patiently(Trouble trouble, BooleanSupplier wanted, PatientStep.Step step) throws InterruptedException {
         BooleanSupplier mayCancel = () -> trouble.equals(applying)
                 && Optional.ofNullable(orders.migration())
                         .filter(MigrationOrders::cancelBlockers)

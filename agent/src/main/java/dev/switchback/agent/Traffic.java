@@ -1,18 +1,18 @@
 package dev.switchback.agent;
 
-import dev.switchback.stores.api.Answers;
-import dev.switchback.protocol.data.RecordResult;
-import java.util.Objects;
 import dev.switchback.protocol.ProblemException;
 import dev.switchback.protocol.data.DataReply;
 import dev.switchback.protocol.data.ListRequest;
 import dev.switchback.protocol.data.Operation;
+import dev.switchback.protocol.data.RecordResult;
 import dev.switchback.protocol.spec.Slicing;
+import dev.switchback.stores.api.Answers;
 import dev.switchback.stores.api.Authority;
 import dev.switchback.stores.api.StoreException;
 import io.micrometer.core.instrument.Counter;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -25,7 +25,7 @@ import java.util.function.Supplier;
 final class Traffic {
     private static final int WRITE_LANES = 3;
     private static final int READ_LANES = 2;
-private static final int SKIPPED_AT_ONCE = 200;
+    private static final int SKIPPED_AT_ONCE = 200;
 
     /** A group gives up on a locked record quickly, and that record's write then waits apart from the others. */
     private static final Duration GROUP_ROW_WAIT = Duration.ofMillis(50);
@@ -71,8 +71,10 @@ private static final int SKIPPED_AT_ONCE = 200;
                     400, "bad_request", "a request is one read, or some writes, of this shard's records");
         }
         Optional<DataReply> refusal = read ? Optional.empty() : confirmer.refusalOfWrites();
-if (refusal.isPresent()) { return CompletableFuture.completedFuture(refusal.get()); }
-return admission.admit(pending.bytes(), () -> {
+        if (refusal.isPresent()) {
+            return CompletableFuture.completedFuture(refusal.get());
+        }
+        return admission.admit(pending.bytes(), () -> {
             (read ? reads : writes).submit(pending);
             return pending.reply();
         });
@@ -102,15 +104,28 @@ return admission.admit(pending.bytes(), () -> {
             ListRequest rest = request;
             while (true) {
                 Answers answers = authority.list(rest);
-                if (!(answers.replies().getFirst() instanceof DataReply.Served(List<RecordResult> found)) || found.isEmpty() || slicing.target() == null) {
+                if (!(answers.replies().getFirst() instanceof DataReply.Served(List<RecordResult> found))
+                        || found.isEmpty()
+                        || slicing.target() == null) {
                     return confirmer.confirm(request, answers);
                 }
                 List<RecordResult> own = found.stream()
-                        .filter(each -> slicing.sliceOf(Objects.requireNonNull(each.key())).shard() == shard).limit(request.limit()).toList();
+                        .filter(each -> slicing.sliceOf(Objects.requireNonNull(each.key()))
+                                        .shard()
+                                == shard)
+                        .limit(request.limit())
+                        .toList();
                 if (!own.isEmpty()) {
-                    return confirmer.confirm(request, new Answers(List.of(new DataReply.Served(own)), answers.mirrored()));
+                    return confirmer.confirm(
+                            request, new Answers(List.of(new DataReply.Served(own)), answers.mirrored()));
                 }
-                rest = new ListRequest(request.dataset(), shard, request.epochs(), found.getLast().key(), Math.max(request.limit(), SKIPPED_AT_ONCE), request.shapedAt());
+                rest = new ListRequest(
+                        request.dataset(),
+                        shard,
+                        request.epochs(),
+                        found.getLast().key(),
+                        Math.max(request.limit(), SKIPPED_AT_ONCE),
+                        request.shapedAt());
             }
         } catch (StoreException e) {
             return CompletableFuture.completedFuture(failedRead(e));
@@ -132,7 +147,9 @@ return admission.admit(pending.bytes(), () -> {
     private void write(List<Pending> group) {
         try {
             List<CompletableFuture<DataReply>> replies = send(group, GROUP_ROW_WAIT);
- for (Pending pending : group) { var _ = pending.reply().thenRun(() -> latency.record(System.nanoTime() - pending.arrivedNanos())); }
+            for (Pending pending : group) {
+                var _ = pending.reply().thenRun(() -> latency.record(System.nanoTime() - pending.arrivedNanos()));
+            }
             answer(group, replies);
         } catch (StoreException e) {
             boolean oneIsAtFault = e.kind() == StoreException.Kind.REJECTED || e.kind() == StoreException.Kind.FAILED;
@@ -154,7 +171,9 @@ return admission.admit(pending.bytes(), () -> {
                 return Optional.of(send(List.of(pending), first.getAndSet(false) ? Duration.ofMillis(5) : LONE_ROW_WAIT)
                         .getFirst());
             } catch (StoreException e) {
-                return e.kind() == StoreException.Kind.CONTENDED ? Optional.empty() : Optional.of(CompletableFuture.completedFuture(failedWrite(e)));
+                return e.kind() == StoreException.Kind.CONTENDED
+                        ? Optional.empty()
+                        : Optional.of(CompletableFuture.completedFuture(failedWrite(e)));
             }
         });
     }
@@ -162,7 +181,8 @@ return admission.admit(pending.bytes(), () -> {
     /** Tries on a thread of its own, a few at a time, until there is a reply or the request has waited too long. */
     private void inTurn(Semaphore turns, Pending pending, Supplier<Optional<CompletableFuture<DataReply>>> attempt) {
         Thread.startVirtualThread(() -> {
-            CompletableFuture<DataReply> reply = CompletableFuture.completedFuture(DataReply.failed(504, "outcome_unknown", "see the agent's log"));
+            CompletableFuture<DataReply> reply =
+                    CompletableFuture.completedFuture(DataReply.failed(504, "outcome_unknown", "see the agent's log"));
             try {
                 Optional<CompletableFuture<DataReply>> got = Optional.empty();
                 while (got.isEmpty() && !pending.expired()) {
@@ -182,9 +202,11 @@ return admission.admit(pending.bytes(), () -> {
     }
 
     private List<CompletableFuture<DataReply>> send(List<Pending> group, Duration rowWait) {
-        return confirmer.confirm(group, group.getFirst().isBatch()
-                ? authority.writeAtomically(group.getFirst().operations(), rowWait)
-                : authority.write(operationsOf(group), rowWait));
+        return confirmer.confirm(
+                group,
+                group.getFirst().isBatch()
+                        ? authority.writeAtomically(group.getFirst().operations(), rowWait)
+                        : authority.write(operationsOf(group), rowWait));
     }
 
     private void answer(List<Pending> group, List<CompletableFuture<DataReply>> replies) {

@@ -48,9 +48,7 @@ record CatalogChange(List<Added> objects, List<Doomed> columns, List<String> tou
         try {
             // Inside a DO block the SQL cannot end our transaction.
             session.execute(lock
-                    + new Scope()
-                            .with("sql", Sql.literal(sql))
-                            .fill("DO $switchback$ BEGIN EXECUTE ${sql}; END $switchback$"));
+                    + "DO " + Sql.literal("BEGIN EXECUTE " + Sql.literal(sql) + "; END"));
         } catch (StoreException e) {
             throw Refusals.ofSql(what, e);
         }

@@ -64,7 +64,7 @@ record MoveInstaller(Site site, Move move, LockAttempt attempt) {
                             "the record's fields have changed since the plan was inspected",
                             "start it afresh");
                 }
-                session.execute(createState(keys, List.of(), strays(blueprint)));
+                createState(session, keys, List.of(), strays(blueprint));
                 code.prepare(session, blueprint);
                 session.commit(site.lock(installed.tables(), LockMode.WRITERS, attempt)
                         + move.transplant().guardOld()
@@ -95,7 +95,8 @@ record MoveInstaller(Site site, Move move, LockAttempt attempt) {
                     transplant.create() + "\n;" + transplant.createOnShard().get(move.shard()));
             Keys keys = new Keys(site.names(), site.slicing(), transplant.keyColumns());
             session.execute(
-                    Installer.createState(keys, move.layout().id()) + createState(keys, created.objects(), "false"));
+                    Installer.createState(keys, move.layout().id()) );
+createState(session, keys, created.objects(), "false");
             Blueprint blueprint = Blueprint.transplanted(session, keys, 1, move.layout(), transplant)
                     .in(move);
             blueprint.createFunctions(session);
@@ -112,17 +113,14 @@ record MoveInstaller(Site site, Move move, LockAttempt attempt) {
                 .in(move);
     }
 
-    private String createState(Keys keys, List<CatalogChange.Added> objects, String strays) {
-        return keys.scope()
-                .with("strays", Sql.literal(strays))
-                .with("format", Move.FORMAT)
-                .with("isOld", move.isOld())
-                .with("layout", move.layout().id())
-                .with("structures", Sql.literal(move.design().structures()))
-                .with("objects", Sql.literal(Json.text(objects)))
+    private void createState(Session session, Keys keys, List<CatalogChange.Added> objects, String strays) {
+        session.execute(keys.scope()
                 .with("links", Sql.list(move.ownLinks(), String::valueOf))
                 .with("buckets", move.links().bucketsPerShard())
-                .render("move_state");
+                .render("move_state"));
+        session.texts(
+                keys.scope().fill("INSERT INTO ${move}.move (format, is_old, layout, structures, objects, strays) VALUES (?, ?, ?, ?, ?::jsonb, ?) RETURNING format"),
+                Move.FORMAT, move.isOld(), move.layout().id().value(), move.design().structures(), Json.text(objects), strays);
     }
 
     private static String strays(Blueprint blueprint) {

@@ -16,8 +16,6 @@ import dev.switchback.stores.api.StoreDriver;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 
 /** The entry to PostgreSQL stores. It keeps the connections to each server for all the datasets on it. */

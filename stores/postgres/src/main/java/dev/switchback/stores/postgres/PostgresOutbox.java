@@ -78,7 +78,8 @@ final class PostgresOutbox implements Outbox {
 
     @Override
     public Optional<String> whyUndone(Taken settled, long mark, List<String> key, Version version) {
-        return reason(link, settled.admittedAt().value(), mark, key, version.epoch().value(), version.counter(), null);
+        return reason(
+                link, settled.admittedAt().value(), mark, key, version.epoch().value(), version.counter(), null);
     }
 
     @Override
@@ -93,7 +94,11 @@ final class PostgresOutbox implements Outbox {
         }
     }
 
-    private Optional<String> reason(@Nullable Object... values) { return call(scope.fill("SELECT ${code}.why_undone(?, ?, ?, ?::text[], ?, ?, ?)"), row -> Optional.ofNullable(row.getString(1)), values)
+    private Optional<String> reason(@Nullable Object... values) {
+        return call(
+                        scope.fill("SELECT ${code}.why_undone(?, ?, ?, ?::text[], ?, ?, ?)"),
+                        row -> Optional.ofNullable(row.getString(1)),
+                        values)
                 .getFirst();
     }
 

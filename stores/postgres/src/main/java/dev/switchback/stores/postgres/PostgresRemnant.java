@@ -29,9 +29,8 @@ record PostgresRemnant(Site site, Predicate<Moving> isMeant) implements Remnant 
             }
             Moving moving = Moving.read(session, names).filter(isMeant).orElse(null);
             if (moving != null) {
-                String drop = moving.isOld()
-                        ? dropOldTables(session, installed, moving)
-                        : Expansion.drop(moving.objects());
+                String drop =
+                        moving.isOld() ? dropOldTables(session, installed, moving) : Expansion.drop(moving.objects());
                 session.commit(site.lockExisting(session, installed.tables(), LockMode.EVERYONE, attempt)
                         + names.dropSchemas()
                         + drop);

@@ -79,7 +79,6 @@ CREATE TABLE ${move}.ranges (
 -- Sessions that have just written by unwrapped SQL.
 CREATE UNLOGGED TABLE ${move}.writers (who text NOT NULL, at timestamptz NOT NULL);
 
-INSERT INTO ${move}.move (format, is_old, layout, structures, objects, strays) VALUES (${format}, ${isOld}, ${layout}, ${structures}, ${objects}, ${strays});
 INSERT INTO ${move}.links (link, doubt) SELECT unnest(ARRAY[${links}]), true;
 INSERT INTO ${move}.fences (slice, link, bucket, epoch, authority, alone, stamp, boot)
 SELECT link * ${buckets} + bucket, link, bucket, 0, false, false, 0, '' FROM ${move}.links, generate_series(0, ${buckets} - 1) bucket;

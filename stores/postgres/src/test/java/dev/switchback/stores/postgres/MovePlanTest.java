@@ -142,7 +142,7 @@ class MovePlanTest {
                     + " CREATE TABLE switchbackmv_things.move AS SELECT false AS is_old, "
                     + Sql.literal(Json.text(rig.added())) + "::jsonb AS objects");
             List<String> before = rig.everything();
-            assertThat(Transplant.of(rig.plan().design())).isEqualTo(first);
+            assertThat(Transplant.of(rig.plan().design().structures())).isEqualTo(first);
             assertThat(rig.everything()).isEqualTo(before);
 
             next.alter("UPDATE switchbackmv_things.move SET is_old = true");
@@ -153,7 +153,7 @@ class MovePlanTest {
     @Test
     void onlyTheIndexThatFindsARecordIsBuiltBeforeTheCopy() throws SQLException {
         try (PlanningRig rig = new PlanningRig(named("an index on the record key"))) {
-            Transplant transplant = Transplant.of(rig.plan().design());
+            Transplant transplant = Transplant.of(rig.plan().design().structures());
             assertThat(transplant.create()).contains("CREATE INDEX by_thing ").doesNotContain("by_label");
             assertThat(transplant.indexes())
                     .containsExactly(new Transplant.Index(
@@ -208,10 +208,13 @@ class MovePlanTest {
     @Test
     void ofShardsThatNumberInRangesOnlyTheHighestMustJumpOverTheBlock() throws SQLException {
         try (PlanningRig rig = new PlanningRig(named("a merge in which values collide"))) {
-            assertThat(Transplant.of(rig.plan().design()).sequences().getFirst().floor())
+            assertThat(Transplant.of(rig.plan().design().structures())
+                            .sequences()
+                            .getFirst()
+                            .floor())
                     .isNegative();
             rig.old.getLast().alter("DELETE FROM things; ALTER SEQUENCE things_id_seq RESTART 1000001");
-            assertThat(Transplant.of(rig.plan().design()).sequences())
+            assertThat(Transplant.of(rig.plan().design().structures()).sequences())
                     .containsExactly(new Transplant.Sequence("public.things_id_seq", 1_000_001));
         }
     }

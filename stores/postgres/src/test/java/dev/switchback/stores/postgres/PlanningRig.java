@@ -101,7 +101,7 @@ final class PlanningRig implements AutoCloseable {
 
     /** Plans, makes the new store's objects and guards the old one's. */
     Transplant expand() throws SQLException {
-        Transplant transplant = Transplant.of(plan().design());
+        Transplant transplant = Transplant.of(plan().design().structures());
         for (int shard = 0; shard < next.size(); shard++) {
             try (Server server = new Server(next.get(shard).url());
                     Session session = server.background()) {

@@ -188,7 +188,9 @@ final class Rig implements AutoCloseable {
         List<String> after = null;
         while (true) {
             List<RecordResult> page = served(shard.authority()
-                    .list(new ListRequest(dataset.name(), 0, epochs, after, 2 + all.size(), Epoch.NONE)).replies().getFirst());
+                    .list(new ListRequest(dataset.name(), 0, epochs, after, 2 + all.size(), Epoch.NONE))
+                    .replies()
+                    .getFirst());
             if (page.isEmpty()) {
                 return all;
             }
@@ -203,7 +205,9 @@ final class Rig implements AutoCloseable {
 
     RecordResult get(String... key) {
         return served(shard.authority()
-                        .read(List.of(operation(Operation.Kind.GET, List.of(key), null))).replies().getFirst())
+                        .read(List.of(operation(Operation.Kind.GET, List.of(key), null)))
+                        .replies()
+                        .getFirst())
                 .getFirst();
     }
 
@@ -217,7 +221,10 @@ final class Rig implements AutoCloseable {
     }
 
     DataReply batch(Operation... writes) {
-        return shard.authority().writeAtomically(List.of(writes), ROW_WAIT).replies().getFirst();
+        return shard.authority()
+                .writeAtomically(List.of(writes), ROW_WAIT)
+                .replies()
+                .getFirst();
     }
 
     List<DataReply> group(Operation... writes) {
