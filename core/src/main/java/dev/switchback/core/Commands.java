@@ -54,6 +54,7 @@ final class Commands {
         if (outcome instanceof Outcome.Accepted(CommandReply reply)) {
             if (reply.changed()) {
                 draft.audit(request.actor(), label.action(), label.subject(), reply.epoch(), reply.message());
+                Moves.advance(draft);
             }
             draft.emit(new Event.Answered(new Receipt(request.id(), reply, null)));
         } else if (outcome instanceof Outcome.Refused(Problem problem)) {

@@ -94,7 +94,6 @@ public final class Detaches {
             if (!doubts.isEmpty()) {
                 openOldAlone(draft, dataset, link -> isHeld(dataset, link));
             }
-            Moves.endIfAlone(draft, draft.state().dataset(dataset.name()));
         }
         String message = command.all() || flagged.removing()
                 ? "rolling back " + flagged.name() + ", and removing all that it added"

@@ -39,9 +39,7 @@ final class Milestones {
             draft.emit(new Event.StageEntered(dataset.name(), DatasetOrders.Stage.ACTIVE));
             note(draft, dataset, "adopted", dataset.name(), "every shard is fenced");
         }
-        if (dataset.ending() != null) {
-            Moves.finishIfCleared(draft, dataset, dataset.ending());
-        }
+
         Migration migration = dataset.migration();
         if (migration == null) {
             return;
@@ -59,12 +57,10 @@ final class Milestones {
                 if (reported) {
                     stopCancelling(draft, migration);
                 }
-                Moves.endIfAlone(draft, draft.state().dataset(dataset.name()));
             }
             case CONTRACTING -> {
-                if (dataset.moving()) {
-                    Moves.endIfAlone(draft, dataset);
-                } else if (dataset.shards().stream().allMatch(shard -> shard.holdsOnly(migration.layoutId()))) {
+                if (!dataset.moving()
+                        && dataset.shards().stream().allMatch(shard -> shard.holdsOnly(migration.layoutId()))) {
                     end(draft, dataset, true);
                 }
             }

@@ -96,8 +96,19 @@ final class Moves {
         draft.emit(new Event.Reshaped(dataset.name(), dataset.store(), slicing, links));
     }
 
+    /** Takes each move past any end that it has reached. A report may bring it there, and so may a command. */
+    static void advance(Draft draft) {
+        for (Dataset dataset : draft.state().datasets().values()) {
+            if (dataset.ending() != null) {
+                finishIfCleared(draft, dataset, dataset.ending());
+            } else if (dataset.moving()) {
+                endIfAlone(draft, dataset);
+            }
+        }
+    }
+
     /** Ends a move that is being contracted or removed, once no link needs the store that will be left. */
-    static void endIfAlone(Draft draft, Dataset dataset) {
+    private static void endIfAlone(Draft draft, Dataset dataset) {
         Migration migration = dataset.running();
         if (migration.orders().stage() == MigrationOrders.Stage.CONTRACTING) {
             if (dataset.shards().stream().allMatch(Shard::alone)) {
@@ -113,7 +124,7 @@ final class Moves {
     }
 
     /** The migration has ended once each shard is ordinary again, and has cleared its share of the other store. */
-    static void finishIfCleared(Draft draft, Dataset dataset, Ending ending) {
+    private static void finishIfCleared(Draft draft, Dataset dataset, Ending ending) {
         if (dataset.shards().stream().allMatch(shard -> isCleared(shard, ending))) {
             draft.emit(new Event.EndingSet(dataset.name(), null));
             Milestones.noteEnd(
@@ -129,9 +140,7 @@ final class Moves {
         if (ending.leftovers() == null) {
             return Commands.alreadySo(message, dataset.epoch());
         }
-        Ending next = ending.withLeftovers(null);
-        draft.emit(new Event.EndingSet(dataset.name(), next));
-        finishIfCleared(draft, dataset, next);
+        draft.emit(new Event.EndingSet(dataset.name(), ending.withLeftovers(null)));
         return Commands.changed(message, dataset.epoch());
     }
 

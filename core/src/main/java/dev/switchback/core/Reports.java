@@ -39,6 +39,7 @@ final class Reports {
             }
             Milestones.pass(draft, before);
         }
+        Moves.advance(draft);
     }
 
     private static Map<Integer, Sighting> sightings(Dataset dataset, List<ShardReport> reports) {

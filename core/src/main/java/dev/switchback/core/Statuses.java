@@ -118,7 +118,7 @@ public final class Statuses {
                 state.routers().size(),
                 Roll.confirming(state, dataset),
                 migration.orders().throttle(),
-                migration.windowEnd(),
+                dataset.slicesIntendedFor(migration.layoutId()) == 0 ? null : migration.windowEnd(),
                 List.copyOf(blockers),
                 work.waiting(),
                 next,

@@ -155,7 +155,13 @@ final class Work {
         Optional<ShardProgress> recent =
                 heard(shard).filter(Progress.Heard::recent).map(Progress.Heard::figures);
         if (recent.isEmpty()) {
-            return List.of(Blocker.of("silent", "no agent is reporting", "check that an agent is running"));
+            // Just after the shards were numbered anew, the agents' reports are still about the earlier shape.
+            boolean reshaping = progress.of(dataset.name(), 0)
+                    .filter(heard -> heard.recent() && dataset.shapedAt().isAfter(heard.ordersEpoch()))
+                    .isPresent();
+            return reshaping
+                    ? List.of()
+                    : List.of(Blocker.of("silent", "no agent is reporting", "check that an agent is running"));
         }
         return Stream.concat(
                         recent
