@@ -9,6 +9,7 @@ import dev.switchback.protocol.orders.MirrorFacts;
 import dev.switchback.protocol.orders.MoveFacts;
 import dev.switchback.protocol.orders.ShardFacts;
 import dev.switchback.protocol.orders.ShardOrders;
+import dev.switchback.stores.api.Fences;
 import dev.switchback.stores.api.Holder;
 import dev.switchback.stores.api.LockAttempt;
 import dev.switchback.stores.api.Look;
@@ -23,6 +24,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.ExecutionException;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -41,8 +43,11 @@ final class LinkWork implements Workplace {
     private final Ends ends;
     private final LinkMirror mirror;
     private final boolean detached;
+    private final IntFunction<Fences> oldFencesOfLink;
+    private volatile boolean sequencesGathered;
 
-    LinkWork(DatasetOrders orders, Ends ends) {
+    LinkWork(DatasetOrders orders, Ends ends, IntFunction<Fences> oldFencesOfLink) {
+        this.oldFencesOfLink = oldFencesOfLink;
         this.name = orders.name() + "@" + ends.old().name() + "→" + ends.next().name();
         this.ends = ends;
         this.mirror = new LinkMirror(ends);
@@ -111,7 +116,7 @@ final class LinkWork implements Workplace {
                 ends.routes(ofOld, ofNew),
                 ends.old().layout(),
                 null,
-                new MoveFacts(only.alone(), false, List.of()));
+                new MoveFacts(only.alone() && (!detached || sequencesGathered), false, List.of()));
         return new Look(seen.number(), facts, false, false, 0, 0, 0, seen.replicaLag());
     }
 
@@ -181,6 +186,12 @@ final class LinkWork implements Workplace {
     @Override
     public void tend(DatasetOrders orders, Optional<Look> latest, Consumer<Optional<Blocker>> waiting)
             throws InterruptedException {
+        if (detached) {
+            if (!sequencesGathered) {
+                gatherSequences(orders);
+            }
+            return;
+        }
         ShardFacts facts = latest.map(Look::facts).orElse(null);
         if (facts == null
                 || !facts.admitted()
@@ -197,6 +208,26 @@ final class LinkWork implements Workplace {
                 }
             }
         }
+    }
+
+    /**
+     * Each old shard knows only the new store's values that its own records took, yet any of them may have to jump over
+     * all of them when the move is removed. Saying that the link is alone lets that happen, so it waits for this.
+     */
+    private void gatherSequences(DatasetOrders orders) {
+        Standing own = ends.old().fences().read().filter(Standing::alone).orElse(null);
+        if (own == null) {
+            return;
+        }
+        for (int link = 0; own.hasSequences() && link < orders.shards().size(); link++) {
+            Standing other =
+                    oldFencesOfLink.apply(link).read().filter(Standing::alone).orElse(null);
+            if (other == null) {
+                return;
+            }
+            ends.old().fences().learnSequences(other);
+        }
+        sequencesGathered = true;
     }
 
     @Override

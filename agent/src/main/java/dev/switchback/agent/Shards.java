@@ -234,7 +234,12 @@ final class Shards implements AutoCloseable {
             if (held.shape().move() != null) {
                 Ends ends = Ends.open(driver, dataset, index, threads);
                 return new Opened(
-                        new LinkWork(dataset, ends), new LinkTraffic(ends, dataset, shared), shared.latency());
+                        new LinkWork(
+                                dataset,
+                                ends,
+                                link -> driver.openSide(dataset, link, true).fences()),
+                        new LinkTraffic(ends, dataset, shared),
+                        shared.latency());
             }
             Shard whole = driver.open(dataset, index);
             return new Opened(

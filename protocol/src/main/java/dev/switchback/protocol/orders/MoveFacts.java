@@ -5,7 +5,8 @@ import java.util.List;
 /**
  * What a shard's facts add while it is a link of a move, or has leftovers to clear.
  *
- * @param alone its authority serves every slice with no mirror: before it is attached, after a detach, and at contract
+ * @param alone its authority serves every slice with no mirror: before it is attached, after a detach, and at contract. A
+ *     detached link says so once it is also ready for the move to be removed.
  * @param leftovers its share of {@link DatasetOrders#leftovers} has not yet been dropped
  * @param writers the roles and applications that have just written the old store by unwrapped SQL. Cutover would fence
  *     them out.

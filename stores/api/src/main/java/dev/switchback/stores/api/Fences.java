@@ -16,7 +16,7 @@ public interface Fences {
         HANDOFF,
         /** It declines unless it holds every record. */
         READMIT,
-        /** There is no way back, so it fails unless it holds every record. */
+        /** There is no way back, so it fails unless it holds every record, and then serves alone. */
         CONTRACT
     }
 
@@ -41,6 +41,9 @@ public interface Fences {
 
     /** Has the old store serve alone, if {@code boot} is the running one. */
     Standing detach(Epoch epoch, String boot, LockAttempt attempt);
+
+    /** In the old store, takes over what another link knows of the new store's sequences. */
+    void learnSequences(Standing otherLink);
 
     /** Has the new store serve alone, if it is the authority. */
     Standing contract(Epoch epoch, LockAttempt attempt);

@@ -25,6 +25,10 @@ public record Standing(
      */
     public record Fence(Epoch epoch, boolean authority, boolean alone, Epoch declined) {}
 
+    public boolean hasSequences() {
+        return !sequences.equals("{}");
+    }
+
     public boolean alone() {
         return fences.stream().allMatch(Fence::alone);
     }

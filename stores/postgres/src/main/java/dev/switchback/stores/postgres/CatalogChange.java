@@ -47,8 +47,7 @@ record CatalogChange(List<Added> objects, List<Doomed> columns, List<String> tou
         Map<Address, String> before = snapshot(session);
         try {
             // Inside a DO block the SQL cannot end our transaction.
-            session.execute(lock
-                    + "DO " + Sql.literal("BEGIN EXECUTE " + Sql.literal(sql) + "; END"));
+            session.execute(lock + "DO " + Sql.literal("BEGIN EXECUTE " + Sql.literal(sql) + "; END"));
         } catch (StoreException e) {
             throw Refusals.ofSql(what, e);
         }

@@ -94,9 +94,8 @@ record MoveInstaller(Site site, Move move, LockAttempt attempt) {
                     "",
                     transplant.create() + "\n;" + transplant.createOnShard().get(move.shard()));
             Keys keys = new Keys(site.names(), site.slicing(), transplant.keyColumns());
-            session.execute(
-                    Installer.createState(keys, move.layout().id()) );
-createState(session, keys, created.objects(), "false");
+            session.execute(Installer.createState(keys, move.layout().id()));
+            createState(session, keys, created.objects(), "false");
             Blueprint blueprint = Blueprint.transplanted(session, keys, 1, move.layout(), transplant)
                     .in(move);
             blueprint.createFunctions(session);
@@ -119,8 +118,15 @@ createState(session, keys, created.objects(), "false");
                 .with("buckets", move.links().bucketsPerShard())
                 .render("move_state"));
         session.texts(
-                keys.scope().fill("INSERT INTO ${move}.move (format, is_old, layout, structures, objects, strays) VALUES (?, ?, ?, ?, ?::jsonb, ?) RETURNING format"),
-                Move.FORMAT, move.isOld(), move.layout().id().value(), move.design().structures(), Json.text(objects), strays);
+                keys.scope()
+                        .fill(
+                                "INSERT INTO ${move}.move (format, is_old, layout, structures, objects, strays) VALUES (?, ?, ?, ?, ?::jsonb, ?) RETURNING format"),
+                Move.FORMAT,
+                move.isOld(),
+                move.layout().id().value(),
+                move.design().structures(),
+                Json.text(objects),
+                strays);
     }
 
     private static String strays(Blueprint blueprint) {

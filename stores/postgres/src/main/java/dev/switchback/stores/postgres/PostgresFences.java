@@ -80,6 +80,11 @@ final class PostgresFences implements Fences {
     }
 
     @Override
+    public void learnSequences(Standing otherLink) {
+        step("note_sequences(?, ?::bigint[])", link, otherLink.peerSequences());
+    }
+
+    @Override
     public Standing contract(Epoch epoch, LockAttempt attempt) {
         return step("contract(?, ?, ?)", millis(attempt), link, epoch.value());
     }

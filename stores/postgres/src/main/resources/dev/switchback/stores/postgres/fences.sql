@@ -32,7 +32,7 @@ GRANT EXECUTE ON FUNCTION ${sql}.begin TO PUBLIC;
 -- There is nothing to settle, and the lock keeps a move from attaching its mirror until the transaction ends.
 CREATE FUNCTION ${code}.begin_sql(_placement text) RETURNS text LANGUAGE plpgsql AS $switchback$
 BEGIN
-  PERFORM pg_advisory_xact_lock_shared(${fenceLock});
+  PERFORM pg_advisory_xact_lock_shared(${fenceLock}), set_config(${wrapped}, 'all', true);
   IF (SELECT generation FROM ${state}.state) IS DISTINCT FROM ${generation} THEN
     RAISE SQLSTATE 'SB421' USING MESSAGE = 'switchback: the layouts have just changed', HINT = 'Retry the transaction.';
   END IF;

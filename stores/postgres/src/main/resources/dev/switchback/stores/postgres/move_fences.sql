@@ -106,6 +106,10 @@ BEGIN
       stamp = CASE WHEN _fit THEN _epochs[bucket + 1] ELSE stamp END, declined = CASE WHEN _fit THEN declined ELSE _epochs[bucket + 1] END
   WHERE link = _link AND (epoch, authority) < (_epochs[bucket + 1], true) AND declined < _epochs[bucket + 1] AND NOT alone
     AND NOT (SELECT reconciling FROM ${move}.links WHERE link = _link);
+  -- The old store may be behind by then, so it must never be the mirror again: it could have a write undone to its own record.
+  IF FOUND AND _occasion = 'CONTRACT' THEN
+    PERFORM ${code}.serve_alone(_link, _epochs[1]);
+  END IF;
 END $switchback$;
 
 CREATE FUNCTION ${code}.serve_alone(_link integer, _epoch bigint) RETURNS void LANGUAGE plpgsql AS $switchback$
