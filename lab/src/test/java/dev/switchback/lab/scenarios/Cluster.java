@@ -25,19 +25,25 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/** A local fleet of two shards, two routers and two agents, and the faults that a scenario can deal its processes. */
+/** A local fleet, and the faults that a scenario can deal its processes and disks. */
 final class Cluster implements AutoCloseable {
     static final int SHARDS = 2;
+
+    /** Two routers, two agents, and a second store of one shard for a move to go to. */
+    static final FleetSpec USUAL = new FleetSpec(SHARDS, 2, 2, Map.of("other", 1));
 
     private static final Duration TIMEOUT = Duration.ofSeconds(30);
     private static final int LOG_LINES_SHOWN = 15;
 
-    private final Rig rig = Rig.up(new FleetSpec(SHARDS, 2, 2, Map.of()), new Employees(1, 0), false);
-    private final FleetInfo fleet = rig.fleet();
+    private final Rig rig;
+    private final FleetInfo fleet;
 
-    Cluster() {
+    Cluster(FleetSpec spec) {
+        rig = Rig.up(spec, new Employees(1, 0), false);
+        fleet = rig.fleet();
         dropTables();
     }
 
@@ -51,6 +57,14 @@ final class Cluster implements AutoCloseable {
 
     Shards shards() {
         return Shards.of(fleet);
+    }
+
+    Shards shards(String store) {
+        return new Shards(fleet.stores().get(store));
+    }
+
+    Shards asSuperuser(String store) {
+        return new Shards(Fleet.superuserUrls(folder()).get(store));
     }
 
     String file(String name, String text) {
@@ -69,9 +83,11 @@ final class Cluster implements AutoCloseable {
         return client(fleet.controllers()).get(ClusterStatus.PATH, ClusterStatus.class, TIMEOUT);
     }
 
+    /** During a move, the agent of that shard's links. */
     String agentOf(String shard) {
         return status().agents().stream()
-                .filter(agent -> agent.shards().contains(shard))
+                .filter(agent ->
+                        agent.shards().stream().anyMatch(name -> name.equals(shard) || name.startsWith(shard + "→")))
                 .findFirst()
                 .orElseThrow()
                 .name();
@@ -89,12 +105,18 @@ final class Cluster implements AutoCloseable {
                 .sum();
     }
 
+    /** SIGSTOP, for a server's sessions too. Its connections stay open, as when its network is cut. */
     void freeze(String... names) {
-        signal("STOP", names);
+        for (String name : names) {
+            signal("STOP", Stream.of(process(name)));
+            signal("STOP", process(name).descendants());
+        }
     }
 
     void thaw(String... names) {
-        signal("CONT", names);
+        for (String name : names) {
+            signal("CONT", Stream.concat(process(name).descendants(), Stream.of(process(name))));
+        }
     }
 
     /** SIGKILL, for a server's sessions too, as in a loss of power. */
@@ -102,11 +124,34 @@ final class Cluster implements AutoCloseable {
         // A frozen server starts no session that the list of its descendants would miss.
         freeze(names);
         for (String name : names) {
-            ProcessHandle process = ProcessHandle.of(pidOf(name).orElseThrow()).orElseThrow();
+            ProcessHandle process = process(name);
             process.descendants().forEach(ProcessHandle::destroyForcibly);
             process.destroyForcibly();
             Scenario.await(name + " has ended", () -> pidOf(name).isEmpty());
         }
+    }
+
+    void killAll() {
+        kill(fleet.processes().stream().map(FleetProcess::name).toArray(String[]::new));
+    }
+
+    /** A snapshot of a running server's disk. It gives the step that kills the server and puts that disk back. */
+    Runnable snapshotDisk(String server) {
+        String copy = folder().resolveSibling(server + ".snapshot").toString();
+        freeze(server);
+        output(List.of("cp", "-a", disk(server), copy));
+        thaw(server);
+        output(List.of("rm", copy + "/postmaster.pid"));
+        return () -> {
+            destroy(server);
+            output(List.of("mv", copy, disk(server)));
+        };
+    }
+
+    /** The server and its disk are gone. A restart gives an empty one at the same address. */
+    void destroy(String server) {
+        kill(server);
+        output(List.of("rm", "-r", disk(server)));
     }
 
     void restartWhatIsDown() {
@@ -116,11 +161,12 @@ final class Cluster implements AutoCloseable {
     /** Each shard's {@code pg_dump --schema-only}, less the random key that newer releases put in it. */
     List<String> schemas() {
         String programs;
-        try (SqlSession superuser =
-                new SqlSession(new Shards(Fleet.superuserUrls(folder()).get("main")), 0)) {
+        try (SqlSession superuser = new SqlSession(asSuperuser("main"), 0)) {
             programs = superuser.text("SELECT setting FROM pg_config WHERE name = 'BINDIR'");
         }
-        return shards().urls().stream()
+        return fleet.stores().keySet().stream()
+                .sorted()
+                .flatMap(store -> shards(store).urls().stream())
                 .map(url -> output(List.of(programs + "/pg_dump", "--schema-only", url)))
                 .map(dump -> dump.replaceAll("(?m)^\\\\(un)?restrict .*$", ""))
                 .toList();
@@ -159,7 +205,17 @@ final class Cluster implements AutoCloseable {
     }
 
     private void dropTables() {
-        shards().execute("DROP SCHEMA public CASCADE; CREATE SCHEMA public");
+        fleet.stores()
+                .keySet()
+                .forEach(store -> shards(store).execute("DROP SCHEMA public CASCADE; CREATE SCHEMA public"));
+    }
+
+    private String disk(String server) {
+        return folder().resolve("data").resolve(server).toString();
+    }
+
+    private ProcessHandle process(String name) {
+        return pidOf(name).flatMap(ProcessHandle::of).orElseThrow();
     }
 
     private Optional<Long> pidOf(String name) {
@@ -169,10 +225,10 @@ final class Cluster implements AutoCloseable {
                 .findFirst();
     }
 
-    private void signal(String signal, String... names) {
-        for (String name : names) {
-            output(List.of("sh", "-c", "kill -" + signal + " " + pidOf(name).orElseThrow()));
-        }
+    private static void signal(String signal, Stream<ProcessHandle> processes) {
+        String pids = processes.map(process -> " " + process.pid()).collect(Collectors.joining());
+        // A session may end between the list and the signal.
+        output(List.of("sh", "-c", "for pid in" + pids + "; do kill -" + signal + " $pid || ! kill -0 $pid; done"));
     }
 
     private static String output(List<String> command) {

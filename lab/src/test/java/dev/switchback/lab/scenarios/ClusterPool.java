@@ -22,7 +22,9 @@ final class ClusterPool implements BeforeEachCallback, AfterEachCallback {
 
     @Override
     public void beforeEach(ExtensionContext context) {
-        scenario(context).cluster = Objects.requireNonNullElseGet(idle(context).poll(), Cluster::new);
+        Scenario scenario = scenario(context);
+        Cluster spare = isUsual(context) ? idle(context).poll() : null;
+        scenario.cluster = Objects.requireNonNullElseGet(spare, () -> new Cluster(scenario.fleetSpec()));
     }
 
     @Override
@@ -38,14 +40,20 @@ final class ClusterPool implements BeforeEachCallback, AfterEachCallback {
                 sound = true;
             }
         } finally {
-            if (sound) {
+            if (sound && isUsual(context)) {
                 idle(context).push(cluster);
+            } else if (sound) {
+                cluster.close();
             } else {
                 try (cluster) {
                     System.err.println("The logs of " + context.getUniqueId() + ":\n" + cluster.logs());
                 }
             }
         }
+    }
+
+    private static boolean isUsual(ExtensionContext context) {
+        return scenario(context).fleetSpec().equals(Cluster.USUAL);
     }
 
     private static Scenario scenario(ExtensionContext context) {

@@ -2,7 +2,6 @@ package dev.switchback.lab.scenarios;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.switchback.fleet.FleetProcess;
 import dev.switchback.lab.history.Snapshot.Layouts;
 import dev.switchback.lab.history.Versions;
 import dev.switchback.protocol.Version;
@@ -65,7 +64,7 @@ class CrashIT extends QuillmarkScenario {
         run("cutover", "--no-wait");
         awaitHeldUpBy(writer);
 
-        cluster.kill("controller-0", "controller-1", "controller-2");
+        cluster.kill(CONTROLLERS);
         letWritesThrough();
         writer.run("COMMIT");
         await(
@@ -133,8 +132,7 @@ class CrashIT extends QuillmarkScenario {
         run("cutover", "--no-wait");
         awaitHeldUpBy(writer);
 
-        cluster.kill(
-                cluster.fleet().processes().stream().map(FleetProcess::name).toArray(String[]::new));
+        cluster.killAll();
         cluster.restartWhatIsDown();
         awaitRestAt(Phase.WINDOW);
         records.get(ANN).expect(404);

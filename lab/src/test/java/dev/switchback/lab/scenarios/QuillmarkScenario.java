@@ -6,6 +6,7 @@ import dev.switchback.lab.check.ContractGates;
 import dev.switchback.lab.data.Employees;
 import dev.switchback.lab.data.QuillmarkTables;
 import dev.switchback.lab.data.Resources;
+import dev.switchback.lab.data.Stores;
 import dev.switchback.lab.history.Exchange;
 import dev.switchback.lab.history.Snapshot.Layouts;
 import dev.switchback.lab.load.Load;
@@ -48,8 +49,13 @@ abstract class QuillmarkScenario extends Scenario {
         sql = session(0);
     }
 
-    final String plan() {
+    String plan() {
         return examplePlan("quillmark/split-pay-history.yaml");
+    }
+
+    /** Where the plan puts the layouts. */
+    Stores stores() {
+        return Stores.one(cluster.fleet());
     }
 
     final String planFile() {
@@ -70,7 +76,7 @@ abstract class QuillmarkScenario extends Scenario {
     }
 
     final void startLoad() {
-        load = closedAtTheEnd(Load.start(cluster.fleet(), EMPLOYEES, WRITES_PER_SECOND));
+        load = closedAtTheEnd(Load.start(cluster.fleet(), EMPLOYEES, WRITES_PER_SECOND, stores()));
         letWritesThrough();
     }
 

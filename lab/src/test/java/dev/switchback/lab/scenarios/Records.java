@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.cfg.JsonNodeFeature;
 
 /** One dataset's record API on one router. A key is given as it appears in the path. */
 record Records(String router, String dataset, String token) {
@@ -28,7 +29,10 @@ record Records(String router, String dataset, String token) {
         }
 
         JsonNode json() {
-            return Json.MAPPER.readTree(body());
+            return Json.MAPPER
+                    .reader()
+                    .with(JsonNodeFeature.USE_BIG_DECIMAL_FOR_FLOATS)
+                    .readTree(body());
         }
 
         Version version() {

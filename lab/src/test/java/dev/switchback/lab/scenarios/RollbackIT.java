@@ -11,23 +11,11 @@ import org.junit.jupiter.params.provider.EnumSource;
 
 /** The way back from every rung, under load. */
 class RollbackIT extends QuillmarkScenario {
-    enum Rung {
-        HALF_EXPANDED,
-        EXPANDED,
-        COPYING,
-        VERIFYING,
-        VERIFIED,
-        CANARY,
-        HALF_CUT_OVER,
-        CUT_OVER,
-        APPROVED
-    }
-
     @ParameterizedTest
     @EnumSource
     void rollbackThenRollbackAllAndReleaseLeaveTheSchemaAsItWasFound(Rung rung) {
         startLoad();
-        Optional<SqlSession> obstacle = climbTo(rung);
+        Optional<SqlSession> obstacle = rung.climb(this);
         letWritesThrough();
 
         run("rollback", "--no-wait");
@@ -49,7 +37,7 @@ class RollbackIT extends QuillmarkScenario {
 
     @Test
     void rollbackAllOvertakesAnExpandThatOneShardHasNotMade() {
-        SqlSession obstacle = climbTo(Rung.HALF_EXPANDED).orElseThrow();
+        SqlSession obstacle = Rung.HALF_EXPANDED.climb(this).orElseThrow();
         run("rollback", "--all", "--no-wait");
         obstacle.run("COMMIT");
         awaitRestAt(Phase.ROLLED_BACK);
@@ -71,50 +59,5 @@ class RollbackIT extends QuillmarkScenario {
         assertThat(payInNewLayout(ANN)).containsExactly("4210.50");
         expectPromisesKept(Layouts.BOTH);
         expectNoRequestFailed();
-    }
-
-    /** Gives the open transaction that holds the step halfway, if the rung has one. */
-    private Optional<SqlSession> climbTo(Rung rung) {
-        switch (rung) {
-            case HALF_EXPANDED -> {
-                return holdUp(this::start);
-            }
-            case EXPANDED -> {
-                start("--paused");
-                awaitRestAt(Phase.BACKFILL);
-            }
-            case COPYING -> {
-                start("--max-rate", "4");
-                awaitStatus("it copies", status -> status.phase() == Phase.BACKFILL && status.copiedRecords() > 0);
-            }
-            case VERIFYING -> {
-                start("--wait");
-                run("throttle", "--max-rate", "4");
-                run("verify", "--no-wait");
-                awaitStatus("it verifies", status -> status.phase() == Phase.VERIFY && status.verifiedRecords() > 0);
-            }
-            case VERIFIED -> start("--wait");
-            case CANARY -> {
-                start("--wait");
-                run("cutover", "--percent", "30");
-            }
-            case HALF_CUT_OVER -> {
-                start("--wait");
-                return holdUp(() -> run("cutover", "--no-wait"));
-            }
-            case CUT_OVER -> startAndCutOver();
-            case APPROVED -> {
-                startAndCutOver();
-                verifyAndApprove();
-            }
-        }
-        return Optional.empty();
-    }
-
-    private Optional<SqlSession> holdUp(Runnable step) {
-        SqlSession obstacle = openTransaction(insert(ANN, history(1)));
-        step.run();
-        awaitHeldUpBy(obstacle);
-        return Optional.of(obstacle);
     }
 }

@@ -1,5 +1,6 @@
 package dev.switchback.lab.scenarios;
 
+import dev.switchback.fleet.FleetSpec;
 import dev.switchback.lab.data.Resources;
 import dev.switchback.lab.job.Operator;
 import dev.switchback.lab.load.Waiting;
@@ -11,6 +12,7 @@ import dev.switchback.protocol.operator.MigrationStatus.Phase;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
@@ -26,6 +28,7 @@ import org.junit.jupiter.api.extension.ExtendWith;
 abstract class Scenario {
     static final Duration PATIENCE = Duration.ofMinutes(2);
     static final int DIFFERENCES = 4;
+    static final String[] CONTROLLERS = {"controller-0", "controller-1", "controller-2"};
 
     private static final AtomicInteger MIGRATIONS = new AtomicInteger();
 
@@ -51,8 +54,17 @@ abstract class Scenario {
         }
     }
 
+    FleetSpec fleetSpec() {
+        return Cluster.USUAL;
+    }
+
     static void await(String what, BooleanSupplier condition) {
         Waiting.until(what, PATIENCE, condition);
+    }
+
+    static CompletableFuture<Void> inBackground(Runnable work) {
+        return CompletableFuture.runAsync(
+                work, task -> Thread.ofPlatform().daemon().start(task));
     }
 
     final <T extends AutoCloseable> T closedAtTheEnd(T resource) {
@@ -62,6 +74,10 @@ abstract class Scenario {
 
     final SqlSession session(int shard) {
         return closedAtTheEnd(new SqlSession(cluster.shards(), shard));
+    }
+
+    final SqlSession session(Side side) {
+        return closedAtTheEnd(new SqlSession(cluster.shards(side.store), 0));
     }
 
     /** An example's plan, under this scenario's name and with a window of one second. */

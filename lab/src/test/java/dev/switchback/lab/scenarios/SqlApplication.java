@@ -20,15 +20,13 @@ final class SqlApplication implements AutoCloseable {
     SqlApplication(Shards shards, LongFunction<String> statement) {
         for (int i = 0; i < CONNECTIONS; i++) {
             int first = i;
-            connections.add(CompletableFuture.runAsync(
-                    () -> {
-                        try (SqlSession session = new SqlSession(shards, first % Cluster.SHARDS)) {
-                            for (long number = first; !stopped; number += CONNECTIONS) {
-                                attempt(session, statement.apply(number));
-                            }
-                        }
-                    },
-                    task -> Thread.ofPlatform().daemon().start(task)));
+            connections.add(Scenario.inBackground(() -> {
+                try (SqlSession session = new SqlSession(shards, first % Cluster.SHARDS)) {
+                    for (long number = first; !stopped; number += CONNECTIONS) {
+                        attempt(session, statement.apply(number));
+                    }
+                }
+            }));
         }
     }
 

@@ -22,7 +22,7 @@ final class SqlSession implements AutoCloseable {
     }
 
     private final Connection connection;
-    private final String pid;
+    private String pid;
 
     SqlSession(Shards shards, int shard) {
         try {
@@ -31,10 +31,27 @@ final class SqlSession implements AutoCloseable {
             throw new Failure(e);
         }
         run("SET statement_timeout = " + Scenario.PATIENCE.toMillis());
-        pid = text("SELECT pg_backend_pid()");
+        pid();
+    }
+
+    /** On a connection that the caller has set up. */
+    SqlSession(Connection connection) {
+        this.connection = connection;
+    }
+
+    /** For a connection that is not in auto-commit mode. */
+    void commit() {
+        try {
+            connection.commit();
+        } catch (SQLException e) {
+            throw new Failure(e);
+        }
     }
 
     String pid() {
+        if (pid == null) {
+            pid = text("SELECT pg_backend_pid()");
+        }
         return pid;
     }
 

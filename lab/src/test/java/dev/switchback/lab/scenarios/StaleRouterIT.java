@@ -16,7 +16,6 @@ import org.junit.jupiter.api.Test;
 /** A router sleeps through a cutover. */
 class StaleRouterIT extends QuillmarkScenario {
     private static final String SLEEPER = "router-1";
-    private static final String[] CONTROLLERS = {"controller-0", "controller-1", "controller-2"};
 
     @Test
     void itsWriteIsRejectedByTheStoreAndContractWaitsForItsConfirmation() {

@@ -1,0 +1,82 @@
+package dev.switchback.lab.scenarios;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.switchback.protocol.data.SqlTicket;
+
+/** One server's end of the first link, seen and held from outside with plain SQL. */
+final class LinkEnd {
+    private static final String SCHEMA = "switchbackmv_" + QuillmarkScenario.DATASET;
+
+    private final Scenario scenario;
+    private final Side side;
+    private final SqlSession observer;
+
+    LinkEnd(Scenario scenario, Side side) {
+        this.scenario = scenario;
+        this.side = side;
+        observer = scenario.session(side);
+    }
+
+    boolean isOpen() {
+        return observer.text("SELECT bool_and(authority) FROM " + SCHEMA + ".fences WHERE link = 0")
+                .equals("t");
+    }
+
+    boolean isClosed() {
+        return observer.text("SELECT bool_or(authority) FROM " + SCHEMA + ".fences WHERE link = 0")
+                .equals("f");
+    }
+
+    long epoch() {
+        return Long.parseLong(observer.text("SELECT max(epoch) FROM " + SCHEMA + ".fences WHERE link = 0"));
+    }
+
+    boolean outboxIsEmpty() {
+        return observer.texts("SELECT 1 FROM " + SCHEMA + ".outbox WHERE link = 0 LIMIT 1")
+                .isEmpty();
+    }
+
+    /** Until the session ends, the fence can be read but not changed. */
+    SqlSession holdFence() {
+        return hold("SELECT 1 FROM " + SCHEMA + ".fences WHERE link = 0 FOR SHARE");
+    }
+
+    /** Until the session ends, that record cannot be stored here. */
+    SqlSession holdRecord(long id) {
+        return hold("SELECT 1 FROM employees WHERE id = " + id + " FOR SHARE");
+    }
+
+    /**
+     * A handoff drains before it closes too, so only a write at the last moment leaves it something to drain afterwards.
+     * This makes one in the closing transaction itself. The record must be in the link's first slice.
+     */
+    void writeJustBeforeClosing(long id, String write) {
+        String begin = SqlTicket.beginStatement(QuillmarkScenario.DATASET)
+                .replace("SELECT", "PERFORM")
+                .replace("?", "'" + id + "'");
+        observer.run("""
+    CREATE FUNCTION last_write() RETURNS trigger LANGUAGE plpgsql SET search_path = public AS $$ BEGIN %s; %s; RETURN NEW; END $$;
+    CREATE TRIGGER last_write BEFORE UPDATE ON %s.fences
+    FOR EACH ROW WHEN (OLD.slice = 0 AND OLD.authority AND NOT NEW.authority) EXECUTE FUNCTION last_write()
+    """.formatted(begin, write, SCHEMA));
+    }
+
+    void forgetLastWrite() {
+        observer.run("DROP FUNCTION last_write CASCADE");
+    }
+
+    /** Returns once some other session waits for one of the holder's locks. */
+    void awaitBlockedBy(SqlSession holder) {
+        String blocked = "SELECT 1 FROM pg_stat_activity WHERE " + holder.pid() + " = ANY (pg_blocking_pids(pid))";
+        Scenario.await(
+                "the hold has stopped a step", () -> !observer.texts(blocked).isEmpty());
+    }
+
+    private SqlSession hold(String lockingQuery) {
+        SqlSession holder = scenario.session(side);
+        holder.run("BEGIN");
+        assertThat(holder.texts(lockingQuery)).isNotEmpty();
+        return holder;
+    }
+}
