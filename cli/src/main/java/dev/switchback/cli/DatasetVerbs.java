@@ -18,7 +18,7 @@ final class DatasetVerbs {
     /** A verb that waits for a dataset, which leaves the cluster's list once it is released. */
     abstract static class DatasetVerb extends ChangingVerb {
         @Override
-        final boolean waitsByDefault() {
+        boolean waitsByDefault() {
             return true;
         }
 

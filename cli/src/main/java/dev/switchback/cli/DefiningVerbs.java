@@ -3,6 +3,7 @@ package dev.switchback.cli;
 import dev.switchback.cli.files.ServiceFile;
 import dev.switchback.cli.files.StoreDefinition;
 import dev.switchback.protocol.operator.Command;
+import dev.switchback.protocol.spec.ServiceSpec;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
@@ -47,19 +48,40 @@ final class DefiningVerbs {
     @CommandLine.Command(
             name = "route",
             description = "Have routers send an HTTP path to the backend with the authority.")
-    static final class Service extends ChangingVerb {
+    static final class Service extends DatasetVerbs.DatasetVerb {
         @Parameters(paramLabel = "FILE", arity = "0..1", description = "The service file.")
         private @Nullable Path file;
 
         @Option(names = "--remove", paramLabel = "NAME", description = "Stop routing this service.")
         private @Nullable String removed;
 
+        private String dataset = "";
+
+        /** The wait is for the whole dataset, which a store that is down would prolong. */
+        @Override
+        boolean waitsByDefault() {
+            return false;
+        }
+
+        @Override
+        ExitCode follow(Receipt receipt) {
+            watch(receipt, dataset);
+            return print(receipt);
+        }
+
         @Override
         Command command() {
             if (file != null && removed == null) {
-                return new Command.DefineService(ServiceFile.read(file));
+                ServiceSpec service = ServiceFile.read(file);
+                dataset = service.dataset();
+                return new Command.DefineService(service);
             }
             if (file == null && removed != null) {
+                dataset = controllers().status().services().stream()
+                        .filter(service -> service.name().equals(removed))
+                        .map(ServiceSpec::dataset)
+                        .findAny()
+                        .orElse("");
                 return new Command.RemoveService(removed);
             }
             throw misuse("give either a service file or --remove NAME");

@@ -2,6 +2,7 @@ package dev.switchback.core;
 
 import dev.switchback.core.state.Dataset;
 import dev.switchback.core.state.Event;
+import dev.switchback.core.state.Shard;
 import dev.switchback.core.state.State;
 import dev.switchback.protocol.Blocker;
 import dev.switchback.protocol.Epoch;
@@ -54,13 +55,16 @@ final class Services {
                 .distinct()
                 .toList());
         draft.emit(new Event.ServiceDefined(service));
-        return Commands.changed(message, Epoch.NONE);
+        return Commands.changed(message, askRoutersToConfirm(draft, dataset));
     }
 
     static Outcome remove(Draft draft, String name) {
-        if (draft.state().services().containsKey(name)) {
+        ServiceSpec service = draft.state().services().get(name);
+        if (service != null) {
             draft.emit(new Event.ServiceRemoved(name));
-            return Commands.changed("service " + name + " is no longer routed", Epoch.NONE);
+            return Commands.changed(
+                    "service " + name + " is no longer routed",
+                    askRoutersToConfirm(draft, draft.state().dataset(service.dataset())));
         }
         // The audit log tells a repeated command from a mistyped name.
         if (draft.state().audit().history(name).entries().stream()
@@ -84,6 +88,15 @@ final class Services {
                         "service " + service.name() + " is routed by " + dataset.name(),
                         "run: switchback route --remove " + service.name()))
                 .toList();
+    }
+
+    /** Routers confirm epochs and nothing else, so a change gets one. No slice is raised, and no store has to act. */
+    private static Epoch askRoutersToConfirm(Draft draft, Dataset dataset) {
+        Epoch epoch = draft.raise(dataset.name(), _ -> false, (shard, _) -> shard.intent());
+        if (dataset.shards().stream().allMatch(Shard::reported)) {
+            draft.emit(new Event.EpochReported(dataset.name(), epoch));
+        }
+        return epoch;
     }
 
     private static Stream<ServiceSpec> of(State state, Dataset dataset) {

@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.switchback.protocol.Json;
 import dev.switchback.protocol.Problem;
+import dev.switchback.protocol.operator.ClusterStatus;
 import dev.switchback.protocol.operator.Command;
+import dev.switchback.protocol.orders.DatasetOrders;
 import dev.switchback.protocol.spec.ServiceSpec;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -40,6 +42,19 @@ class ServicesTest {
                 .isFalse();
         assertThat(Views.routing(scenario.run(Scenario.RELEASE).state).services())
                 .isEmpty();
+    }
+
+    @Test
+    void theDatasetIsBusyUntilTheRoutersHaveTheChange() {
+        Scenario scenario = Scenario.adopted().join("router-0").confirm("router-0");
+        DatasetOrders orders = scenario.orders();
+
+        scenario.run(route("leave", "/people/{key}/leave", BOTH));
+
+        assertThat(scenario.statuses().cluster(null).datasets()).allMatch(ClusterStatus.DatasetStatus::busy);
+        assertThat(scenario.confirm("router-0").statuses().cluster(null).datasets())
+                .noneMatch(ClusterStatus.DatasetStatus::busy);
+        assertThat(scenario.orders()).isEqualTo(orders);
     }
 
     @Test
