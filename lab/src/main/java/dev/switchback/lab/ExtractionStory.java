@@ -43,7 +43,7 @@ record ExtractionStory(Narrator narrator, int writesPerSecond) {
 
     private void loseTheNewStore(Rig rig, Extraction job) {
         job.killNewStore(rig, NEW_SERVER);
-        narrator.say("kill -9: the leave service's PostgreSQL is dead, and requests fail");
+        narrator.say("kill -9: the leave service's PostgreSQL is dead, and requests wait or fail");
         OperatorCall detach = job.detach();
         narrator.say(
                 "rollback --detach: the monolith serves every slice, after %d ms. It must have every acknowledged write"

@@ -26,7 +26,7 @@ public abstract class Steps implements AutoCloseable {
     /** The steps across which the stall is measured. */
     public static final Set<String> HANDOVERS = Set.of("cutover", "rollback");
 
-    /** The steps in which the new store is dead and not yet detached, so that requests must fail. */
+    /** The steps in which the new store is dead and not yet detached, so that requests wait or fail. */
     public static final Set<String> OUTAGE = Set.of("outage", "detach");
 
     private static final Duration UNNOTICED = Duration.ofSeconds(1);

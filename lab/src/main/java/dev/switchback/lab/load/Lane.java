@@ -22,6 +22,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.ObjLongConsumer;
 
 /** One event loop with its own connections. It sends each request once, and turns whatever happens into an exchange. */
 final class Lane {
@@ -33,10 +34,10 @@ final class Lane {
     private final HttpClientAgent client;
     private final String authorization;
     private final Consumer<Exchange> sink;
-    private final Consumer<String> failures;
+    private final ObjLongConsumer<String> failures;
     private final Map<String, String> layoutNames = new HashMap<>();
 
-    Lane(Vertx vertx, Context context, String token, Consumer<Exchange> sink, Consumer<String> failures) {
+    Lane(Vertx vertx, Context context, String token, Consumer<Exchange> sink, ObjLongConsumer<String> failures) {
         this.failures = failures;
         this.context = context;
         this.sink = sink;
@@ -97,8 +98,13 @@ final class Lane {
             long done = System.nanoTime();
             int status = response.statusCode();
             if (Exchange.isFailure(status)) {
-                failures.accept(status + " "
-                        + Json.MAPPER.readTree(body.getBytes()).path("code").asString(""));
+                failures.accept(
+                        status + " "
+                                + Json.MAPPER
+                                        .readTree(body.getBytes())
+                                        .path("code")
+                                        .asString(""),
+                        scheduled);
             }
             String epoch = response.getHeader("Switchback-Epoch");
             String layout = response.getHeader("Switchback-Layout");
@@ -118,8 +124,10 @@ final class Lane {
         }
 
         private void unanswered(int status, Throwable cause) {
-            failures.accept((status == 503 ? "not sent, " : "no reply, ")
-                    + cause.getClass().getSimpleName());
+            failures.accept(
+                    (status == 503 ? "not sent, " : "no reply, ")
+                            + cause.getClass().getSimpleName(),
+                    scheduled);
             sink.accept(new Exchange(
                     request.kind(),
                     request.key(),

@@ -77,9 +77,10 @@ public final class LeaveLoad extends Traffic {
         lastTicket = seeded.size();
     }
 
-    /** {@code seeded} is what {@link LeaveTables#load} gave. */
+    /** Starts once every router has the route. {@code seeded} is what {@link LeaveTables#load} gave. */
     public static LeaveLoad start(FleetInfo fleet, List<LeaveRow> seeded, long seed, int writesPerSecond) {
         LeaveLoad load = new LeaveLoad(fleet, seeded, seed);
+        fleet.routers().forEach(load::awaitRoute);
         load.startSending(writesPerSecond);
         return load;
     }
@@ -129,13 +130,26 @@ public final class LeaveLoad extends Traffic {
         });
     }
 
+    /** A router that has yet to hear of the route answers 404, which the checker would take for a missing request. */
+    private void awaitRoute(String router) {
+        Request list = list(seeded.getFirst().employeeId());
+        Waiting.until(
+                router + " has the route",
+                PATIENCE,
+                () -> call(list, router, System.nanoTime()).exchange().succeeded());
+    }
+
+    private static Request list(long employee) {
+        return new Request(Kind.GET, employee, 0, "GET", "", null, Content.ABSENT);
+    }
+
     private Request next() {
         requests++;
         int size = known.size();
         LeaveRow row = known.get(size - 1 - random.nextInt(random.nextBoolean() ? Math.min(size, RECENT) : size));
         int percentile = random.nextInt(100);
         if (requests % 2 == 0) {
-            return new Request(Kind.GET, row.employeeId(), 0, "GET", "", null, Content.ABSENT);
+            return list(row.employeeId());
         } else if (percentile < 50) {
             LeaveRow made = LeaveTables.request(
                     seeded.get(random.nextInt(seeded.size())).employeeId(), ++lastTicket);
@@ -175,8 +189,13 @@ public final class LeaveLoad extends Traffic {
             HttpResponse<byte[]> reply = http.send(message, HttpResponse.BodyHandlers.ofByteArray());
             status = reply.statusCode();
             if (Exchange.isFailure(status)) {
-                noteFailure(status + " "
-                        + Json.MAPPER.readTree(reply.body()).path("code").asString(""));
+                noteFailure(
+                        status + " "
+                                + Json.MAPPER
+                                        .readTree(reply.body())
+                                        .path("code")
+                                        .asString(""),
+                        due);
             } else if (status != 404) {
                 rows = request.kind() == Kind.GET
                         ? List.of(Json.read(reply.body(), LeaveRow[].class))
@@ -184,8 +203,10 @@ public final class LeaveLoad extends Traffic {
             }
         } catch (IOException | InterruptedException unanswered) {
             status = unanswered instanceof ConnectException ? 503 : 504;
-            noteFailure((status == 503 ? "not sent, " : "no reply, ")
-                    + unanswered.getClass().getSimpleName());
+            noteFailure(
+                    (status == 503 ? "not sent, " : "no reply, ")
+                            + unanswered.getClass().getSimpleName(),
+                    due);
         }
         long condition = request.kind() == Kind.PUT ? Exchange.IF_ABSENT : Exchange.ALWAYS;
         var exchange = new Exchange(

@@ -21,6 +21,14 @@ final class Timeline {
         return marks.getLast().step();
     }
 
+    synchronized String stepAt(long time) {
+        return marks.reversed().stream()
+                .filter(mark -> mark.at() <= time)
+                .findFirst()
+                .orElse(marks.getFirst())
+                .step();
+    }
+
     synchronized List<Span> spans(Predicate<String> steps, long now) {
         return IntStream.range(0, marks.size())
                 .filter(i -> steps.test(marks.get(i).step()))

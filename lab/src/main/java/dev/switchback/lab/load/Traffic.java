@@ -74,7 +74,7 @@ public abstract class Traffic implements AutoCloseable {
         drain();
     }
 
-    /** How many requests have failed, by the step in which they did and the reason. */
+    /** How many requests have failed, by the step in which they were due and the reason. */
     public final Map<String, Long> failures() {
         return new TreeMap<>(failures);
     }
@@ -99,8 +99,8 @@ public abstract class Traffic implements AutoCloseable {
         inFlight.decrementAndGet();
     }
 
-    final void noteFailure(String reason) {
-        failures.merge(timeline.current() + ": " + reason, 1L, Long::sum);
+    final void noteFailure(String reason, long due) {
+        failures.merge(timeline.stepAt(due) + ": " + reason, 1L, Long::sum);
     }
 
     private void pace() {

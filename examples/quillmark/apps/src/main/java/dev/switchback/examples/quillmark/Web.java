@@ -43,6 +43,8 @@ final class Web {
     void listen(int port) throws IOException {
         // Otherwise a reply's body waits 40 ms behind its headers.
         System.setProperty("sun.net.httpserver.nodelay", "true");
+        // Past this many, the server closes a connection that a router is about to use, and that write gets a 504.
+        System.setProperty("sun.net.httpserver.maxIdleConnections", "10000");
         HttpServer server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), port), BACKLOG);
         server.setExecutor(Executors.newCachedThreadPool());
         server.createContext("/", exchange -> {
