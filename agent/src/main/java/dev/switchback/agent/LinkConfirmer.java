@@ -10,6 +10,7 @@ import dev.switchback.stores.api.Answers;
 import dev.switchback.stores.api.Outbox;
 import dev.switchback.stores.api.Standing;
 import dev.switchback.stores.api.StoreException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -25,6 +26,9 @@ final class LinkConfirmer implements Confirmer {
 
     private static final DataReply READ_AGAIN =
             DataReply.failed(503, "read_again", "what was read has since been replaced");
+
+    /** Less than a router gives one try, so that the reason reaches the client. It may ask again. */
+    private static final Duration SQL_PATIENCE = Duration.ofSeconds(2);
 
     private final Ends ends;
     private final End end;
@@ -100,7 +104,7 @@ final class LinkConfirmer implements Confirmer {
         List<Epoch> epochs = request.part().epochs();
         Outbox.Taken taken;
         try {
-            taken = end.courier().settle(Pending.PATIENCE).get();
+            taken = end.courier().settle(SQL_PATIENCE).get();
         } catch (ExecutionException late) {
             return mirrorUnavailable("the other store has not confirmed it" + because());
         }

@@ -17,6 +17,7 @@ import java.util.Objects;
 import java.util.function.IntFunction;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
 /**
@@ -34,6 +35,7 @@ final class LinkSteps {
     private final DatasetOrders dataset;
     private final ShardOrders orders;
     private final LockAttempt attempt;
+    private @Nullable StoreException notTakenBack;
 
     LinkSteps(Ends ends, DatasetOrders dataset, LockAttempt attempt) {
         this.ends = ends;
@@ -110,11 +112,14 @@ final class LinkSteps {
         if (ofOld.reconciling() && ofNew.reconciling()) {
             requireReadmit(ofOld);
             old.courier().drain();
-            next.courier().drain();
+            takeBack(next.courier()::drain);
             reconcile(old);
             // At contract the new store may have taken writes alone, which the old one need not be able to hold.
             if (!contracting) {
                 reconcile(next);
+            }
+            if (notTakenBack != null) {
+                throw notTakenBack;
             }
         }
         ofNew = next.fences().endReadmit(epoch, ofOld);
@@ -124,7 +129,7 @@ final class LinkSteps {
     }
 
     /** Sends the records of which this end has the higher version. */
-    private void reconcile(End from) {
+    private void reconcile(End from) throws InterruptedException {
         End to = ends.other(from);
         Epoch epoch = orders.epoch();
         // What the old store has not written since the move began is the copy's to bring, and would keep it closed for
@@ -138,16 +143,31 @@ final class LinkSteps {
             if (!lost.isEmpty()) {
                 next.ranges().voidVerdict();
             }
-            lost.stream().gather(Gatherers.windowFixed(RECORDS_AT_ONCE)).forEach(keys -> {
-                if (to.side()
-                        .outbox()
-                        .land(from.ranges().packToReconcile(epoch, keys))
-                        .isPresent()) {
-                    throw notReady(to.name() + " refused a record, which the next drain will undo");
-                }
-            });
+            for (List<List<String>> keys :
+                    lost.stream().gather(Gatherers.windowFixed(RECORDS_AT_ONCE)).toList()) {
+                takeBack(() -> {
+                    if (to.side()
+                            .outbox()
+                            .land(from.ranges().packToReconcile(epoch, keys))
+                            .isPresent()) {
+                        throw notReady(to.name() + " refused a record, which the next drain will undo");
+                    }
+                });
+            }
             after = page.ends();
         } while (after != null);
+    }
+
+    /** A record that a restored old store rejects may need one that comes later, so the pass goes on and fails at its end. */
+    private void takeBack(Loops.Task landing) throws InterruptedException {
+        try {
+            landing.run();
+        } catch (StoreException e) {
+            if (!e.code().equals(StoreException.CANNOT_TAKE_BACK)) {
+                throw e;
+            }
+            notTakenBack = e;
+        }
     }
 
     /** Where the new store declines, the old one opens in its place. */

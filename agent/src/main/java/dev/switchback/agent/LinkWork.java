@@ -78,7 +78,16 @@ final class LinkWork implements Workplace {
                         null);
             }
         }
-        SideLook old = ends.old().side().look(orders, "").orElse(null);
+        SideLook old;
+        try {
+            old = ends.old().side().look(orders, "").orElse(null);
+        } catch (StoreException e) {
+            StoreException named = e.about(ends.old().name());
+            if (!e.code().equals(StoreException.REFUSES_WRITES)) {
+                throw named;
+            }
+            return new Sighting(own.epoch(), Optional.empty(), false, null, oldStoreRefuses(named.getMessage()));
+        }
         if (old == null) {
             return new Sighting(own.epoch(), Optional.empty(), true, null, null);
         }
@@ -96,7 +105,6 @@ final class LinkWork implements Workplace {
                     ends.next().side().look(orders, old.fingerprint()).flatMap(next -> joined(old, next));
             return new Sighting(own.epoch(), look, false, old.boot(), null);
         } catch (StoreException e) {
-
             return new Sighting(
                     own.epoch(),
                     Optional.empty(),
@@ -235,11 +243,15 @@ final class LinkWork implements Workplace {
         return ends.next()
                 .courier()
                 .trouble()
-                .map(why -> Blocker.of(
-                        "old_store_refuses",
-                        "no write is acknowledged, because " + why,
-                        "mend the old store, which is needed until contract"))
+                .map(LinkWork::oldStoreRefuses)
                 .or(() -> ends.old().courier().trouble().map(LinkWork::mirrorUnavailable));
+    }
+
+    private static Blocker oldStoreRefuses(String why) {
+        return Blocker.of(
+                "old_store_refuses",
+                "no write is acknowledged, because " + why,
+                "mend the old store, which is needed until contract");
     }
 
     private static Blocker mirrorUnavailable(String why) {

@@ -8,6 +8,12 @@ import org.jspecify.annotations.Nullable;
 public final class StoreException extends RuntimeException {
     private static final long serialVersionUID = 1;
 
+    /** The code of a {@code FAILED} call to a server that is read-only or full. */
+    public static final String REFUSES_WRITES = "refuses_writes";
+
+    /** The code of a {@code FAILED} landing in a restarted old store, which has kept the records that it can hold. */
+    public static final String CANNOT_TAKE_BACK = "cannot_take_back";
+
     /** Only {@code LOST} may have taken effect. */
     public enum Kind {
         /** No connection could be had. */

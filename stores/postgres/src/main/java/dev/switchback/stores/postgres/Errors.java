@@ -49,6 +49,7 @@ final class Errors {
             case "SB503" -> new StoreException(Kind.NOT_READY, "shard_not_ready", message, error);
             case OPERATION_REFUSED ->
                 new StoreException(Kind.REJECTED, state, message + " " + server.getDetail(), error);
+            case "25006", "53100" -> new StoreException(Kind.FAILED, StoreException.REFUSES_WRITES, message, error);
             case "2BP01" -> new StoreException(Kind.FAILED, state, message + ": " + server.getDetail(), error);
             default -> new StoreException(Kind.FAILED, state, message, error);
         };

@@ -4,6 +4,7 @@ import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.Version;
 import dev.switchback.stores.api.Outbox;
 import dev.switchback.stores.api.Parcel;
+import dev.switchback.stores.api.StoreException;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.List;
@@ -28,7 +29,7 @@ final class PostgresOutbox implements Outbox {
         this.scope = site.names().scope();
         take = scope.fill(
                 "SELECT admitted_at, reconciling, alone, epochs, mark, more, (parcel).* FROM ${code}.take(?, ?)");
-        land = scope.fill("SELECT reasons, (parcel).* FROM ${code}.land(?, " + Parcels.ARGUMENT + ")");
+        land = scope.fill("SELECT doubt, reasons, (parcel).* FROM ${code}.land(?, " + Parcels.ARGUMENT + ")");
         clear = scope.fill("SELECT ${code}.clear(?, ?, ?, ?)");
     }
 
@@ -55,8 +56,12 @@ final class PostgresOutbox implements Outbox {
     }
 
     private static Optional<Rejection> rejection(ResultSet row) throws SQLException {
-        List<String> reasons = Parcels.texts(row, 1);
-        return reasons == null ? Optional.empty() : Optional.of(new Rejection(Parcels.read(row, 2), reasons));
+        String doubt = row.getString(1);
+        if (doubt != null) {
+            throw new StoreException(StoreException.Kind.FAILED, StoreException.CANNOT_TAKE_BACK, doubt, null);
+        }
+        List<String> reasons = Parcels.texts(row, 2);
+        return reasons == null ? Optional.empty() : Optional.of(new Rejection(Parcels.read(row, 3), reasons));
     }
 
     @Override

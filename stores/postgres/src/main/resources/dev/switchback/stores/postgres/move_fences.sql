@@ -34,9 +34,11 @@ BEGIN
   IF _boot IS DISTINCT FROM (SELECT token FROM ${code}.running) OR EXISTS (SELECT FROM ${move}.fences WHERE link = _link AND epoch >= _epoch) THEN
     RETURN false;
   END IF;
+  -- The server's other links are in doubt from now too, since each may know of sequence values that this disk has forgotten.
+  UPDATE ${move}.links SET doubt = true WHERE link IN (SELECT link FROM ${move}.fences WHERE boot <> _boot);
   UPDATE ${move}.fences SET boot = _boot WHERE link = _link AND boot <> _boot;
   IF FOUND THEN
-    UPDATE ${move}.links SET admitted_at = _epoch, doubt = true WHERE link = _link;
+    UPDATE ${move}.links SET admitted_at = _epoch WHERE link = _link;
     UPDATE ${state}.boot SET admitted = true;
   END IF;
   RETURN true;
@@ -157,7 +159,10 @@ BEGIN
     PERFORM FROM ${move}.fences WHERE slice = ANY (_slices) FOR SHARE;
   END IF;
   _open := ARRAY(SELECT ROW(f.*)::${move}.fences FROM ${code}.valid_fences f WHERE slice = ANY (_slices) AND authority);
-  IF cardinality(_open) < cardinality(_slices) THEN
+  IF cardinality(_open) < cardinality(_slices) OR _open = '{}' THEN
+    IF NOT EXISTS (SELECT FROM ${move}.fences) THEN
+      RAISE serialization_failure USING MESSAGE = 'switchback: this transaction began before the move did', HINT = 'Retry it.';
+    END IF;
     RAISE SQLSTATE 'SB421' USING MESSAGE = 'switchback: this server is not open as the authority for the record',
       HINT = 'It belongs on another shard or has moved to another store, or a handoff or readmit is under way.';
   END IF;

@@ -221,8 +221,8 @@ EXCEPTION WHEN ${dataErrors} THEN
   END IF;
 END $switchback$;
 
--- The new store keeps what it cannot hold as misfits. The old store refuses it, and returns those keys.
-CREATE FUNCTION ${code}.store_items(_link integer, _items ${code}.item[]) RETURNS ${code}.key[] LANGUAGE plpgsql AS $switchback$
+-- The new store keeps what it cannot hold as misfits. The old store refuses it and returns those keys, or says why it may not.
+CREATE FUNCTION ${code}.store_items(_link integer, _items ${code}.item[], OUT _refused ${code}.key[], OUT _doubt text) LANGUAGE plpgsql AS $switchback$
 #variable_conflict use_column
 DECLARE
   _rejections ${code}.rejection[] := ARRAY(SELECT r FROM ${code}.try_items(_items) r);
@@ -233,7 +233,7 @@ BEGIN
     _rejections := ARRAY(SELECT r FROM ${code}.try_items(ARRAY(SELECT i FROM unnest(_items) i WHERE unit IN (SELECT unit FROM unnest(_rejections)))) r);
   END IF;
   IF _rejections = '{}' THEN
-    RETURN NULL;
+    RETURN;
   END IF;
   _items := ARRAY(SELECT i FROM unnest(_items) i WHERE unit IN (SELECT unit FROM unnest(_rejections)));
   _keys := ARRAY(SELECT key FROM unnest(_items));
@@ -242,21 +242,22 @@ BEGIN
     INSERT INTO ${move}.misfits
     SELECT _link, (key).*, ${code}.label_of(key), reason, detail, record::text FROM unnest(_items) i JOIN unnest(_rejections) r USING (unit)
     ON CONFLICT (${keyNames}) DO UPDATE SET reason = excluded.reason, detail = excluded.detail, record = excluded.record;
-    RETURN NULL;
+    RETURN;
   END IF;
   -- After a restore these may be acknowledged writes, which nothing may undo.
   IF (SELECT doubt FROM ${move}.links WHERE link = _link) THEN
-    RAISE SQLSTATE 'SB409' USING MESSAGE = format('the old store has restarted, and cannot take back record %s: %s',
+    _doubt := format('the old store has restarted, and cannot take back record %s: %s',
       (SELECT ${code}.label_of(key) FROM unnest(_items) WHERE unit = (_rejections[1]).unit LIMIT 1), (_rejections[1]).reason);
+    RETURN;
   END IF;
   INSERT INTO ${move}.refused AS t SELECT (key).*, epoch, counter, reason FROM unnest(_items) i JOIN unnest(_rejections) r USING (unit)
   ON CONFLICT (${keyNames}) DO UPDATE SET epoch = excluded.epoch, counter = excluded.counter, reason = excluded.reason
   WHERE (t.epoch, t.counter) < (excluded.epoch, excluded.counter);
-  RETURN _keys;
+  _refused := _keys;
 END $switchback$;
 
 -- Returns nothing once the mirror holds every version or a later one. Else its own records for the keys that it refused.
-CREATE FUNCTION ${code}.land(_link integer, _parcel ${code}.parcel, OUT reasons text[], OUT parcel ${code}.parcel)
+CREATE FUNCTION ${code}.land(_link integer, _parcel ${code}.parcel, OUT doubt text, OUT reasons text[], OUT parcel ${code}.parcel)
 LANGUAGE plpgsql ${pinned} SET lock_timeout = '2s' AS $switchback$
 #variable_conflict use_column
 DECLARE
@@ -270,7 +271,7 @@ BEGIN
        -- A late courier must not take the undoing's higher version for its own success.
        OR ${isOld} AND EXISTS (SELECT FROM ${move}.refused t WHERE ${versionMatches} AND (t.epoch, t.counter) >= (i.epoch, i.counter) OFFSET 0));
   IF _items <> '{}' THEN
-    _refused := ${code}.store_items(_link, _items);
+    SELECT * INTO _refused, doubt FROM ${code}.store_items(_link, _items);
   END IF;
   IF ${hasSequences} THEN
     PERFORM ${code}.note_sequences(_link, _parcel.sequences::bigint[]);
