@@ -101,7 +101,7 @@ final class LogicalConnection extends Facade {
                 return current == null || current.isBroken() ? null : call.on(current.connection());
             }
             default -> {
-                return Dependent.wrap(call.on(configuredSession().connection()), this, null);
+                return Dependent.wrap(passOn(call), this, null);
             }
         }
         return null;
@@ -153,6 +153,18 @@ final class LogicalConnection extends Facade {
 
     void forget(LogicalStatement statement) {
         statements.remove(statement);
+    }
+
+    /** Even a getter may ask the server, which may hang. */
+    private @Nullable Object passOn(Call call) throws SQLException {
+        Session current = configuredSession();
+        if (transaction != null) {
+            return call.on(current.connection());
+        }
+        try (Watch unused =
+                new Watch(current, stores.routes(), () -> stores.pointAwayFrom(current.server(), placementValue))) {
+            return call.on(current.connection());
+        }
     }
 
     private Session configuredSession() throws SQLException {

@@ -170,8 +170,7 @@ final class Search {
     }
 
     private boolean pointsAwayFrom(Server server) throws SQLException {
-        Scope scope = stores.scope(placementValue);
-        return scope != null && !scope.authorities().contains(server.store());
+        return stores.pointAwayFrom(server, placementValue);
     }
 
     private void giveUpIfInVain() throws SQLException {

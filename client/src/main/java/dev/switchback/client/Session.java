@@ -2,14 +2,19 @@ package dev.switchback.client;
 
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.ScheduledFuture;
+import java.util.concurrent.TimeUnit;
 
 /**
  * A connection to one server. Between transactions it is in auto-commit mode, so that a question about metadata opens no
  * transaction ahead of the begin statement.
  */
 final class Session {
+    private static final Duration CLOSE_PATIENCE = Duration.ofSeconds(1);
+
     private final Server server;
     private final Connection connection;
     private final Map<String, Call> applied = new HashMap<>();
@@ -95,11 +100,16 @@ final class Session {
         }
     }
 
+    /** A pool restores the connection's settings when it takes it back, which a server that hangs never confirms. */
     void close() {
+        ScheduledFuture<?> deadline = Background.TIMER.schedule(
+                () -> Background.CALLS.execute(this::cut), CLOSE_PATIENCE.toMillis(), TimeUnit.MILLISECONDS);
         try {
             connection.close();
         } catch (SQLException alreadyBroken) {
             // No transaction is open, so nothing depends on how it ends.
+        } finally {
+            deadline.cancel(false);
         }
     }
 }

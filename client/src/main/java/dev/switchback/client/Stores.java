@@ -28,6 +28,11 @@ record Stores(
         }
     }
 
+    boolean pointAwayFrom(Server server, @Nullable String placementValue) throws SQLException {
+        Scope scope = scope(placementValue);
+        return scope != null && !scope.authorities().contains(server.store());
+    }
+
     private static Map<String, List<Server>> serversOf(Map<String, List<DataSource>> shards) {
         Map<String, List<Server>> servers = new LinkedHashMap<>();
         shards.forEach((store, sources) -> servers.put(

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.zaxxer.hikari.HikariDataSource;
 import dev.switchback.protocol.data.SettleRequest;
 import java.io.ByteArrayInputStream;
+import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.sql.Connection;
@@ -191,6 +192,30 @@ class FollowingTest extends SqlFixture {
     }
 
     @Test
+    void closingDoesNotWaitForAPoolToResetAConnectionToAStoreThatHangs() throws Exception {
+        try (HikariDataSource below = pool(main.source())) {
+            Connection connection =
+                    builder().store("main", List.of(below)).build().getConnection();
+            connection.setTransactionIsolation(Connection.TRANSACTION_SERIALIZABLE);
+            String backend =
+                    FakeShard.texts(connection, "SELECT pg_backend_pid()").getFirst();
+            signal("-STOP", backend);
+            try {
+                inBackground(() -> {
+                            connection.close();
+                            return null;
+                        })
+                        .get();
+            } finally {
+                signal("-CONT", backend);
+            }
+            try (Connection next = below.getConnection()) {
+                assertThat(next.getTransactionIsolation()).isEqualTo(Connection.TRANSACTION_READ_COMMITTED);
+            }
+        }
+    }
+
+    @Test
     void aPlacementValueFindsItsShardInAWiderStore() throws SQLException {
         FakeShard odd = new FakeShard();
         route(OLD, 3, 2);
@@ -228,6 +253,10 @@ class FollowingTest extends SqlFixture {
                     .isInstanceOf(java.sql.SQLTransientConnectionException.class)
                     .hasMessageContainingAll("main:", "leave:");
         }
+    }
+
+    private static void signal(String signal, String pid) throws IOException, InterruptedException {
+        assertThat(new ProcessBuilder("kill", signal, pid).start().waitFor()).isZero();
     }
 
     private static HikariDataSource pool(javax.sql.DataSource source) {
