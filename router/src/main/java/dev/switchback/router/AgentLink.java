@@ -2,6 +2,7 @@ package dev.switchback.router;
 
 import dev.switchback.protocol.Json;
 import dev.switchback.protocol.data.DataReply;
+import dev.switchback.router.Forwarder.Safety;
 import io.vertx.core.Future;
 import io.vertx.core.Promise;
 import io.vertx.core.Vertx;
@@ -69,8 +70,8 @@ final class AgentLink {
      *
      * @param impatient give a read up as soon as the agent seems to hang, and not only at its timeout
      */
-    Future<Outcome> call(String path, Object message, boolean write, boolean impatient, Budget.Share share) {
-        Call call = new Call(write, impatient, share);
+    Future<Outcome> call(String path, Object message, Safety safety, boolean impatient, Budget.Share share) {
+        Call call = new Call(safety, impatient, share);
         open(HttpMethod.POST, path, limits.suspectAfter().multipliedBy(2))
                 .onComplete(request -> call.send(request, message), unreachable -> {
                     down = true;
@@ -105,13 +106,16 @@ final class AgentLink {
     private final class Call {
         private final Promise<Outcome> outcome = Promise.promise();
         private final boolean write;
+        private final Duration timeout;
         private final boolean impatient;
         private final Budget.Share share;
         private Buffer reply = Buffer.buffer(0);
         private long timer = -1;
 
-        Call(boolean write, boolean impatient, Budget.Share share) {
-            this.write = write;
+        Call(Safety safety, boolean impatient, Budget.Share share) {
+            this.write = safety == Safety.WRITE;
+            // An agent keeps a ticket waiting for the other store as long as a write, and then says why.
+            this.timeout = safety == Safety.READ ? limits.readTimeout() : limits.writeTimeout();
             this.impatient = impatient;
             this.share = share;
         }
@@ -126,7 +130,6 @@ final class AgentLink {
         }
 
         private void overdue(HttpClientRequest request) {
-            Duration timeout = write ? limits.writeTimeout() : limits.readTimeout();
             timer = vertx.setTimer(timeout.minus(limits.suspectAfter()).toMillis(), _ -> {
                 if (down && write) {
                     // The other end may be gone without a word, and TCP would take minutes to notice.

@@ -159,7 +159,7 @@ final class Forwarder {
             }
             AgentLink agent = choose(agents, agentsSkipped);
             boolean believedUp = agent.isBelievedUp();
-            agent.call(call.path(), stamped.message(), call.write(), !lostOnce, share)
+            agent.call(call.path(), stamped.message(), call.safety(), !lostOnce, share)
                     .onSuccess(outcome -> Steps.guarded(result, () -> {
                         // An agent that has just gone down has left the list, and the next one has its place.
                         int skip = believedUp && !agent.isBelievedUp() ? 0 : 1;

@@ -33,6 +33,8 @@ class MoveTest extends RouterFixture {
     private static final int SHARD = 1;
     private static final int LINK = 7;
     private static final String SETTLE = "/v1/datasets/people/settle";
+    private static final String TICKET =
+            Json.text(new SettleRequest("people", ORIGINAL, 0, new SqlTicket.Part(LINK, List.of(new Epoch(4))), 77));
 
     @Test
     void aRequestThatMeetsTheStartOfAMoveIsPlacedAgainAndLearnsNothingUnderTheOldNumbering() throws IOException {
@@ -131,17 +133,15 @@ class MoveTest extends RouterFixture {
     @Test
     void settlingIsRepeatedUntilAnAgentHasAnAnswer() throws IOException {
         start(patient());
-        String ticket = Json.text(
-                new SettleRequest("people", ORIGINAL, 0, new SqlTicket.Part(LINK, List.of(new Epoch(4))), 77));
         agent.willAnswer(DataReply.failed(503, "busy", "not now"));
         agent.script.add(request -> request.response().reset());
         spareAgent.willAnswer(new DataReply.Served(List.of()));
-        assertThat(send("POST", SETTLE, ticket).statusCode()).isEqualTo(200);
+        assertThat(send("POST", SETTLE, TICKET).statusCode()).isEqualTo(200);
 
         agent.willAnswer(DataReply.failed(504, "outcome_unknown", "detached"), DataReply.failed(422, "misfit", "no"));
-        assertProblem(send("POST", SETTLE, ticket), 504, "outcome_unknown");
-        assertProblem(send("POST", SETTLE, ticket), 422, "misfit");
-        for (String bad : List.of("", "null", "{}", ticket.replace("people", "files"))) {
+        assertProblem(send("POST", SETTLE, TICKET), 504, "outcome_unknown");
+        assertProblem(send("POST", SETTLE, TICKET), 422, "misfit");
+        for (String bad : List.of("", "null", "{}", TICKET.replace("people", "files"))) {
             assertProblem(send("POST", SETTLE, bad), 400, "bad_body");
         }
     }
