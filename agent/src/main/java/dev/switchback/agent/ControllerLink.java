@@ -73,7 +73,10 @@ final class ControllerLink implements AutoCloseable {
     private void report(ApiClient controller) {
         try {
             controller.post(
-                    AgentReport.PATH, new AgentReport(config.name(), shards.reports()), Done.class, REPORT_TIMEOUT);
+                    AgentReport.PATH,
+                    new AgentReport(config.name(), shards.reports(), List.of()),
+                    Done.class,
+                    REPORT_TIMEOUT);
         } catch (ProblemException e) {
             LOG.debug("a report was not taken, and the next one replaces it", e);
         }

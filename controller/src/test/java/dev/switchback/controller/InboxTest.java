@@ -50,7 +50,7 @@ class InboxTest {
     void anOutageOfTheNewServerReachesTheLogAndIsTimedWhileReportsAreUnbroken() {
         ShardProgress lost = new ShardProgress(0, 0, 0, 0, 0, null, Blocker.of("mirror_unavailable", "no answer", ""));
         ShardReport oldOnly = new ShardReport("people", 0, 0, new Epoch(2), null, false, lost, "old");
-        AgentReport report = new AgentReport("agent", List.of(oldOnly));
+        AgentReport report = new AgentReport("agent", List.of(oldOnly), List.of());
         take("old/new", 1, 1);
 
         assertThat(inbox.take(report)).isTrue();
@@ -110,6 +110,7 @@ class InboxTest {
         return inbox.take(new AgentReport(
                 "agent",
                 List.of(new ShardReport(
-                        "people", 0, look, new Epoch(ordersEpoch), facts, facts == null, progress, null))));
+                        "people", 0, look, new Epoch(ordersEpoch), facts, facts == null, progress, null)),
+                List.of()));
     }
 }

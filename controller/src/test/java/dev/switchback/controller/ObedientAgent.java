@@ -46,7 +46,7 @@ final class ObedientAgent implements AutoCloseable {
     private final NodeServer server;
     private final ExecutorService loops = Executors.newVirtualThreadPerTaskExecutor();
     private final AtomicLong looks = new AtomicLong();
-    private volatile Orders orders = new Orders(0, List.of());
+    private volatile Orders orders = new Orders(0, List.of(), List.of());
 
     ObedientAgent(String name, Trio trio) {
         config = new NodeConfig(name, URI.create("http://127.0.0.1:" + Trio.freePort()), trio.urls(), Trio.TOKEN);
@@ -120,7 +120,7 @@ final class ObedientAgent implements AutoCloseable {
                 }
             }
         }
-        return new AgentReport(config.name(), reports);
+        return new AgentReport(config.name(), reports, List.of());
     }
 
     /** The new store of a move never answers. */

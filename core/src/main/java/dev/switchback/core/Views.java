@@ -27,13 +27,14 @@ public final class Views {
                 state.revisions().orders(),
                 state.datasets().values().stream()
                         .map(dataset -> orders(state, dataset))
-                        .toList());
+                        .toList(),
+                List.of());
     }
 
     public static RoutingTable routing(State state) {
         Map<String, DatasetRoutes> datasets = new TreeMap<>();
         routed(state).forEach(dataset -> datasets.put(dataset.name(), routes(state, dataset)));
-        return new RoutingTable(state.revisions().routing(), datasets, state.services());
+        return new RoutingTable(state.revisions().routing(), datasets, state.services(), Map.of());
     }
 
     static Stream<Dataset> routed(State state) {

@@ -18,7 +18,7 @@ import java.util.Optional;
 
 /** What a router routes by: the controllers' latest table, and whatever newer routes the stores have shown it since. */
 final class Routes {
-    private volatile RoutingTable table = new RoutingTable(0, Map.of(), Map.of());
+    private volatile RoutingTable table = new RoutingTable(0, Map.of(), Map.of(), Map.of());
     private volatile boolean aheadOfControllers;
 
     long revision() {
@@ -93,7 +93,7 @@ final class Routes {
         shards.set(shard, new ShardRoutes(held.agents(), merged));
         Map<String, DatasetRoutes> datasets = new HashMap<>(table.datasets());
         datasets.put(dataset, new DatasetRoutes(routes.epoch(), routes.slicing(), routes.layouts(), shards, shapedAt));
-        table = new RoutingTable(table.revision(), datasets, table.services());
+        table = new RoutingTable(table.revision(), datasets, table.services(), Map.of());
         aheadOfControllers = true;
     }
 }

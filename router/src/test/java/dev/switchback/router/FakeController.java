@@ -13,7 +13,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 
 final class FakeController extends FakeServer {
     final List<String> paths = new CopyOnWriteArrayList<>();
-    volatile RoutingTable table = new RoutingTable(1, Map.of(), Map.of());
+    volatile RoutingTable table = new RoutingTable(1, Map.of(), Map.of(), Map.of());
     volatile Map<String, Epoch> confirmed = Map.of();
     volatile Problem refusal;
     volatile Runnable onLeave = () -> {};

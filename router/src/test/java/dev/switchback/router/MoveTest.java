@@ -155,7 +155,7 @@ class MoveTest extends RouterFixture {
     }
 
     private void announce(long revision, DatasetRoutes people) {
-        controller.table = new RoutingTable(revision, Map.of("people", people), Map.of());
+        controller.table = new RoutingTable(revision, Map.of("people", people), Map.of(), Map.of());
         otherController.table = controller.table;
         await(() -> metric("switchback_router_revision") == revision);
     }

@@ -113,6 +113,7 @@ abstract class RouterFixture {
                                 new DatasetRoutes(
                                         new Epoch(epoch), people, names, Collections.nCopies(3, shard), Epoch.NONE),
                         "files", new DatasetRoutes(new Epoch(epoch), files, names, List.of(shard), Epoch.NONE)),
+                Map.of(),
                 Map.of());
     }
 

@@ -211,7 +211,7 @@ class ServiceRoutesTest extends RouterFixture {
                 "people",
                 "/people/{key}/leave",
                 Map.of("main", monolith.url(), "leave", service.url() + "/api/"));
-        controller.table = new RoutingTable(revision, Map.of("people", people), Map.of("leave", leave));
+        controller.table = new RoutingTable(revision, Map.of("people", people), Map.of("leave", leave), Map.of());
         otherController.table = controller.table;
     }
 }

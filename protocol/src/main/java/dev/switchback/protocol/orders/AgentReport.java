@@ -1,5 +1,6 @@
 package dev.switchback.protocol.orders;
 
+import dev.switchback.protocol.search.IndexReport;
 import java.time.Duration;
 import java.util.List;
 
@@ -7,7 +8,7 @@ import java.util.List;
  * What an agent sees on the shards that it works on. It goes to every controller each {@link #INTERVAL}, also when
  * empty, and at once after a step. The reply is {@code Done}.
  */
-public record AgentReport(String agent, List<ShardReport> shards) {
+public record AgentReport(String agent, List<ShardReport> shards, List<IndexReport> indexes) {
     public static final String PATH = "/v1/agents/report";
     public static final Duration INTERVAL = Duration.ofMillis(200);
 }

@@ -1,5 +1,6 @@
 package dev.switchback.protocol.orders;
 
+import dev.switchback.protocol.search.IndexOrders;
 import java.util.List;
 
 /**
@@ -7,4 +8,4 @@ import java.util.List;
  *
  * @param revision grows with each change, and is the same on every controller
  */
-public record Orders(long revision, List<DatasetOrders> datasets) {}
+public record Orders(long revision, List<DatasetOrders> datasets, List<IndexOrders> indexes) {}

@@ -1,5 +1,6 @@
 package dev.switchback.protocol.routing;
 
+import dev.switchback.protocol.search.IndexRoutes;
 import dev.switchback.protocol.spec.ServiceSpec;
 import java.util.Map;
 import java.util.Objects;
@@ -9,7 +10,11 @@ import java.util.Objects;
  *
  * @param revision grows with each change, and is the same on every controller
  */
-public record RoutingTable(long revision, Map<String, DatasetRoutes> datasets, Map<String, ServiceSpec> services) {
+public record RoutingTable(
+        long revision,
+        Map<String, DatasetRoutes> datasets,
+        Map<String, ServiceSpec> services,
+        Map<String, IndexRoutes> indexes) {
     /** A controller of the first release leaves {@code services} out. */
     public RoutingTable {
         services = Objects.requireNonNullElse(services, Map.of());

@@ -1,0 +1,41 @@
+package dev.switchback.protocol.search;
+
+import dev.switchback.protocol.Epoch;
+import dev.switchback.protocol.Route;
+import dev.switchback.protocol.orders.Throttle;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The desired state of one index. Each shard's part is done by that shard's agent, and the agent of shard 0 also switches
+ * searches and drops layouts.
+ *
+ * @param epoch of the last change to {@code attached}; a shard applies orders only if this is past what it last applied
+ * @param attached the layouts that every write is settled into. Adding one raises every slice of the dataset to its id,
+ *     so that no agent which has not heard of it can serve. One leaves only after searches have been reported off it.
+ * @param serving the layout that searches should use, and the epoch of that intent; absent until the first is verified.
+ *     At an index's release it stays as it was.
+ * @param dropped layouts that no shard writes any more, to be removed from the store. An adopted one, and the serving one at
+ *     a release, are {@code kept}.
+ * @param kept layouts that no shard writes any more, which stay in the store with nothing of ours but the stable alias
+ * @param releasing the shards are to hold nothing of this index; {@code attached} is then empty
+ */
+public record IndexOrders(
+        String name,
+        String dataset,
+        SearchStoreSpec store,
+        Epoch epoch,
+        List<Attached> attached,
+        @Nullable Route serving,
+        List<IndexLayout> dropped,
+        List<IndexLayout> kept,
+        boolean releasing) {
+
+    /**
+     * One layout, and the work on it.
+     *
+     * @param verifyRound 1 at the start, and one more for each {@code verify} or {@code repair}
+     * @param repair this round mends the differences, and tries the misfits again
+     */
+    public record Attached(IndexLayout layout, boolean paused, Throttle throttle, long verifyRound, boolean repair) {}
+}

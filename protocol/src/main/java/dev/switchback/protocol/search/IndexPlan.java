@@ -1,0 +1,25 @@
+package dev.switchback.protocol.search;
+
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A plan file for an index. It builds the index's first layout, adopts one that exists, or rebuilds it.
+ *
+ * @param index the name that routers know it by
+ * @param alias the stable alias for clients that search directly; by default the index's name
+ * @param existing the name of an index, or of an alias of one, to adopt as the first layout
+ * @param settings a JSON object, as OpenSearch takes it; absent with {@code existing}, as {@code mappings} is
+ * @param document a query over one {@code record}, whose one row is the document. With no row, the record has none.
+ */
+public record IndexPlan(
+        String migration,
+        String dataset,
+        Duration reversibleFor,
+        String index,
+        String alias,
+        String store,
+        @Nullable String existing,
+        @Nullable String settings,
+        @Nullable String mappings,
+        String document) {}

@@ -1,0 +1,41 @@
+package dev.switchback.protocol.search;
+
+import dev.switchback.protocol.Epoch;
+import dev.switchback.protocol.LayoutId;
+import dev.switchback.protocol.Route;
+import dev.switchback.protocol.orders.MirrorFacts;
+import dev.switchback.protocol.orders.ShardProgress;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One look at one shard's part of an index.
+ *
+ * @param look orders the looks of all agents; drawn from the shard, so a restore can take it back
+ * @param ordersEpoch the {@link IndexOrders#epoch} that the agent held when it looked
+ * @param facts absent if the shard did not answer
+ * @param progress of the layout that is being copied or verified. Its {@code waiting} has the code
+ *     {@code mirror_unavailable} while a layout refuses writes or cannot be reached.
+ */
+public record IndexReport(
+        String index,
+        int shard,
+        long look,
+        Epoch ordersEpoch,
+        @Nullable Facts facts,
+        ShardProgress progress) {
+
+    /**
+     * What changes rarely, and so enters the log.
+     *
+     * @param epoch the {@link IndexOrders#epoch} that the shard last applied; 0 if it holds nothing of this index
+     * @param layouts one for each attached layout. Its faults are {@code misfits}, {@code differences} and {@code verdict_void}.
+     * @param serving from shard 0 only: the route that the search fence is open at, and the stable alias follows
+     * @param removed from shard 0 only: those of the orders' dropped and kept layouts that have been dealt with
+     */
+    public record Facts(
+            Epoch epoch,
+            List<MirrorFacts> layouts,
+            @Nullable Route serving,
+            List<LayoutId> removed) {}
+}

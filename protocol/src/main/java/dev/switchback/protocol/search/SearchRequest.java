@@ -1,0 +1,21 @@
+package dev.switchback.protocol.search;
+
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A search on its way to an agent. The reply is a {@link SearchReply}, or a problem; any of them may be tried again.
+ *
+ * @param parameters OpenSearch's own, from the query string
+ * @param body OpenSearch's own, as the client sent it
+ * @param eventual it does not wait for a refresh, and gives up P2 and P3
+ * @param layout the name of an attached layout to search in place of the serving one, for {@code compare}
+ */
+public record SearchRequest(
+        String index,
+        Map<String, String> parameters,
+        String body,
+        boolean eventual,
+        @Nullable String layout) {
+    public static final String PATH = "/v1/search";
+}

@@ -1,0 +1,10 @@
+package dev.switchback.protocol.search;
+
+import java.util.List;
+
+/**
+ * An OpenSearch cluster. Its password, and the certificates that it is trusted by, stay with the agents.
+ *
+ * @param urls of some of its nodes, each {@code http(s)://[USER@]HOST:PORT}
+ */
+public record SearchStoreSpec(String name, List<String> urls) {}

@@ -1,0 +1,85 @@
+package dev.switchback.stores.api;
+
+import dev.switchback.protocol.operator.PlanPreview;
+import dev.switchback.protocol.search.IndexDesign;
+import dev.switchback.protocol.search.IndexLayout;
+import dev.switchback.protocol.search.IndexPlan;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A search cluster. Every call may fail with a {@link StoreException}, and does so if any of the index's shards did not
+ * answer. All are safe to repeat, and none but {@link #create} can make an index.
+ */
+public interface SearchStore {
+
+    /**
+     * One version of one document.
+     *
+     * @param version a write lands unless the index holds a higher one
+     * @param source JSON, which the index keeps byte for byte; absent for a tombstone, which no search shows
+     */
+    record Document(String id, long version, @Nullable String source) {}
+
+    /** A document that did not land. Those that failed for a passing reason have been tried again, or have failed the call. */
+    sealed interface Refusal {
+        /** The index holds this higher version. */
+        record Conflict(long held) implements Refusal {}
+
+        /** The mapping or a limit rejects it, and would again. The reason is free of the document's values. */
+        record Rejected(String reason) implements Refusal {}
+    }
+
+    /**
+     * What a rehearsal found.
+     *
+     * @param rejected the reason for each sample document that would be a misfit, by id
+     */
+    record Rehearsed(
+            IndexDesign design, Map<String, String> rejected, List<String> notes, List<PlanPreview.Step> steps) {}
+
+    /** The ids of one slice of an index's documents, tombstones aside. */
+    interface Scan extends AutoCloseable {
+        /** Empty at the end. */
+        List<String> next();
+
+        @Override
+        void close();
+    }
+
+    /** Leaves nothing behind. Fails with a {@code ProblemException} that names each obstacle. */
+    Rehearsed rehearse(IndexPlan plan, boolean first, List<Document> sample);
+
+    /** Makes the layout ready for writes, unless it is. An adopted index's aliases start to hide tombstones. */
+    void create(IndexLayout layout);
+
+    /** Durable when it returns. The refusals are by position. */
+    Map<Integer, Refusal> write(IndexLayout layout, List<Document> documents);
+
+    /** What it holds now, refreshed or not, by id. */
+    Map<String, Document> read(IndexLayout layout, List<String> ids);
+
+    /** It sees at least what had been written when it was called. */
+    Scan scan(IndexLayout layout, int slice, int slices);
+
+    /** Deletes documents whose ids can be no record's. */
+    void delete(IndexLayout layout, List<String> ids);
+
+    /** Afterwards searches see all that had been written when it was called, on every copy of every shard. */
+    void refresh(IndexLayout layout);
+
+    /** A reply with a failed shard, or one that timed out, is a failure. */
+    Result search(IndexLayout layout, Map<String, String> parameters, String body);
+
+    /** The store's own status and body. */
+    record Result(int status, String body) {}
+
+    /** Moves the plan's stable alias to this layout, in one step. */
+    void pointAlias(IndexLayout layout);
+
+    void drop(IndexLayout layout);
+
+    /** Takes our tombstones and our own alias out of an index that stays. */
+    void leave(IndexLayout layout);
+}
