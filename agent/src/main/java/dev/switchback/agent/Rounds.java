@@ -1,0 +1,148 @@
+package dev.switchback.agent;
+
+import dev.switchback.stores.api.StoreException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Shares one trip to a store among all who wait. Each is answered by a round that began after they came, and a round that
+ * fails or answers nobody is followed by another.
+ */
+final class Rounds<T> {
+
+    private static final Logger LOG = LoggerFactory.getLogger(Rounds.class);
+    private static final Duration LONGEST_PAUSE = Duration.ofMillis(50);
+    private static final Duration HANGING = Duration.ofSeconds(1);
+
+    private final String receiver;
+    private final Executor threads;
+    private final Consumer<Round> trip;
+    private List<Waiter<T>> waiters = new ArrayList<>();
+    private boolean running;
+    private boolean retired;
+    private volatile @Nullable String failure;
+    private volatile @Nullable Long deliveringSinceNanos;
+
+    /** A {@code thorough} one waits for the round's end, and is told of a failure rather than kept through it. */
+    private record Waiter<T>(CompletableFuture<T> done, boolean thorough) {}
+
+    /** Those whom the trip under way may answer. */
+    final class Round {
+        private final List<Waiter<T>> members = new ArrayList<>();
+
+        /** Makes the call to the receiver, whose failure or silence is then its {@link #trouble}. */
+        <R> R deliver(Supplier<R> call) {
+            deliveringSinceNanos = System.nanoTime();
+            try {
+                R result = call.get();
+                failure = null;
+                return result;
+            } catch (StoreException e) {
+                StoreException named = e.about(receiver);
+                failure = Trouble.withoutValues(named);
+                throw named;
+            } finally {
+                deliveringSinceNanos = null;
+            }
+        }
+
+        /** For clients, who need not wait for the tidying up. */
+        void answerEarly(T result) {
+            failure = null;
+            members.stream()
+                    .filter(waiter -> !waiter.thorough())
+                    .forEach(waiter -> waiter.done().complete(result));
+        }
+
+        void answer(T result) {
+            failure = null;
+            members.forEach(waiter -> waiter.done().complete(result));
+        }
+    }
+
+    Rounds(String receiver, Executor threads, Consumer<Round> trip) {
+        this.receiver = receiver;
+        this.threads = threads;
+        this.trip = trip;
+    }
+
+    /** It fails only by timing out. */
+    CompletableFuture<T> next(Duration patience) {
+        return enqueue(false).orTimeout(patience.toMillis(), TimeUnit.MILLISECONDS);
+    }
+
+    /** Waits for the end of a round, and fails if that does. */
+    T awaitWhole() throws InterruptedException {
+        try {
+            return enqueue(true).get();
+        } catch (ExecutionException e) {
+            throw e.getCause() instanceof StoreException failed ? failed : new IllegalStateException(e);
+        }
+    }
+
+    /** Why the receiver is not taking deliveries, if it is not. */
+    Optional<String> trouble() {
+        Long since = deliveringSinceNanos;
+        return Optional.ofNullable(failure)
+                .or(() -> since != null && System.nanoTime() - since > HANGING.toNanos()
+                        ? Optional.of(receiver + " does not answer")
+                        : Optional.empty());
+    }
+
+    /** It goes on only for those who are waiting. */
+    synchronized void retire() {
+        retired = true;
+    }
+
+    private synchronized CompletableFuture<T> enqueue(boolean thorough) {
+        Waiter<T> waiter = new Waiter<>(new CompletableFuture<>(), thorough);
+        waiters.add(waiter);
+        if (!running) {
+            running = true;
+            threads.execute(this::run);
+        }
+        return waiter.done();
+    }
+
+    private void run() {
+        Duration pause = Duration.ZERO;
+        Round round = new Round();
+        while (gather(round.members)) {
+            try {
+                trip.accept(round);
+                pause = Duration.ZERO;
+            } catch (RuntimeException e) {
+                if (!(e instanceof StoreException)) {
+                    LOG.error("a round for {} failed", receiver, e);
+                }
+                round.members.stream()
+                        .filter(Waiter::thorough)
+                        .forEach(waiter -> waiter.done().completeExceptionally(e));
+                LockSupport.parkNanos(pause.toNanos());
+                pause = Collections.min(List.of(pause.multipliedBy(2).plusMillis(1), LONGEST_PAUSE));
+            }
+        }
+    }
+
+    /** Writes are refused while there is trouble, so it must go on trying with nobody waiting. */
+    private synchronized boolean gather(List<Waiter<T>> members) {
+        members.addAll(waiters);
+        waiters = new ArrayList<>();
+        members.removeIf(waiter -> waiter.done().isDone());
+        running = !members.isEmpty() || (failure != null && !retired);
+        return running;
+    }
+}
