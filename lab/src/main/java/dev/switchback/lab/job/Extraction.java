@@ -23,7 +23,7 @@ public final class Extraction extends Steps {
                 "adopt", rig.file("leave-dataset.yaml", Resources.example("quillmark/leave-dataset.yaml")), "--wait");
         Applications applications = Applications.start(rig.fleet(), rig.folder());
         try {
-            operator.run("route", rig.file("leave-route.yaml", applications.routeFile()));
+            operator.run("route", rig.file("leave-route.yaml", applications.routeFile()), "--wait");
             LeaveLoad load =
                     LeaveLoad.start(rig.fleet(), seeded, rig.employees().seed(), 0);
             return new Extraction(rig, operator, load, applications);

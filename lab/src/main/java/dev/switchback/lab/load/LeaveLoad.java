@@ -77,10 +77,9 @@ public final class LeaveLoad extends Traffic {
         lastTicket = seeded.size();
     }
 
-    /** Starts once every router has the route. {@code seeded} is what {@link LeaveTables#load} gave. */
+    /** Every router must have the route. {@code seeded} is what {@link LeaveTables#load} gave. */
     public static LeaveLoad start(FleetInfo fleet, List<LeaveRow> seeded, long seed, int writesPerSecond) {
         LeaveLoad load = new LeaveLoad(fleet, seeded, seed);
-        fleet.routers().forEach(load::awaitRoute);
         load.startSending(writesPerSecond);
         return load;
     }
@@ -130,26 +129,13 @@ public final class LeaveLoad extends Traffic {
         });
     }
 
-    /** A router that has yet to hear of the route answers 404, which the checker would take for a missing request. */
-    private void awaitRoute(String router) {
-        Request list = list(seeded.getFirst().employeeId());
-        Waiting.until(
-                router + " has the route",
-                PATIENCE,
-                () -> call(list, router, System.nanoTime()).exchange().succeeded());
-    }
-
-    private static Request list(long employee) {
-        return new Request(Kind.GET, employee, 0, "GET", "", null, Content.ABSENT);
-    }
-
     private Request next() {
         requests++;
         int size = known.size();
         LeaveRow row = known.get(size - 1 - random.nextInt(random.nextBoolean() ? Math.min(size, RECENT) : size));
         int percentile = random.nextInt(100);
         if (requests % 2 == 0) {
-            return list(row.employeeId());
+            return new Request(Kind.GET, row.employeeId(), 0, "GET", "", null, Content.ABSENT);
         } else if (percentile < 50) {
             LeaveRow made = LeaveTables.request(
                     seeded.get(random.nextInt(seeded.size())).employeeId(), ++lastTicket);
