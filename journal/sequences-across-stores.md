@@ -25,6 +25,11 @@ past `top - gap`". Since the gap is usually at least `top`, that is every shard.
 2 * 10^9 + 1 on their three shards, and working through that example showed that all three would jump to one place and then give out the
 same ids. Now, where the highest shard's values all lie above the other shards' sequences, only that shard jumps.
 
+That was wrong too, as [the independent check](independent-check.md#moves-between-stores) showed with 278 repeated ids: one low id in the
+highest shard's table, from an import say, made every shard jump. The rule now looks only at where the sequences stand. Its cost is
+that of shards that all count from 1, a slow one may not jump, and meets the block after `gap` more values. The jump also leaves room,
+up to 10^9, because a shard hears of the new store's values only with the records that it receives itself.
+
 ## Checks
 `MovePlanTest` draws from each of three new shards after a plan from two interleaved ones, drives the old sequences into their cap, and
 plans over an id that was inserted past its sequence.

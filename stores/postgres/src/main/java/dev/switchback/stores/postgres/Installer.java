@@ -129,7 +129,13 @@ final class Installer {
                 ? transplant.atContract()
                 : transplant.unguardOld() + "\n"
                         + scope.with("oldCode", code.oldCode())
-                                .with("floors", Sql.list(transplant.sequences(), each -> Long.toString(each.floor())))
+                                .with(
+                                        "pastFloors",
+                                        Sql.list(
+                                                transplant.sequences(),
+                                                each -> "(SELECT last_value FROM " + each.name() + ") >= "
+                                                        + each.floor()))
+                                .with("limits", Sql.list(transplant.sequences(), each -> Long.toString(each.limit())))
                                 .render("move_fences#jump_sequences");
         site.step(installed.tables(), LockMode.WRITERS, session -> {
             if (site.beginFrom(installed, session, READ_COMMITTED) && installed.generation() == found.generation()) {

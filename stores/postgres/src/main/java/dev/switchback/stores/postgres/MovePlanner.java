@@ -197,7 +197,7 @@ record MovePlanner(Inspector inspector, Inspection.OfPlan request, StoreSpec tar
                 Sql.script(List.of(origin.triggers().guard(), Sql.lines(blocks, SequenceBlock::capOld))),
                 Sql.script(List.of(origin.triggers().restore(), Sql.lines(blocks, SequenceBlock::uncapOld))),
                 blocks.stream()
-                        .map(block -> new Transplant.Sequence(block.name(), block.floor()))
+                        .map(block -> new Transplant.Sequence(block.name(), block.floor(), block.limit()))
                         .toList());
     }
 

@@ -1,6 +1,5 @@
 package dev.switchback.stores.postgres;
 
-import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 
@@ -20,6 +19,7 @@ record SequenceBlock(
         long step,
         int shards,
         long floor,
+        long limit,
         boolean interleaved) {
     private static final long USUAL_GAP = 1_000_000_000;
     private static final long FEWEST_VALUES = 1_000;
@@ -69,25 +69,24 @@ record SequenceBlock(
                 start,
                 step,
                 newShards,
-                interleaved ? top - gap : startOfHighestRange(states).orElse(top - gap),
+                keepApart(states) ? top - gap : highestPosition(states),
+                limit,
                 interleaved));
     }
 
-    /**
-     * Present if the old shards number in ranges of their own. Only the highest range runs into the block, and if the
-     * others jumped too they would all give out the same values.
-     */
-    private static Optional<Long> startOfHighestRange(List<SequenceState> states) {
-        List<SequenceState.Span> spans = states.stream()
-                .map(SequenceState::span)
-                .sorted(Comparator.comparingLong(SequenceState.Span::last).reversed())
-                .toList();
-        long bottom = spans.getFirst().bottom();
-        return spans.size() > 1
-                        && bottom - states.getFirst().options().increment()
-                                > spans.get(1).last()
-                ? Optional.of(bottom)
-                : Optional.empty();
+    /** Whether the old shards' values differ modulo the increment, so that they stay apart when all of them jump. */
+    private static boolean keepApart(List<SequenceState> states) {
+        return states.stream()
+                        .map(state -> Math.floorMod(
+                                state.span().last(), state.options().increment()))
+                        .distinct()
+                        .count()
+                == states.size();
+    }
+
+    /** A shard that numbers in a lower range never gets there. If it jumped too, two shards would give out the same values. */
+    private static long highestPosition(List<SequenceState> states) {
+        return states.stream().mapToLong(state -> state.span().last()).max().orElseThrow();
     }
 
     String onNewShard(int shard) {

@@ -11,8 +11,8 @@ import org.jspecify.annotations.Nullable;
  * @param columnsHold the most that all of the dataset's columns that it feeds can take
  */
 record SequenceState(String name, Options options, Span span, long columnsHold) {
-    /** Where it stands, between the lowest and the highest of that and of the values in its columns. */
-    record Span(long bottom, long last, long top) {}
+    /** Where it stands, and the highest of that and of the values in its columns. */
+    record Span(long last, long top) {}
 
     /** It is {@code ours} if our role may alter it. */
     record Options(long increment, long min, long max, long cache, boolean cycles, boolean ours) {}
@@ -39,12 +39,12 @@ record SequenceState(String name, Options options, Span span, long columnsHold) 
                             + ", so it cannot keep it below the new store's values",
                     "give it the tables' owner, with ALTER SEQUENCE ... OWNER TO");
         }
-        List<String> values = new ArrayList<>(List.of("SELECT last_value AS low, last_value AS high FROM " + name));
+        List<String> values = new ArrayList<>(List.of("SELECT last_value AS high FROM " + name));
         long columnsHold = Long.MAX_VALUE;
         for (Draw draw : draws) {
             Long holds = draw.holds();
             if (draw.sequence().equals(name) && holds != null) {
-                values.add("SELECT min(%s), max(%1$s) FROM %s".formatted(Sql.identifier(draw.column()), draw.table()));
+                values.add("SELECT max(%s) FROM %s".formatted(Sql.identifier(draw.column()), draw.table()));
                 columnsHold = Math.min(columnsHold, holds);
             }
         }
@@ -53,7 +53,7 @@ record SequenceState(String name, Options options, Span span, long columnsHold) 
                                 .with("name", name)
                                 .with("values", String.join(" UNION ALL ", values))
                                 .render("survey#span"),
-                        row -> new Span(row.getLong(1), row.getLong(2), row.getLong(3)))
+                        row -> new Span(row.getLong(1), row.getLong(2)))
                 .getFirst();
         return new SequenceState(name, options, span, columnsHold);
     }

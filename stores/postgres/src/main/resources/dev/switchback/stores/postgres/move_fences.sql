@@ -233,6 +233,8 @@ UPDATE ${move}.links SET doubt = NOT EXISTS (SELECT FROM ${code}.valid_fences);
 
 -- name: jump_sequences
 -- The old store goes on past the values that the new one gave out, where it could otherwise reach them.
+-- It leaves room for later ones, which went to other old shards or never settled.
 SELECT ${oldCode}.advance_sequences(ARRAY(
-  SELECT CASE WHEN coalesce(own, floor) >= floor THEN (SELECT max(peer_sequences[n]) FROM ${move}.links) END
-  FROM unnest(${oldCode}.sequences(), ARRAY[${floors}]::bigint[]) WITH ORDINALITY s(own, floor, n) ORDER BY n));
+  SELECT CASE WHEN past_floor THEN given + least(1000000000, (most - given) / 16) END
+  FROM unnest(ARRAY[${pastFloors}]::boolean[], ARRAY[${limits}]::bigint[]) WITH ORDINALITY s(past_floor, most, n),
+       LATERAL (SELECT max(peer_sequences[n]) AS given FROM ${move}.links) known ORDER BY n));

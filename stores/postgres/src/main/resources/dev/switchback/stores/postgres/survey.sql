@@ -42,7 +42,7 @@ JOIN pg_type t ON t.oid = a.atttypid
 ORDER BY 1, 2, 3, 4
 
 -- name: span
-SELECT greatest(min(low), 0)::bigint, (SELECT last_value FROM ${name}), least(greatest(max(high), 0), 9223372036854775807)::bigint
+SELECT (SELECT last_value FROM ${name}), least(greatest(max(high), 0), 9223372036854775807)::bigint
 FROM (${values}) seen
 
 -- name: cap_sequence

@@ -208,14 +208,11 @@ class MovePlanTest {
     @Test
     void ofShardsThatNumberInRangesOnlyTheHighestMustJumpOverTheBlock() throws SQLException {
         try (PlanningRig rig = new PlanningRig(named("a merge in which values collide"))) {
-            assertThat(Transplant.of(rig.plan().design().structures())
-                            .sequences()
-                            .getFirst()
-                            .floor())
-                    .isNegative();
-            rig.old.getLast().alter("DELETE FROM things; ALTER SEQUENCE things_id_seq RESTART 1000001");
+            // Its table still holds low ids, as after an import or an earlier reshard.
+            rig.old.getLast().alter("ALTER SEQUENCE things_id_seq RESTART 1000001");
             assertThat(Transplant.of(rig.plan().design().structures()).sequences())
-                    .containsExactly(new Transplant.Sequence("public.things_id_seq", 1_000_001));
+                    .extracting(Transplant.Sequence::floor)
+                    .containsExactly(1_000_001L);
         }
     }
 
