@@ -37,7 +37,11 @@ final class WrappedSql implements AutoCloseable {
 
     /** A transaction on the records of one placement value, from its first statement to {@link SqlSession#commit}. */
     SqlSession begin(long placement) {
-        return open(placement, false);
+        return begin(placement, Connection.TRANSACTION_READ_COMMITTED);
+    }
+
+    SqlSession begin(long placement, int isolation) {
+        return open(placement, false, isolation);
     }
 
     /** One statement and then {@code commit()}. */
@@ -50,7 +54,7 @@ final class WrappedSql implements AutoCloseable {
     }
 
     List<String> autoCommitted(long placement, String sql) {
-        try (SqlSession session = open(placement, true)) {
+        try (SqlSession session = open(placement, true, Connection.TRANSACTION_READ_COMMITTED)) {
             return session.texts(sql);
         }
     }
@@ -60,10 +64,11 @@ final class WrappedSql implements AutoCloseable {
         pools.forEach(HikariDataSource::close);
     }
 
-    private SqlSession open(long placement, boolean autoCommit) {
+    private SqlSession open(long placement, boolean autoCommit, int isolation) {
         try {
             Connection connection = source.getConnection(placement);
             connection.setAutoCommit(autoCommit);
+            connection.setTransactionIsolation(isolation);
             return new SqlSession(connection);
         } catch (SQLException e) {
             throw new SqlSession.Failure(e);

@@ -150,12 +150,13 @@ BEGIN
 END $switchback$;
 
 -- The slices that SQL may use now. Above READ COMMITTED a writer locks them, which fails it if its snapshot is old.
-CREATE FUNCTION ${code}.enter_slices(_slices integer[]) RETURNS ${move}.fences[] LANGUAGE plpgsql AS $switchback$
+-- A reader must not: the lock would give it a transaction id, and it would be settled as a writer, whatever it had seen.
+CREATE FUNCTION ${code}.enter_slices(_writing boolean, _slices integer[]) RETURNS ${move}.fences[] LANGUAGE plpgsql AS $switchback$
 DECLARE
   _open ${move}.fences[];
 BEGIN
   PERFORM pg_advisory_xact_lock_shared(${fenceLock});
-  IF current_setting('transaction_isolation') NOT LIKE 'read%committed' AND NOT current_setting('transaction_read_only')::boolean THEN
+  IF _writing AND current_setting('transaction_isolation') NOT LIKE 'read%committed' THEN
     PERFORM FROM ${move}.fences WHERE slice = ANY (_slices) FOR SHARE;
   END IF;
   _open := ARRAY(SELECT ROW(f.*)::${move}.fences FROM ${code}.valid_fences f WHERE slice = ANY (_slices) AND authority);
@@ -171,8 +172,8 @@ END $switchback$;
 
 CREATE FUNCTION ${code}.begin_sql(_placement text) RETURNS text LANGUAGE plpgsql ${pinned} AS $switchback$
 DECLARE
-  _open ${move}.fences[] := ${code}.enter_slices(CASE WHEN _placement IS NULL THEN ARRAY(SELECT slice FROM ${move}.fences)
-                                                      ELSE ARRAY(SELECT ${sliceOfK} FROM (SELECT ${placementAsKey}) k) END);
+  _open ${move}.fences[] := ${code}.enter_slices(false, CASE WHEN _placement IS NULL THEN ARRAY(SELECT slice FROM ${move}.fences)
+                                                             ELSE ARRAY(SELECT ${sliceOfK} FROM (SELECT ${placementAsKey}) k) END);
 BEGIN
   IF (SELECT generation FROM ${state}.state) <> ${generation} THEN
     RAISE SQLSTATE 'SB421' USING MESSAGE = 'switchback: the layouts have just changed', HINT = 'Retry the transaction.';

@@ -31,7 +31,7 @@ END $switchback$;
 -- What our triggers do about a write by SQL.
 CREATE FUNCTION ${code}.capture(_keys ${code}.key[]) RETURNS void LANGUAGE plpgsql AS $switchback$
 DECLARE
-  _open ${move}.fences[] := ${code}.enter_slices(ARRAY(SELECT DISTINCT ${sliceOfK} FROM unnest(_keys) k));
+  _open ${move}.fences[] := ${code}.enter_slices(true, ARRAY(SELECT DISTINCT ${sliceOfK} FROM unnest(_keys) k));
   _wrapped text := coalesce(current_setting(${wrapped}, true), '');
   _second text;
 BEGIN
