@@ -40,7 +40,7 @@
 #define CONTRACT 0
 #endif
 #ifndef READS
-#define READS 0       /* a read by key that pauses; reads that do not are always there */
+#define READS 0       /* a read by key, or by SQL, that pauses; reads that do not are always there */
 #endif
 #ifndef LISTS
 #define LISTS 0
@@ -53,16 +53,16 @@
 mtype:mutant = {
   NONE,
   NO_BARRIER, NO_BARRIER_VALID, NO_SETTLED_READS, NO_ADMITTED_AT, NO_TAKE_VALID, EARLIER_ROUND, ACK_ON_HIGHER,
-  LATE_STAMP, NO_COPY_GUARD, NO_TOMBSTONE, NO_COPY_FENCE,
-  NO_DRAIN, NO_DRAIN_VALID, NO_DRAIN_RUN, NO_OPEN_CAS, OPEN_REVALIDATES, HANDOFF_OVERTAKES,
+  SQL_IGNORES_DETACH, LATE_STAMP, NO_COPY_GUARD, NO_TOMBSTONE, NO_COPY_FENCE,
+  NO_DRAIN, NO_DRAIN_EPOCH, NO_OPEN_CAS, OPEN_REVALIDATES, HANDOFF_OVERTAKES,
   NO_VALIDITY, NO_NAMED_RUN, NO_RESTAMP, NO_READMIT_DRAIN, NO_RECONCILE, NO_DOUBT_CAS,
   OPENS_UNCOPIED, OPENS_DECLINED, DECLINES_OPEN, KEEPS_DECLINED_ROUTE,
   DETACH_ANY_RUN, DETACH_TRUSTS_UNREPORTED, ALONE_BEFORE_REPORT, READMITS_DETACHED, NO_DETACH_SETTLES,
-  NO_LIST_ROUND, NO_LIST_RUN, NO_LIST_RETIRED, EARLY_ROUTE,
+  NO_LIST_ROUND, NO_LIST_RUN, ROUTE_PAST_ORDERS, EARLY_ROUTE,
   REJECTS_IN_DOUBT, NO_REFUSED_MARK, NO_REFUSED_LOWER, HIGHER_BEATS_REFUSED, NO_UNDO_VERSION, UNDO_IN_OLD_EPOCH,
   NO_UNDO_STAMP, NO_UNDO_VALID, LOGS_LAST_ONLY, LOGS_ALL, NO_READ_RETRY, REFUSES_ANY_RUN, NEVER_STUCK,
-  NO_CONTRACT_CLOSE, CONTRACT_INVALID, CONTRACT_SHIPS_BACK,
-  ATTACH_INVALID, ATTACH_RAISED, COPY_WHILE_ALONE, NO_LAYOUT_ID, REATTACH_BEFORE_REPORT
+  NO_CONTRACT_CLOSE, CONTRACT_INVALID, CONTRACT_SHIPS_BACK, CONTRACT_OPENS_MIRRORED,
+  ATTACH_INVALID, READMIT_KEEPS_ALONE, COPY_WHILE_ALONE, REATTACH_KEEPS_RUN, REATTACH_BEFORE_REPORT
 };
 #ifdef MUTANT
 #define SCRATCH        /* Spin's breadth-first search cannot leave a variable out of the state */
@@ -71,6 +71,10 @@ mtype:mutant = {
 #define MUTANT NONE
 #endif
 #define BROKEN(rule) (MUTANT == rule)
+
+#if LISTS && INTENTS > 3
+#error Readers lists at epochs 1 to 4 only
+#endif
 
 #include "move/state.pml"
 #include "move/clients.pml"
@@ -89,7 +93,7 @@ init {
       st[FIRST].fence = AUTHORITY(1); st[FIRST].stamp = 1;
       st[OLD].valid = 1; st[OLD].rec = 1; st[OLD].version = UNWRITTEN; st[OLD].copied = 1;
       if
-      :: ATTACH -> st[OLD].alone = 1; commitReadmit(OLD)
+      :: ATTACH -> st[OLD].alone = 1; layout = 2; commitReadmit(OLD)
       :: else ->
          st[OTHER(FIRST)].fence = MIRROR(1);
          st[NEW].valid = 1; st[NEW].rec = 1; st[NEW].version = UNWRITTEN; st[NEW].copied = 1

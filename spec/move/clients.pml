@@ -6,6 +6,8 @@
 #define SLOW_READ 1
 typedef Read {
   bit  list;
+  bit  sql;       /* a wrapped SQL transaction on the new store */
+  byte settled;   /* sql: the epoch of the new store's fence in the round that settled it */
   bit  store;
   bit  spoiled;   /* something was undone since it read */
   byte route;     /* its epoch, or 0 while there is no such read */
@@ -29,42 +31,47 @@ inline acknowledge(write) { observe(write, 0); acked = acked | history[write] }
 SCRATCH byte n, due;
 
 inline endSlowRead() {
-  slow.list = 0; slow.store = 0; slow.spoiled = 0; slow.route = 0; slow.floor = 0; slow.fetched = 0; slow.rec = 0;
   for (n : 0 .. COURIERS) { parcel[n].answers = parcel[n].answers & ~SLOW_READ }
+  slow.list = 0; slow.sql = 0; slow.settled = 0; slow.store = 0; slow.spoiled = 0;
+  slow.route = 0; slow.floor = 0; slow.fetched = 0; slow.rec = 0
 }
 
 /* ---- Who a courier's round answers, by what its take sees ---- */
 
 #define SAME_RUN(s, e) (st[s].admitted <= (e) || BROKEN(NO_ADMITTED_AT))
-#define SAME_LAYOUT(s, e) (s == OLD || (e) >= layout || BROKEN(NO_LAYOUT_ID))
 #define CAN_TAKE(s) (VALID(s) || BROKEN(NO_TAKE_VALID))
 
-#define LIST_STANDS \
-  (!st[OLD].doubt && (!st[OLD].retired || BROKEN(NO_LIST_RETIRED)) && \
-   ((st[OLD].admitted <= slow.route && EPOCH(OLD) == slow.route) || BROKEN(NO_LIST_RUN)))
-#define READ_STANDS(s) (SAME_RUN(s, slow.route) && SAME_LAYOUT(s, slow.route) && !slow.spoiled)
+#define READ_STANDS(s) (SAME_RUN(s, slow.route) && !slow.spoiled && !slow.settled)
+#define LIST_STANDS(s) \
+  (!st[s].reconciling && (s == OLD || st[NEW].alone) && !slow.spoiled && \
+   ((st[s].admitted <= slow.route && EPOCH(s) == slow.route) || BROKEN(NO_LIST_RUN)))
 
 /* Sets `due`. Answering every request that it may, at the earliest moment, is the hardest to keep. */
 inline findDue(at) {
   due = 0;
   for (n : 2 .. WRITES + 1) {
     if
-    :: (writtenOn[at] & ~acked & ~undone & BIT(n)) &&
-       SAME_RUN(at, EPOCH_OF(written[n])) && SAME_LAYOUT(at, EPOCH_OF(written[n])) -> due = due | BIT(n)
+    :: (writtenOn[at] & ~acked & ~undone & BIT(n)) && SAME_RUN(at, EPOCH_OF(written[n])) -> due = due | BIT(n)
     :: else
     fi
   }
   if
-  :: slow.fetched && slow.store == at && (slow.list -> LIST_STANDS : READ_STANDS(at)) -> due = due | SLOW_READ
+  :: slow.fetched && slow.store == at && (slow.list -> LIST_STANDS(at) : READ_STANDS(at)) -> due = due | SLOW_READ
   :: else
   fi
 }
 
-inline answer(requests) {
+inline answerSlowRead() { observe(slow.rec, slow.floor); endSlowRead() }
+
+inline answer(requests, epochSeen) {
   for (n : 2 .. WRITES + 1) {
     if :: requests & BIT(n) -> acknowledge(n) :: else fi
   }
-  if :: requests & SLOW_READ -> observe(slow.rec, slow.floor); endSlowRead() :: else fi
+  if
+  :: (requests & SLOW_READ) && slow.sql -> slow.settled = epochSeen
+  :: (requests & SLOW_READ) && !slow.sql -> answerSlowRead()
+  :: else
+  fi
 }
 
 /* ---- Writes ---- */
@@ -99,8 +106,8 @@ proctype Writers() {
 
 #define SETTLED(s) (st[s].outbox == 0 || BROKEN(NO_SETTLED_READS))
 
-/* A reader of the new store checks the old store's fence. Once that check fails at an opened epoch it
- * fails for good, so making it on arrival covers making it later. */
+/* A reader of the new store checks the old store's fence. The agent does so after the read. Once the check
+ * fails at an opened epoch it fails for good, so making it on arrival, as here, covers that. */
 #define BARRIER(e) \
   (BROKEN(NO_BARRIER) || (st[OLD].fence == MIRROR(e) && (VALID(OLD) || BROKEN(NO_BARRIER_VALID))))
 
@@ -109,16 +116,25 @@ proctype Writers() {
 
 inline arrive(where, e) { slow.store = where; slow.route = e; slow.floor = seen }
 
+#define LISTS_AT_ONCE(s) (BROKEN(NO_LIST_ROUND) -> VALID(s) && LIST_STANDS(s) : AT(s, AUTHORITY(slow.route)) && st[s].alone)
+
 inline fetch() {
   slow.rec = st[slow.store].rec; slow.fetched = 1;
   if
-  :: (slow.list -> BROKEN(NO_LIST_ROUND) && VALID(OLD) && LIST_STANDS : SETTLED(slow.store)) -> answer(SLOW_READ)
+  :: !slow.sql && (slow.list -> LISTS_AT_ONCE(slow.store) : SETTLED(slow.store)) -> answerSlowRead()
   :: else
   fi
 }
 
-inline readList(routed) { slow.list = 1; arrive(OLD, routed); fetch() }
-#define CAN_LIST(e) (LISTS && !slow.route && ROUTE(e))
+/* An agent lists from the new store once its orders say contract, and serves no route that is past its orders. */
+#define CAN_LIST(s, e) \
+  (LISTS && !slow.route && ROUTE(e) && ((s) == OLD -> !intent[e].last || BROKEN(ROUTE_PAST_ORDERS) : contracting))
+
+inline readList(source, routed) { slow.list = 1; arrive(source, routed); fetch() }
+
+/* After an SQL transaction the old store is still its mirror, or has come through the same handoffs since. */
+#define OLD_AGREES \
+  (BARRIER(slow.route) || (VALID(OLD) && EPOCH(OLD) == slow.settled && (!st[OLD].alone || BROKEN(SQL_IGNORES_DETACH))))
 
 proctype Readers() {
   do
@@ -129,11 +145,16 @@ proctype Readers() {
   :: d_step { READS && !slow.route && SERVING(NEW) && BARRIER(EPOCH(NEW)) -> arrive(NEW, EPOCH(NEW)) }
   :: d_step { slow.route && !slow.fetched && AT(NEW, AUTHORITY(slow.route)) -> fetch() }
 
-  /* A list's own read checks nothing. */
-  :: d_step { CAN_LIST(1) -> readList(1) }
-  :: d_step { CAN_LIST(2) -> readList(2) }
-  :: d_step { CAN_LIST(3) -> readList(3) }
-  :: d_step { CAN_LIST(4) -> readList(4) }
-  :: d_step { CAN_LIST(5) -> readList(5) }
+  :: d_step { READS && !slow.route && SERVING(NEW) && !st[NEW].alone -> slow.sql = 1; arrive(NEW, EPOCH(NEW)); fetch() }
+  :: d_step { slow.settled && OLD_AGREES -> answerSlowRead() }
+
+  :: d_step { CAN_LIST(OLD, 1) -> readList(OLD, 1) }
+  :: d_step { CAN_LIST(OLD, 2) -> readList(OLD, 2) }
+  :: d_step { CAN_LIST(OLD, 3) -> readList(OLD, 3) }
+  :: d_step { CAN_LIST(OLD, 4) -> readList(OLD, 4) }
+  :: d_step { CAN_LIST(NEW, 1) -> readList(NEW, 1) }
+  :: d_step { CAN_LIST(NEW, 2) -> readList(NEW, 2) }
+  :: d_step { CAN_LIST(NEW, 3) -> readList(NEW, 3) }
+  :: d_step { CAN_LIST(NEW, 4) -> readList(NEW, 4) }
   od
 }

@@ -18,15 +18,16 @@ inline commitAlone(oldRun) {
 
 inline seeRuns() { named[OLD] = boot[OLD]; named[NEW] = boot[NEW] }
 
-/* The new store is emptied under a new identity. */
+/* The new store is built again, and with it the token that names its run. */
 inline reattach() {
   layout = epoch + 1; assign(st[NEW], blank);
+  if :: !BROKEN(REATTACH_KEEPS_RUN) -> boot[NEW]++ :: else fi;
   detached = 0; detachReported = 0; left[NEW] = 0; behind[NEW] = 0;
   seeRuns(); commitReadmit(OLD)
 }
 
 /* The look behind a report may be old, so all that a report proves is that some store was opened. */
-#define CAN_REPORT (!reported && (opened & BIT(epoch)))
+#define CAN_REPORT (!reported && (opened & BIT(epoch)) && (!contracting || left[OLD]))
 
 inline report() {
   reported = 1; detachReported = detached;

@@ -1,14 +1,25 @@
 /* Moving a record: take it at the sender, land it at the receiver, then clear or undo it at the sender. */
 
 inline drop(p) {
-  p.job = 0; p.leg = 0; p.from = 0; p.rec = 0; p.version = 0; p.stamp = 0; p.kept = 0; p.answers = 0
+  p.job = 0; p.leg = 0; p.from = 0; p.rec = 0; p.version = 0; p.stamp = 0; p.kept = 0; p.answers = 0;
+  p.taken = 0; p.awaited = 0
 }
+
+#define AWAITS_DRAIN(s, e) \
+  (intent[e].kind == HANDOFF -> intent[e].step == CLOSED && intent[e].to != (s) \
+                              : intent[e].kind == READMIT && intent[e].step == DRAINED(s) - 1)
 
 /* The stamp is read in the same transaction as the record. */
 inline take(p, what, sender) {
   p.job = what; p.leg = TAKEN; p.from = sender;
   p.rec = st[sender].rec; p.version = st[sender].version; p.stamp = st[sender].stamp;
-  if :: what == DRAIN -> findDue(sender); p.answers = due :: else fi
+  if
+  :: what == SHIP -> p.awaited = intent[st[sender].readmit].step == SHIPPED(sender) - 1
+  :: what == DRAIN ->
+     findDue(sender); p.answers = due; p.awaited = AWAITS_DRAIN(sender, EPOCH(sender));
+     if :: p.awaited || (slow.sql && (due & SLOW_READ)) -> p.taken = EPOCH(sender) :: else fi
+  :: else
+  fi
 }
 
 #define CAN_DRAIN(s) (CAN_TAKE(s) && st[s].outbox)
@@ -17,12 +28,12 @@ inline take(p, what, sender) {
 #define TO(p) st[OTHER(p.from)]
 #define STAMP(p) (BROKEN(LATE_STAMP) -> st[p.from].stamp : p.stamp)
 #define ACCEPTS(p) \
-  ((AT(OTHER(p.from), MIRROR(STAMP(p))) && SAME_LAYOUT(NEW, p.stamp)) || \
+  (AT(OTHER(p.from), MIRROR(STAMP(p))) || \
    (p.job == COPY && (BROKEN(NO_COPY_FENCE) || (BROKEN(COPY_WHILE_ALONE) && VALID(NEW)))))
 
 #define NEWER(p) (p.version > TO(p).version)
 #define WINS(p) \
-  (NEWER(p) || (p.job == COPY && (BROKEN(NO_COPY_GUARD) || (BROKEN(NO_TOMBSTONE) && TO(p).rec == TOMBSTONE))))
+  (p.job == COPY -> !TO(p).rec || BROKEN(NO_COPY_GUARD) || (BROKEN(NO_TOMBSTONE) && TO(p).rec == TOMBSTONE) : NEWER(p))
 
 /* The mark is tested first: an undo lands at a higher version, and must not let in the write that it undid. */
 #define MARKED(p) \
@@ -37,7 +48,7 @@ inline reject(p) {
   :: p.version > st[OLD].refused && !BROKEN(NO_REFUSED_MARK) -> st[OLD].refused = p.version
   :: else
   fi;
-  p.leg = REJECTED; p.rec = st[OLD].rec; p.kept = st[OLD].version; p.answers = 0
+  p.leg = REJECTED; p.rec = st[OLD].rec; p.kept = st[OLD].version; p.answers = 0; p.taken = 0; p.awaited = 0
 }
 
 inline land(p) {
@@ -50,15 +61,15 @@ inline land(p) {
      :: else
      fi;
      due = p.answers; p.answers = 0; p.rec = 0; p.leg = LANDED;
-     answer(due);
+     answer(due, p.taken);
      if
      :: p.job == DRAIN -> p.stamp = 0
      :: p.job == COPY -> st[NEW].copied = 1; drop(p)
-     :: p.job == SHIP -> shipped(p.from, p.stamp); drop(p)
+     :: p.job == SHIP -> if :: p.awaited -> advance(p.stamp, SHIPPED(p.from)) :: else fi; drop(p)
      fi
   :: ACCEPTS(p) && MARKED(p) && MAY_REJECT(p) -> reject(p)
   :: else ->
-     if :: BROKEN(ACK_ON_HIGHER) && TO(p).version > p.version -> due = p.answers; answer(due) :: else fi;
+     if :: BROKEN(ACK_ON_HIGHER) && TO(p).version > p.version -> due = p.answers; answer(due, p.taken) :: else fi;
      drop(p)
   fi
 }
@@ -66,6 +77,11 @@ inline land(p) {
 /* Removing the outbox entry checks no fence. */
 inline clear(p) {
   if :: st[p.from].outbox <= p.version -> st[p.from].outbox = 0 :: else fi;
+  if
+  :: p.awaited && AWAITS_DRAIN(p.from, p.taken) ->
+     intent[p.taken].step = (intent[p.taken].kind == HANDOFF -> READY : DRAINED(p.from))
+  :: else
+  fi;
   drop(p)
 }
 
@@ -87,36 +103,28 @@ inline undo(p) {
        fi
      }
      st[NEW].rec = p.rec;
-     st[NEW].version = (BROKEN(UNDO_IN_OLD_EPOCH) -> st[NEW].version + 1 : NEXT_VERSION(NEW, st[NEW].stamp));
+     st[NEW].version = (BROKEN(UNDO_IN_OLD_EPOCH) -> st[NEW].version + 1 : NEXT_VERSION(NEW, EPOCH(NEW)));
      st[NEW].outbox = st[NEW].version;
-     if :: slow.fetched && slow.store == NEW && !BROKEN(NO_READ_RETRY) -> slow.spoiled = 1 :: else fi
+     if :: slow.fetched && slow.store == NEW && p.version > p.kept -> slow.spoiled = !BROKEN(NO_READ_RETRY) :: else fi
   :: else
   fi;
   drop(p)
 }
 
-/* ---- A readmit's steps, of which couriers carry the shipping ---- */
+/* What the old store wrote before the new one became its mirror is the copy's to bring. */
+#define LISTED(s) (EPOCH_OF(st[s].version) >= ((s) == OLD -> layout : 1))
+#define RECONCILING(s, e) (VALID(s) && st[s].readmit == (e) && st[s].reconciling)
 
-#define RAISED      1   /* also a handoff's and contract's first step */
-#define DRAINED(s)  (2 + (s))
-#define SHIPPED(s)  (4 + (s))
-#define TRUSTED(s)  (6 + (s))
-#define READY       7
-
-inline advance(e, next) { if :: intent[e].step == (next) - 1 -> intent[e].step = next :: else fi }
-inline shipped(side, e) { advance(e, SHIPPED(side)) }
-
-#define CAN_SHIP(s) \
-  (VALID(s) && intent[st[s].stamp].kind == READMIT && st[s].fence == MIRROR(st[s].stamp) && \
-   intent[st[s].stamp].step >= SHIPPED(s) - 1 && st[s].version > UNWRITTEN)
+/* An executor goes on to ship even where the old store, in doubt, has failed the new one's drain. */
+#define CAN_SHIP(s) (RECONCILING(s, st[s].readmit) && intent[st[s].readmit].step >= DRAINED(OLD) && LISTED(s))
 
 #define MINE parcel[me]
 
 /* The rounds of every agent and executor, the copy, and reconciling, any number of times. */
 proctype Courier(byte me) {
   do
-  :: d_step { me == 0 && CAN_TAKE(OLD) && !st[OLD].outbox -> findDue(OLD); answer(due) }
-  :: d_step { me == 0 && CAN_TAKE(NEW) && !st[NEW].outbox -> findDue(NEW); answer(due) }
+  :: d_step { me == 0 && CAN_TAKE(OLD) && !st[OLD].outbox -> findDue(OLD); answer(due, EPOCH(OLD)) }
+  :: d_step { me == 0 && CAN_TAKE(NEW) && !st[NEW].outbox -> findDue(NEW); answer(due, EPOCH(NEW)) }
   :: d_step { !MINE.job && CAN_DRAIN(OLD) -> take(MINE, DRAIN, OLD) }
   :: d_step { !MINE.job && CAN_DRAIN(NEW) -> take(MINE, DRAIN, NEW) }
   :: d_step { !MINE.job && CAN_COPY -> take(MINE, COPY, OLD) }

@@ -1,69 +1,79 @@
-/* The steps of an intent. Each is a compare-and-set, and does nothing unless its condition holds. */
+/* The steps of an intent. Each is a compare-and-set, and does nothing unless its condition holds.
+ * An inline named see... is a look that an executor must pass before it goes on.
+ */
 
 #define IS(e, k) (intent[e].kind == k)
 #define REACHED(e, s) (intent[e].step >= (s))
 
-/* Every transaction on the new store names the layout that its orders name. */
-#define USABLE(s, e) (VALID(s) && SAME_LAYOUT(s, e))
-
 inline close(s, e) {
-  if
-  :: USABLE(s, e) && st[s].fence < MIRROR(e) -> st[s].fence = MIRROR(e); st[s].retired = intent[e].last
-  :: else
-  fi
+  if :: VALID(s) && st[s].fence < MIRROR(e) && !st[s].alone -> st[s].fence = MIRROR(e) :: else fi
 }
 
-inline open(s, e, solo) {
-  st[s].fence = AUTHORITY(e); st[s].stamp = e; st[s].alone = solo; st[s].valid = 1;
-  if :: solo && !BROKEN(NO_DETACH_SETTLES) -> st[s].outbox = 0 :: else fi;
-  if :: solo -> left[OTHER(s)] = 1 :: else fi;
+inline open(s, e) {
+  st[s].fence = AUTHORITY(e); st[s].stamp = e; st[s].valid = 1;
   opened = opened | BIT(e)
 }
 
-/* ---- Handoff, and the end of a readmit ---- */
+inline serveAlone(where, at) {
+  open(where, at);
+  st[where].alone = 1; st[where].reconciling = 0; st[where].doubt = 0; left[OTHER(where)] = 1;
+  if :: !BROKEN(NO_DETACH_SETTLES) -> st[where].outbox = 0 :: else fi
+}
+
+/* ---- Handoff ---- */
 
 #define SOURCE(e) OTHER(intent[e].to)
+#define IS_AT(s, e) (VALID(s) && EPOCH(s) == (e))
 
-/* The executor goes on even where the store refused. */
-inline closeSource(e) { close(SOURCE(e), e); advance(e, RAISED) }
+inline closeSource(e) {
+  close(SOURCE(e), e);
+  if :: IS_AT(SOURCE(e), e) -> advance(e, CLOSED) :: else fi
+}
 
-/* An empty outbox proves nothing on a disk that was restored after the intent was committed. */
-#define SEEN_EMPTY(s, e) \
-  (!st[s].outbox && (USABLE(s, e) || BROKEN(NO_DRAIN_VALID)) && (st[s].admitted <= (e) || BROKEN(NO_DRAIN_RUN)))
+/* An outbox that is empty at any other epoch may be that of a restored disk. That a readmit begins at the
+ * new store is a second guard against the harm in that, so the mutant breaks both. */
+#define DRAINS_AT(s, e) (VALID(s) && (EPOCH(s) == (e) || BROKEN(NO_DRAIN_EPOCH)))
+#define OLD_MAY_BEGIN(e) (REACHED(e, NEW_BEGUN) || BROKEN(NO_DRAIN_EPOCH))
 
-inline seeSourceDrained(e) {
+inline seeSourceEmpty(e) {
   if
-  :: intent[e].step == RAISED && (SEEN_EMPTY(SOURCE(e), e) || BROKEN(NO_DRAIN)) -> intent[e].step = READY
+  :: intent[e].step == CLOSED && ((!st[SOURCE(e)].outbox && DRAINS_AT(SOURCE(e), e)) || BROKEN(NO_DRAIN)) ->
+     intent[e].step = READY
   :: else
   fi
 }
 
+/* ---- Opening, which ends a handoff or a readmit ---- */
+
 #define OPENS(s, e) \
-  (SAME_LAYOUT(s, e) && (VALID(s) || BROKEN(OPEN_REVALIDATES)) && (st[s].fence < AUTHORITY(e) || BROKEN(NO_OPEN_CAS)))
+  ((VALID(s) || BROKEN(OPEN_REVALIDATES)) && (st[s].fence < AUTHORITY(e) || BROKEN(NO_OPEN_CAS)) && \
+   (st[s].declined < (e) || BROKEN(OPENS_DECLINED)) && !st[s].alone && !st[s].reconciling)
 #define CAN_DECLINE(e) \
-  (intent[e].to == NEW && !intent[e].last && \
-   (OPENS(NEW, e) || (BROKEN(DECLINES_OPEN) && AT(NEW, AUTHORITY(e)) )))
+  (intent[e].to == NEW && !intent[e].last && (OPENS(NEW, e) || (BROKEN(DECLINES_OPEN) && AT(NEW, AUTHORITY(e)))))
 
 inline decline(e) { st[NEW].fence = MIRROR(e); st[NEW].declined = e }
 
+/* At contract the old store may be behind, so the new one must never serve with it as its mirror. */
 inline openTarget(e) {
   if
-  :: OPENS(intent[e].to, e) && (st[intent[e].to].declined != e || BROKEN(OPENS_DECLINED)) ->
+  :: OPENS(intent[e].to, e) ->
      if
-     :: st[intent[e].to].copied || BROKEN(OPENS_UNCOPIED) -> open(intent[e].to, e, intent[e].last)
-     :: else -> decline(e)
+     :: !st[intent[e].to].copied && !BROKEN(OPENS_UNCOPIED) -> if :: !intent[e].last -> decline(e) :: else fi
+     :: else ->
+        if
+        :: intent[e].last && !BROKEN(CONTRACT_OPENS_MIRRORED) -> serveAlone(NEW, e)
+        :: else -> open(intent[e].to, e)
+        fi
      fi
   :: else
   fi
 }
 
-/* The executor may pause between seeing the decline and opening the old store. */
-#define SAW_DECLINE (READY + 1)
-inline seeDecline(e) { if :: USABLE(NEW, e) && st[NEW].declined == e -> advance(e, SAW_DECLINE) :: else fi }
+inline seeDecline(e) { if :: VALID(NEW) && st[NEW].declined == e -> advance(e, SAW_DECLINE) :: else fi }
 
 inline reopenOld(e) {
   if
-  :: REACHED(e, SAW_DECLINE) && OPENS(OLD, e) -> open(OLD, e, 0); openedOld = openedOld | BIT(e)
+  :: REACHED(e, SAW_DECLINE) && OPENS(OLD, e) -> open(OLD, e); openedOld = openedOld | BIT(e)
   :: else
   fi
 }
@@ -76,103 +86,127 @@ inline recordRun(s, e) {
   if :: !st[s].valid -> st[s].valid = 1; st[s].admitted = e; st[s].doubt = 1 :: else fi
 }
 
-inline raise(s, e) {
+inline beginReadmit(s, e) {
   if
-  :: st[s].fence < MIRROR(e) && SAME_LAYOUT(s, e) && (NAMED(s, e) || BROKEN(NO_NAMED_RUN)) ->
+  :: st[s].fence < MIRROR(e) && (NAMED(s, e) || BROKEN(NO_NAMED_RUN)) ->
      recordRun(s, e);
-     st[s].fence = MIRROR(e); st[s].retired = s == OLD && intent[e].last;
+     st[s].fence = MIRROR(e); st[s].readmit = e; st[s].reconciling = 1;
+     if :: !BROKEN(READMIT_KEEPS_ALONE) -> st[s].alone = 0 :: else fi;
      if :: !BROKEN(NO_RESTAMP) -> st[s].stamp = e :: else fi
   :: else
   fi
 }
 
-/* A store that has passed the epoch does not stop the executor, and one that is not valid does. */
-#define RAISED_TO(s, e) (USABLE(s, e) && st[s].fence >= MIRROR(e))
-inline seeRaised(e) { if :: RAISED_TO(OLD, e) && RAISED_TO(NEW, e) -> advance(e, RAISED) :: else fi }
+inline seeNewBegun(e) {
+  if
+  :: VALID(NEW) && st[NEW].readmit == e && !REACHED(e, SHIPPED(NEW)) ->
+     advance(e, NEW_BEGUN); intent[e].sawEnded = intent[e].sawEnded || !st[NEW].reconciling
+  :: else
+  fi
+}
 
-inline seeDrained(s, e) {
-  if :: SEEN_EMPTY(s, e) || BROKEN(NO_READMIT_DRAIN) -> advance(e, DRAINED(s)) :: else fi
+/* Where either store has ended this readmit, another executor has reconciled them. */
+inline seeOldBegun(e) {
+  if
+  :: IS_AT(OLD, e) && REACHED(e, NEW_BEGUN) && !REACHED(e, SHIPPED(NEW)) ->
+     if
+     :: intent[e].sawEnded || !st[OLD].reconciling -> intent[e].step = SHIPPED(NEW); intent[e].sawEnded = 0
+     :: else -> advance(e, OLD_BEGUN)
+     fi
+  :: else
+  fi
+}
+
+inline seeEmpty(s, e) {
+  if :: VALID(s) && (!st[s].outbox || BROKEN(NO_READMIT_DRAIN)) -> advance(e, DRAINED(s)) :: else fi
 }
 
 /* After contract the old store needs nothing more, and may be unable to hold what the new one wrote alone. */
 #define UNWANTED(s, e) ((s) == NEW && intent[e].last && !BROKEN(CONTRACT_SHIPS_BACK))
+#define NOT_AHEAD(s, e) \
+  (RECONCILING(s, e) && (!LISTED(s) || (RECONCILING(OTHER(s), e) && st[s].version <= st[OTHER(s)].version)))
 
-/* The comparison checks no fence. */
 inline seeNothingToShip(s, e) {
-  if
-  :: st[s].version <= st[OTHER(s)].version || st[s].version == UNWRITTEN || UNWANTED(s, e) || BROKEN(NO_RECONCILE) ->
-     shipped(s, e)
-  :: else
-  fi
+  if :: NOT_AHEAD(s, e) || UNWANTED(s, e) || BROKEN(NO_RECONCILE) -> advance(e, SHIPPED(s)) :: else fi
 }
 
-inline clearDoubt(s, e) {
-  if
-  :: USABLE(s, e) && (st[s].fence == MIRROR(e) || BROKEN(NO_DOUBT_CAS)) -> st[s].doubt = 0
-  :: else
-  fi
+inline endReadmit(s, e) {
+  if :: VALID(s) && (st[s].readmit == e || BROKEN(NO_DOUBT_CAS)) -> st[s].reconciling = 0; st[s].doubt = 0 :: else fi
 }
 
-inline trust(s, e) {
-  if :: REACHED(e, TRUSTED(s) - 1) -> clearDoubt(s, e); advance(e, TRUSTED(s)) :: else fi
+inline endAfterReconciling(which, of_epoch) {
+  if
+  :: REACHED(of_epoch, ENDED(which) - 1) && VALID(which) -> endReadmit(which, of_epoch); advance(of_epoch, ENDED(which))
+  :: else
+  fi
 }
 
 /* ---- Attach: a readmit that finds the old store serving alone has nothing to reconcile ---- */
 
-#define SERVES_ALONE \
-  (st[OLD].alone && (VALID(OLD) || BROKEN(ATTACH_INVALID)) && (st[OLD].fence % 2 == 1 || BROKEN(ATTACH_RAISED)))
+#define SAW_ALONE 1
+#define NEW_ENDED 2
+#define SERVES_ALONE (st[OLD].alone && (VALID(OLD) || BROKEN(ATTACH_INVALID)))
+
+inline seeOldAlone(e) { if :: SERVES_ALONE && !intent[e].attaching -> intent[e].attaching = SAW_ALONE :: else fi }
+
+inline endToAttach(e) {
+  if
+  :: intent[e].attaching && REACHED(e, NEW_BEGUN) && VALID(NEW) -> endReadmit(NEW, e); intent[e].attaching = NEW_ENDED
+  :: else
+  fi
+}
 
 inline attach(e) {
   if
-  :: SERVES_ALONE && st[OLD].fence < AUTHORITY(e) && AT(NEW, MIRROR(e)) && SAME_LAYOUT(NEW, e) && !st[NEW].doubt ->
-     open(OLD, e, 0)
+  :: intent[e].attaching == NEW_ENDED && SERVES_ALONE && EPOCH(OLD) < e -> open(OLD, e); st[OLD].alone = 0
   :: else
   fi
 }
 
 /* ---- Detach, and the readmit of a detached store ---- */
 
-inline goAlone(e) {
+inline detach(e) {
   if
-  :: st[OLD].fence < AUTHORITY(e) && (NAMED(OLD, e) || BROKEN(DETACH_ANY_RUN)) ->
-     recordRun(OLD, e); st[OLD].doubt = 0; open(OLD, e, 1)
+  :: EPOCH(OLD) < e && (NAMED(OLD, e) || BROKEN(DETACH_ANY_RUN)) -> recordRun(OLD, e); serveAlone(OLD, e)
   :: else
   fi
 }
 
 /* ---- Contract ---- */
 
-inline retireOld(e) {
+inline closeOld(e) {
   if :: !BROKEN(NO_CONTRACT_CLOSE) -> close(OLD, e) :: else fi;
-  advance(e, RAISED)
+  if :: IS_AT(OLD, e) || BROKEN(NO_CONTRACT_CLOSE) -> advance(e, CLOSED) :: else fi
 }
 
-inline leaveOld(e) {
+inline contract(e) {
   if
-  :: REACHED(e, RAISED) && (VALID(NEW) || BROKEN(CONTRACT_INVALID)) &&
-     st[NEW].fence % 2 == 1 && st[NEW].fence < AUTHORITY(e) -> open(NEW, e, 1)
+  :: REACHED(e, (IS(e, READMIT) -> READY : CLOSED)) && (VALID(NEW) || BROKEN(CONTRACT_INVALID)) &&
+     st[NEW].fence % 2 == 1 && !st[NEW].alone && EPOCH(NEW) <= e -> serveAlone(NEW, e)
   :: else
   fi
 }
 
-/* All executors of intent e: a step that one of them has reached may run again at any later time. */
+/* All executors of one intent: a step that one of them has reached may run again at any later time. */
 proctype Executors(byte me) {
   do
   :: d_step { IS(me, HANDOFF) -> closeSource(me) }
-  :: d_step { IS(me, HANDOFF) && intent[me].step == RAISED -> seeSourceDrained(me) }
+  :: d_step { IS(me, HANDOFF) && intent[me].step == CLOSED -> seeSourceEmpty(me) }
 
-  :: d_step { IS(me, READMIT) && st[OLD].fence < MIRROR(me) -> raise(OLD, me) }
-  :: d_step { IS(me, READMIT) && st[NEW].fence < MIRROR(me) -> raise(NEW, me) }
-  :: d_step { IS(me, READMIT) && !intent[me].step -> seeRaised(me) }
-  :: d_step { IS(me, READMIT) && intent[me].step == DRAINED(OLD) - 1 -> seeDrained(OLD, me) }
-  :: d_step { IS(me, READMIT) && intent[me].step == DRAINED(NEW) - 1 -> seeDrained(NEW, me) }
+  :: d_step { IS(me, READMIT) && st[NEW].fence < MIRROR(me) -> beginReadmit(NEW, me) }
+  :: d_step { IS(me, READMIT) && st[NEW].readmit == me -> seeNewBegun(me) }
+  :: d_step { IS(me, READMIT) && OLD_MAY_BEGIN(me) && st[OLD].fence < MIRROR(me) -> beginReadmit(OLD, me) }
+  :: d_step { IS(me, READMIT) && EPOCH(OLD) == me -> seeOldBegun(me) }
+  :: d_step { IS(me, READMIT) && intent[me].step == DRAINED(OLD) - 1 -> seeEmpty(OLD, me) }
+  :: d_step { IS(me, READMIT) && intent[me].step == DRAINED(NEW) - 1 -> seeEmpty(NEW, me) }
   :: d_step { IS(me, READMIT) && intent[me].step == SHIPPED(OLD) - 1 -> seeNothingToShip(OLD, me) }
   :: d_step { IS(me, READMIT) && intent[me].step == SHIPPED(NEW) - 1 -> seeNothingToShip(NEW, me) }
-  :: d_step { IS(me, READMIT) && REACHED(me, TRUSTED(OLD) - 1) -> trust(OLD, me) }
-  :: d_step { IS(me, READMIT) && REACHED(me, TRUSTED(NEW) - 1) -> trust(NEW, me) }
+  :: d_step { IS(me, READMIT) && REACHED(me, ENDED(NEW) - 1) -> endAfterReconciling(NEW, me) }
+  :: d_step { IS(me, READMIT) && REACHED(me, ENDED(OLD) - 1) -> endAfterReconciling(OLD, me) }
 
-  :: d_step { IS(me, READMIT) && SERVES_ALONE -> clearDoubt(NEW, me) }
-  :: d_step { IS(me, READMIT) && SERVES_ALONE -> attach(me) }
+  :: d_step { IS(me, READMIT) && SERVES_ALONE -> seeOldAlone(me) }
+  :: d_step { intent[me].attaching -> endToAttach(me) }
+  :: d_step { intent[me].attaching -> attach(me) }
 
   :: d_step { REACHED(me, READY) -> openTarget(me) }
   :: d_step { REACHED(me, READY) && DECLINE && CAN_DECLINE(me) -> decline(me) }
@@ -180,9 +214,9 @@ proctype Executors(byte me) {
   :: d_step { REACHED(me, SAW_DECLINE) -> reopenOld(me) }
 
   :: d_step { IS(me, GO_ALONE) -> close(NEW, me) }
-  :: d_step { IS(me, GO_ALONE) -> goAlone(me) }
+  :: d_step { IS(me, GO_ALONE) -> detach(me) }
 
-  :: d_step { IS(me, RETIRE) -> retireOld(me) }
-  :: d_step { IS(me, RETIRE) -> leaveOld(me) }
+  :: d_step { IS(me, RETIRE) -> closeOld(me) }
+  :: d_step { intent[me].last -> contract(me) }
   od
 }

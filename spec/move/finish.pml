@@ -3,7 +3,7 @@
  */
 
 #define SPARE parcel[COURIERS]
-SCRATCH byte rounds, pass, side;
+SCRATCH byte rounds, side;
 
 inline carry(what, sender) {
   take(SPARE, what, sender); land(SPARE);
@@ -14,7 +14,7 @@ inline carry(what, sender) {
   fi
 }
 
-/* A rejected record takes a second round, for its undo. */
+/* A rejected record takes further rounds, for its undo. */
 inline drainBoth() {
   for (rounds : 0 .. 7) {
     if :: CAN_DRAIN(rounds % 2) -> carry(DRAIN, rounds % 2) :: else fi
@@ -22,12 +22,28 @@ inline drainBoth() {
 }
 
 inline reconcile() {
-  for (side : OLD .. NEW) { seeDrained(side, epoch) }
+  for (side : OLD .. NEW) { seeEmpty(side, epoch) }
   for (side : OLD .. NEW) {
     seeNothingToShip(side, epoch);
     if :: intent[epoch].step == SHIPPED(side) - 1 && CAN_SHIP(side) -> carry(SHIP, side) :: else fi
   }
-  for (side : OLD .. NEW) { trust(side, epoch) }
+  endAfterReconciling(NEW, epoch); endAfterReconciling(OLD, epoch)
+}
+
+inline beginAfresh() {
+  intent[epoch].step = 0; intent[epoch].attaching = 0; intent[epoch].sawEnded = 0;
+  if
+  :: IS(epoch, HANDOFF) -> closeSource(epoch)
+  :: IS(epoch, READMIT) ->
+     seeOldAlone(epoch); beginReadmit(NEW, epoch); seeNewBegun(epoch);
+     if
+     :: intent[epoch].attaching -> endToAttach(epoch); attach(epoch)
+     :: else -> beginReadmit(OLD, epoch); seeOldBegun(epoch)
+     fi
+  :: IS(epoch, GO_ALONE) -> detach(epoch)
+  :: IS(epoch, RETIRE) -> closeOld(epoch); contract(epoch)
+  :: else
+  fi
 }
 
 /* A known limit: the old store is in doubt, so it can neither hold the new store's record nor have it undone. */
@@ -40,27 +56,22 @@ proctype Finish() {
   do
   :: d_step {
        !WAITING ->
-       if
-       :: IS(epoch, HANDOFF) -> closeSource(epoch)
-       :: IS(epoch, READMIT) -> raise(OLD, epoch); raise(NEW, epoch); seeRaised(epoch)
-       :: IS(epoch, GO_ALONE) -> goAlone(epoch)
-       :: IS(epoch, RETIRE) -> retireOld(epoch); leaveOld(epoch)
-       :: else
-       fi;
+       beginAfresh();
        drainBoth();
        if
-       :: IS(epoch, HANDOFF) -> seeSourceDrained(epoch)
+       :: IS(epoch, HANDOFF) -> seeSourceEmpty(epoch)
        :: IS(epoch, READMIT) -> reconcile()
        :: else
        fi;
        if :: REACHED(epoch, READY) -> openTarget(epoch); seeDecline(epoch); reopenOld(epoch) :: else fi;
        if :: CAN_REPORT -> report() :: else fi;
+       drainBoth();
        if :: CAN_COPY -> carry(COPY, OLD) :: else fi;
 
        if
        :: !STUCK_IN_DOUBT ->
           assert(no_authority || (reported && AT(authority, AUTHORITY(epoch)) && !st[authority].doubt));
-          assert(no_authority || SINGLE || AT(OTHER(authority), MIRROR(epoch)));
+          assert(no_authority || SINGLE || (AT(OTHER(authority), MIRROR(epoch)) && !st[OTHER(authority)].reconciling));
           assert(stores_differ || SINGLE || st[OLD].rec == st[NEW].rec);
           assert(stuck_entry || (!st[authority].outbox && (SINGLE || !st[OTHER(authority)].outbox)));
           assert(refused_seen || (history[st[authority].rec] & undone) == 0)

@@ -21,17 +21,18 @@
 #define VERSION(e, counter) (16 * (e) + (counter))
 #define EPOCH_OF(version)   ((version) / 16)
 #define NEXT_VERSION(s, e)  (EPOCH_OF(st[s].version) == (e) -> st[s].version + 1 : VERSION(e, 1))
-#define UNWRITTEN 1   /* the version of a record with no version row, which reconciling does not see */
+#define UNWRITTEN 1   /* the version of a record with no version row */
 
 typedef Store {
   bit  valid;     /* the run recorded with the fence is the running one */
   bit  alone;     /* the fence names no mirror */
   bit  doubt;     /* it has restarted, and has not been reconciled since */
-  bit  retired;   /* old store: contract has begun */
+  bit  reconciling;
   bit  copied;    /* the copy's progress, which commits with its rows */
   byte fence;
   byte stamp;     /* the epoch at which it was last opened or readmitted */
   byte admitted;  /* the epoch at which the recorded run was first recorded */
+  byte readmit;   /* the epoch of its last readmit */
   byte declined;  /* new store: the epoch at which it never opens */
   byte rec;
   byte version;
@@ -40,11 +41,11 @@ typedef Store {
 }
 Store st[2];
 byte boot[2];     /* names a server's run: a restore cannot take it back */
-byte layout;      /* the epoch at which the new store was last built */
+byte layout = 1;  /* the first epoch at which the new store was the mirror */
 
 inline assign(a, b) {
-  a.valid = b.valid; a.alone = b.alone; a.doubt = b.doubt; a.retired = b.retired;
-  a.fence = b.fence; a.stamp = b.stamp; a.admitted = b.admitted; a.declined = b.declined;
+  a.valid = b.valid; a.alone = b.alone; a.doubt = b.doubt; a.reconciling = b.reconciling;
+  a.fence = b.fence; a.stamp = b.stamp; a.admitted = b.admitted; a.readmit = b.readmit; a.declined = b.declined;
   assignData(a, b)
 }
 
@@ -62,9 +63,24 @@ typedef Intent {
   bit  to;        /* the authority that it asks for */
   bit  last;      /* it was committed with contract or after it */
   byte runs[2];   /* the runs that it admits */
-  byte step       /* how far the furthest executor has come */
+  byte step;      /* how far the furthest executor has come */
+  byte attaching; /* the same, for those that found the old store alone */
+  bit  sawEnded   /* one found that the new store had already ended this readmit */
 }
+#define CLOSED      1
+#define NEW_BEGUN   1
+#define OLD_BEGUN   2
+#define DRAINED(s)  (3 + (s))
+#define SHIPPED(s)  (5 + (s))
+#define ENDED(s)    (8 - (s))
+#define READY       8
+#define SAW_DECLINE 9
+
 Intent intent[INTENTS + 2];
+inline advance(which_intent, next) {
+  if :: intent[which_intent].step == (next) - 1 -> intent[which_intent].step = next :: else fi
+}
+
 byte epoch = 1;
 bit  authority = FIRST;   /* as last committed, or as reported since */
 bit  reported = 1, detached, contracting;
@@ -85,6 +101,8 @@ typedef Parcel {
   byte rec;
   byte version;
   byte stamp;
+  byte taken;     /* the epoch of the fence that its take saw, where someone waits for that */
+  bit  awaited;   /* an executor waits for it */
   byte kept;      /* rejected: the version that the old store holds */
   byte answers    /* the requests that its landing answers: writes by name, and SLOW_READ */
 }
