@@ -2,6 +2,7 @@ package dev.switchback.core;
 
 import dev.switchback.protocol.ProblemException;
 import dev.switchback.protocol.orders.Throttle;
+import dev.switchback.protocol.search.SearchStoreSpec;
 import dev.switchback.protocol.spec.Plan;
 import dev.switchback.protocol.spec.StoreSpec;
 import java.time.Duration;
@@ -16,6 +17,8 @@ final class Checks {
 
     private static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9_.-]{0,127}");
     private static final Pattern PASSWORD = Pattern.compile("://[^/@?:]*:[^/@?]*@|[?&](ssl)?password=");
+    private static final Pattern SEARCH_URL = Pattern.compile("https?://([^/@:?#\\s]+@)?[^/@?#\\s]+(/[^?#\\s]*)?");
+    private static final int MAX_SEARCH_URLS = 64;
     private static final int TEXT_CHARS = 256;
     private static final int MAX_SHARDS = 4096;
     private static final Duration LONGEST_WINDOW = Duration.ofDays(3650);
@@ -60,6 +63,18 @@ final class Checks {
                 shards.stream().noneMatch(url -> PASSWORD.matcher(url).find()),
                 "bad_store",
                 "a shard's URL must not hold a password; put it in the agents' password file");
+    }
+
+    static void store(SearchStoreSpec store) {
+        name("a store", store.name());
+        require(
+                !store.urls().isEmpty() && store.urls().size() <= MAX_SEARCH_URLS,
+                "bad_store",
+                "a search store needs 1 to " + MAX_SEARCH_URLS + " URLs");
+        require(
+                store.urls().stream().allMatch(url -> SEARCH_URL.matcher(url).matches()),
+                "bad_store",
+                "a search store's URL has the form http(s)://[USER@]HOST:PORT; its password stays with the agents");
     }
 
     static void plan(Plan plan) {

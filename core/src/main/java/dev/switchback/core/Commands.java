@@ -88,6 +88,7 @@ final class Commands {
     private static Outcome run(Draft draft, Command command, @Nullable Findings findings) {
         return switch (command) {
             case Command.DefineStore define -> Stores.define(draft, define.store());
+            case Command.DefineSearchStore define -> Stores.define(draft, define.store());
             case Command.Adopt adopt -> Datasets.adopt(draft, adopt, findings);
             case Command.Release release -> Datasets.release(draft, release.dataset());
             case Command.Start start -> Migrations.start(draft, start, findings);
@@ -110,6 +111,8 @@ final class Commands {
     private static Label label(Command command) {
         return switch (command) {
             case Command.DefineStore define ->
+                new Label("define_store", define.store().name());
+            case Command.DefineSearchStore define ->
                 new Label("define_store", define.store().name());
             case Command.Adopt adopt -> new Label("adopt", adopt.dataset().name());
             case Command.Release release -> new Label("release", release.dataset());

@@ -78,7 +78,8 @@ final class Draft {
     Decision finish(Outcome outcome) {
         if (!state.datasets().equals(before.datasets())
                 || !state.agents().equals(before.agents())
-                || !state.services().equals(before.services())) {
+                || !state.services().equals(before.services())
+                || !state.search().equals(before.search())) {
             boolean orders = !Views.orders(state).equals(Views.orders(before));
             boolean routing = !Views.routing(state).equals(Views.routing(before));
             if (orders || routing) {

@@ -6,6 +6,7 @@ import dev.switchback.core.state.Event;
 import dev.switchback.core.state.Migration;
 import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.ProblemException;
+import dev.switchback.protocol.search.SearchStoreSpec;
 import dev.switchback.protocol.spec.StoreSpec;
 import java.util.Set;
 
@@ -16,6 +17,9 @@ final class Stores {
     /** A store that is in use keeps its shards, unless nothing will ever be read from them again. */
     static Outcome define(Draft draft, StoreSpec store) {
         Checks.store(store);
+        if (draft.state().search().stores().containsKey(store.name())) {
+            throw otherKind(store.name(), "an OpenSearch cluster");
+        }
         if (store.equals(draft.state().stores().get(store.name()))) {
             return Commands.alreadySo("store " + store.name() + " is already defined", Epoch.NONE);
         }
@@ -40,6 +44,20 @@ final class Stores {
         draft.emit(new Event.StoreDefined(store));
         return Commands.changed(
                 "store " + store.name() + " has " + store.shards().size() + " shards", Epoch.NONE);
+    }
+
+    static Outcome define(Draft draft, SearchStoreSpec store) {
+        Checks.store(store);
+        if (draft.state().stores().containsKey(store.name())) {
+            throw otherKind(store.name(), "a PostgreSQL store");
+        }
+        if (store.equals(draft.state().search().stores().get(store.name()))) {
+            return Commands.alreadySo("store " + store.name() + " is already defined", Epoch.NONE);
+        }
+        draft.emit(new Event.SearchStoreDefined(store));
+        return Commands.changed(
+                "store " + store.name() + " is the OpenSearch cluster at " + String.join(", ", store.urls()),
+                Epoch.NONE);
     }
 
     static void refuseSharedShards(StoreSpec old, StoreSpec target) {
@@ -72,6 +90,11 @@ final class Stores {
         }
         refuseSharedShards(dataset.store(), store);
         draft.emit(new Event.MigrationSet(migration.withStore(store)));
+    }
+
+    private static ProblemException otherKind(String name, String kind) {
+        return ProblemException.refused(
+                "store_differs", "store " + name + " is " + kind, "give this store another name");
     }
 
     private static ProblemException inUse(StoreSpec store, String use, String next) {

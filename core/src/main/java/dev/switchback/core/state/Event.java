@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.operator.History;
 import dev.switchback.protocol.orders.DatasetOrders;
+import dev.switchback.protocol.search.SearchStoreSpec;
 import dev.switchback.protocol.spec.Layout;
 import dev.switchback.protocol.spec.ServiceSpec;
 import dev.switchback.protocol.spec.Slicing;
@@ -50,6 +51,16 @@ public sealed interface Event {
     record ServiceDefined(ServiceSpec service) implements Event {}
 
     record ServiceRemoved(String service) implements Event {}
+
+    record SearchStoreDefined(SearchStoreSpec store) implements Event {}
+
+    record IndexSet(Index index) implements Event {}
+
+    record IndexSeen(String index, Map<Integer, IndexSighting> sightings) implements Event {}
+
+    record IndexMigrationEnded(EndedIndexMigration migration) implements Event {}
+
+    record IndexReleased(String index) implements Event {}
 
     record RoutersSet(Map<String, RollEntry> routers) implements Event {}
 

@@ -7,6 +7,7 @@ import dev.switchback.protocol.orders.MoveOrders;
 import dev.switchback.protocol.orders.Throttle;
 import dev.switchback.protocol.spec.Plan;
 import dev.switchback.protocol.spec.StoreSpec;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
@@ -25,7 +26,7 @@ public record Migration(
         MigrationOrders orders,
         @Nullable Handoff handoff,
         @Nullable Approval approval,
-        @Nullable Detach detach) {
+        @Nullable Detach detach) implements Reversible {
     /**
      * A cutover or a rollback.
      *
@@ -63,6 +64,7 @@ public record Migration(
         }
     }
 
+    @Override
     public String name() {
         return plan().migration();
     }
@@ -71,6 +73,27 @@ public record Migration(
         return orders.plan();
     }
 
+    @Override
+    public Duration reversibleFor() {
+        return plan().reversibleFor();
+    }
+
+    @Override
+    public long verifyRound() {
+        return orders.verifyRound();
+    }
+
+    @Override
+    public boolean paused() {
+        return orders.paused();
+    }
+
+    @Override
+    public Throttle throttle() {
+        return orders.throttle();
+    }
+
+    @Override
     public LayoutId layoutId() {
         return orders.layout().id();
     }
@@ -84,27 +107,6 @@ public record Migration(
     public boolean removing() {
         return orders.stage() == MigrationOrders.Stage.DISCARDING
                 || (detach != null && detach.then() != Detach.Then.STAY);
-    }
-
-    /** The approval that contract needs now. */
-    public Approval approvalNeeded() {
-        return new Approval(layoutId(), handoff == null ? Epoch.NONE : handoff.epoch(), orders.verifyRound());
-    }
-
-    public boolean approved() {
-        return approvalNeeded().equals(approval);
-    }
-
-    /** When the window ends, once a cutover has been reported. */
-    public @Nullable Instant windowEnd() {
-        return handoff != null && handoff.cutover() && handoff.reportedAt() != null
-                ? handoff.reportedAt().plus(plan().reversibleFor())
-                : null;
-    }
-
-    /** Whether the current verify round was asked for after the last cutover had been reported. */
-    public boolean roundFollowsCutover() {
-        return handoff != null && windowEnd() != null && orders.verifyRound() > handoff.roundBefore();
     }
 
     public Migration withHandoff(Handoff next) {

@@ -26,6 +26,7 @@ final class Replay {
     private AuditLog audit;
     private List<Receipt> receipts;
     private Map<String, ServiceSpec> services;
+    private Search search;
 
     Replay(State state) {
         revisions = state.revisions();
@@ -39,6 +40,7 @@ final class Replay {
         audit = state.audit();
         receipts = state.receipts();
         services = state.services();
+        search = state.search();
     }
 
     State apply(Event event) {
@@ -63,7 +65,7 @@ final class Replay {
             case Event.MigrationSet set -> {
                 Dataset dataset = dataset(set.migration().plan().dataset());
                 put(dataset.withLayouts(dataset.layout(), set.migration()));
-                ended = without(ended, set.migration().name());
+                forgetEnded(set.migration().name());
             }
             case Event.MigrationEnded end -> {
                 put(dataset(end.migration().plan().dataset()).withLayouts(end.remaining(), null));
@@ -80,6 +82,21 @@ final class Replay {
             case Event.ServiceDefined defined ->
                 services = with(services, Map.of(defined.service().name(), defined.service()));
             case Event.ServiceRemoved removed -> services = without(services, removed.service());
+            case Event.SearchStoreDefined defined ->
+                search = search.withStores(
+                        with(search.stores(), Map.of(defined.store().name(), defined.store())));
+            case Event.IndexSet set -> {
+                put(set.index());
+                if (set.index().migration() != null) {
+                    forgetEnded(set.index().migration().name());
+                }
+            }
+            case Event.IndexSeen seen -> put(search.index(seen.index()).withSightings(seen.sightings()));
+            case Event.IndexMigrationEnded end ->
+                search = search.withEnded(
+                        with(search.ended(), Map.of(end.migration().plan().migration(), end.migration())));
+            case Event.IndexReleased released ->
+                search = search.withIndexes(without(search.indexes(), released.index()));
             case Event.RoutersSet set -> routers = with(routers, set.routers());
             case Event.RouterRemoved removed -> routers = without(routers, removed.router());
             case Event.AgentSet set -> agents = with(agents, Map.of(set.agent().name(), set.agent()));
@@ -87,7 +104,18 @@ final class Replay {
             case Event.Answered answered -> receipts = append(receipts, answered.receipt(), RECEIPTS_KEPT);
         }
         return new State(
-                revisions, at, stores, datasets, releasedEpochs, ended, routers, agents, audit, receipts, services);
+                revisions,
+                at,
+                stores,
+                datasets,
+                releasedEpochs,
+                ended,
+                routers,
+                agents,
+                audit,
+                receipts,
+                services,
+                search);
     }
 
     /** The list with one more item, less its oldest if it is full. */
@@ -103,6 +131,15 @@ final class Replay {
 
     private void put(Dataset dataset) {
         datasets = with(datasets, Map.of(dataset.name(), dataset));
+    }
+
+    private void put(Index index) {
+        search = search.withIndexes(with(search.indexes(), Map.of(index.name(), index)));
+    }
+
+    private void forgetEnded(String migration) {
+        ended = without(ended, migration);
+        search = search.withEnded(without(search.ended(), migration));
     }
 
     private static <T> Map<String, T> with(Map<String, T> map, Map<String, T> entries) {

@@ -27,11 +27,13 @@ public record State(
         Map<String, Agent> agents,
         AuditLog audit,
         List<Receipt> receipts,
-        Map<String, ServiceSpec> services) {
+        Map<String, ServiceSpec> services,
+        Search search) {
 
-    /** Format 1 has no services. */
+    /** Format 1 has no services, and format 2 no search. */
     public State {
         services = Objects.requireNonNullElse(services, Map.of());
+        search = Objects.requireNonNullElse(search, Search.EMPTY);
     }
 
     public static final State EMPTY = new State(
@@ -45,7 +47,8 @@ public record State(
             Map.of(),
             AuditLog.EMPTY,
             List.of(),
-            Map.of());
+            Map.of(),
+            Search.EMPTY);
 
     /**
      * Counts of changes.

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.switchback.protocol.orders.MigrationOrders;
 import dev.switchback.protocol.orders.Throttle;
+import dev.switchback.protocol.search.SearchStoreSpec;
 import dev.switchback.protocol.spec.DatasetSpec;
 import dev.switchback.protocol.spec.Plan;
 import dev.switchback.protocol.spec.ServiceSpec;
@@ -14,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 @JsonTypeInfo(use = JsonTypeInfo.Id.NAME, property = "verb")
 @JsonSubTypes({
     @JsonSubTypes.Type(value = Command.DefineStore.class, name = "define_store"),
+    @JsonSubTypes.Type(value = Command.DefineSearchStore.class, name = "define_search_store"),
     @JsonSubTypes.Type(value = Command.Adopt.class, name = "adopt"),
     @JsonSubTypes.Type(value = Command.Release.class, name = "release"),
     @JsonSubTypes.Type(value = Command.Start.class, name = "start"),
@@ -33,6 +35,9 @@ import org.jspecify.annotations.Nullable;
 })
 public sealed interface Command {
     record DefineStore(StoreSpec store) implements Command {}
+
+    /** A cluster's URLs may be replaced while indexes use it, because its nodes come and go. */
+    record DefineSearchStore(SearchStoreSpec store) implements Command {}
 
     /** {@code store} is present where the dataset file defines its store. */
     record Adopt(DatasetSpec dataset, @Nullable StoreSpec store) implements Command {}
