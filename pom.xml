@@ -17,6 +17,7 @@
     <module>client</module>
     <module>stores/api</module>
     <module>stores/postgres</module>
+    <module>stores/opensearch</module>
     <module>agent</module>
     <module>fleet</module>
     <module>cli</module>
@@ -143,10 +144,20 @@
         <plugin>
           <artifactId>maven-surefire-plugin</artifactId>
           <version>3.6.1</version>
+          <configuration>
+            <environmentVariables>
+              <SWITCHBACK_SEARCH_HEAP>512m</SWITCHBACK_SEARCH_HEAP>
+            </environmentVariables>
+          </configuration>
         </plugin>
         <plugin>
           <artifactId>maven-failsafe-plugin</artifactId>
           <version>3.6.1</version>
+          <configuration>
+            <environmentVariables>
+              <SWITCHBACK_SEARCH_HEAP>512m</SWITCHBACK_SEARCH_HEAP>
+            </environmentVariables>
+          </configuration>
         </plugin>
         <plugin>
           <artifactId>maven-dependency-plugin</artifactId>

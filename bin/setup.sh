@@ -70,7 +70,9 @@ find_java() {
 install_java() { install_debian "openjdk-$JAVA_MAJOR-jdk-headless" || install_conda jdk "openjdk=$JAVA_MAJOR"; }
 need_java() { provide java "JDK $JAVA_MAJOR was not found; install it, and point JAVA_HOME at it"; }
 
-find_maven() { MAVEN=$(PATH=$PATH:$CACHE/maven/bin command -v mvn); }
+# On the PATH, because the fleet fetches OpenSearch with it.
+export PATH=$PATH:$CACHE/maven/bin
+find_maven() { MAVEN=$(command -v mvn); }
 install_maven() { install_debian maven || install_conda maven maven; }
 need_maven() { provide maven "Maven was not found; install it, and put mvn on the PATH"; }
 

@@ -27,6 +27,11 @@
     </dependency>
     <dependency>
       <groupId>dev.switchback</groupId>
+      <artifactId>switchback-stores-opensearch</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>dev.switchback</groupId>
       <artifactId>switchback-stores-postgres</artifactId>
       <version>${project.version}</version>
     </dependency>

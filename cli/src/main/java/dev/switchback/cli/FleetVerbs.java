@@ -55,6 +55,11 @@ final class FleetVerbs {
         @Option(names = "--store", paramLabel = "NAME=SHARDS", description = "A further store. May be repeated.")
         private @Nullable Map<String, Integer> stores;
 
+        @Option(
+                names = "--search",
+                description = "An OpenSearch server too, as the store 'search'. It is fetched if need be.")
+        private boolean search;
+
         @Override
         ExitCode run() {
             Optional<FleetSpec> existing = Fleet.spec(dir());
@@ -65,6 +70,7 @@ final class FleetVerbs {
             if (dryRun && fits) {
                 String message = "would start " + (existing.isPresent() ? "whatever is down of the" : "a new")
                         + " fleet in " + dir() + ", with " + Figures.counted(spec.shards(), "shard") + ", "
+                        + (spec.search() ? "a search server, " : "")
                         + Figures.counted(spec.routers(), "router") + " and " + spec.agents() + " agents";
                 output().result(
                                 () -> "dry run, nothing changed: " + message,
@@ -85,7 +91,8 @@ final class FleetVerbs {
                         Objects.requireNonNullElse(shards, otherwise.shards()),
                         Objects.requireNonNullElse(routers, otherwise.routers()),
                         Objects.requireNonNullElse(agents, otherwise.agents()),
-                        Objects.requireNonNullElse(stores, otherwise.extraStores()));
+                        Objects.requireNonNullElse(stores, otherwise.extraStores()),
+                        search || otherwise.search());
             } catch (ProblemException impossible) {
                 throw misuse(impossible.problem().detail());
             }
@@ -94,6 +101,9 @@ final class FleetVerbs {
         private String describe(FleetInfo fleet) {
             Table table = new Table("NODE", "ADDRESS");
             fleet.stores().forEach((store, urls) -> rows(table, store, urls));
+            if (fleet.search() != null) {
+                table.row("search", fleet.search());
+            }
             rows(table, "controller", fleet.controllers());
             rows(table, "agent", fleet.agents());
             rows(table, "router", fleet.routers());

@@ -97,6 +97,7 @@ public final class Fleet {
     private static FleetInfo describe(Folder folder, FleetFile fleet) {
         return new FleetInfo(
                 fleet.storeUrls(FleetFile.OWNER + ":" + fleet.ownerPassword()),
+                fleet.httpUrls(Role.OPENSEARCH).stream().findFirst().orElse(null),
                 fleet.httpUrls(Role.ROUTER),
                 fleet.httpUrls(Role.CONTROLLER),
                 fleet.httpUrls(Role.AGENT),

@@ -2,15 +2,18 @@ package dev.switchback.fleet;
 
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * How to reach a fleet.
  *
  * @param stores for each store, its shards' libpq URLs, with the password of the role that owns the database
+ * @param search the URL of the OpenSearch server, if the fleet has one
  * @param processes those that are running or paused
  */
 public record FleetInfo(
         Map<String, List<String>> stores,
+        @Nullable String search,
         List<String> routers,
         List<String> controllers,
         List<String> agents,

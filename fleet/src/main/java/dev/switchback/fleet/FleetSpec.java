@@ -14,8 +14,10 @@ import java.util.regex.Pattern;
  * @param shards the number of PostgreSQL servers in the store {@code main}
  * @param agents raised to two if lower, so that one can always take over from another
  * @param extraStores the number of shards in each further store
+ * @param search there is an OpenSearch server too, as the store {@code search}
  */
-public record FleetSpec(int shards, int routers, int agents, Map<String, Integer> extraStores) {
+public record FleetSpec(int shards, int routers, int agents, Map<String, Integer> extraStores, boolean search) {
+    static final String SEARCH_STORE = "search";
     private static final String MAIN_STORE = "main";
     private static final int MAX_OF_A_KIND = 1024;
     private static final Pattern STORE_NAME = Pattern.compile("[a-z][a-z0-9_-]{0,39}");
@@ -28,7 +30,7 @@ public record FleetSpec(int shards, int routers, int agents, Map<String, Integer
         agents = Math.max(2, agents);
         extraStores = Collections.unmodifiableMap(new TreeMap<>(extraStores));
         extraStores.forEach((name, count) -> {
-            if (TAKEN_NAMES.contains(name)) {
+            if (TAKEN_NAMES.contains(name) || (search && name.equals(SEARCH_STORE))) {
                 throw invalid("a further store cannot be named " + name + ", because the fleet uses that name");
             }
             if (!STORE_NAME.matcher(name).matches()) {
@@ -39,6 +41,14 @@ public record FleetSpec(int shards, int routers, int agents, Map<String, Integer
         });
     }
 
+    public FleetSpec(int shards, int routers, int agents, Map<String, Integer> extraStores) {
+        this(shards, routers, agents, extraStores, false);
+    }
+
+    public FleetSpec withSearch() {
+        return new FleetSpec(shards, routers, agents, extraStores, true);
+    }
+
     /** Every store's number of shards, {@code main} first. */
     Map<String, Integer> shardsByStore() {
         Map<String, Integer> stores = new LinkedHashMap<>(Map.of(MAIN_STORE, shards));
@@ -47,7 +57,8 @@ public record FleetSpec(int shards, int routers, int agents, Map<String, Integer
     }
 
     String describe() {
-        return "shards " + shardsByStore() + ", " + routers + " routers and " + agents + " agents";
+        return "shards " + shardsByStore() + ", " + (search ? "a search server, " : "") + routers + " routers and "
+                + agents + " agents";
     }
 
     private static void requireCount(String what, int count) {

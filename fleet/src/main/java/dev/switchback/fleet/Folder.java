@@ -11,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.Map;
@@ -61,6 +62,18 @@ record Folder(Path root) {
             channel.close();
             throw failed;
         }
+    }
+
+    /** The folder itself, or the nearest above it, that every user can enter. */
+    static Path nearestOpenToAll(Path realPath) throws IOException {
+        Path open = Path.of("/");
+        for (Path part : realPath) {
+            if (!Files.getPosixFilePermissions(open.resolve(part)).contains(PosixFilePermission.OTHERS_EXECUTE)) {
+                break;
+            }
+            open = open.resolve(part);
+        }
+        return open;
     }
 
     boolean hasFleet() {

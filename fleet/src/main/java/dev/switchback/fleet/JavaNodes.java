@@ -2,11 +2,7 @@ package dev.switchback.fleet;
 
 import dev.switchback.fleet.Member.Role;
 import java.io.File;
-import java.io.IOException;
 import java.lang.management.ManagementFactory;
-import java.net.HttpURLConnection;
-import java.net.Proxy;
-import java.net.URI;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -15,9 +11,9 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Knows how to run a controller, an agent or a router, with this process's own Java and class path. */
-final class JavaNodes {
+final class JavaNodes implements Launcher {
     private static final String MAIN_CLASS = "dev.switchback.cli.Main";
-    private static final int PROBE_TIMEOUT_MILLIS = 2000;
+    private static final List<String> AGENTS_FILES = List.of("SWITCHBACK_SEARCH_PASSFILE", "SWITCHBACK_SEARCH_CA");
 
     private final Folder folder;
     private final FleetFile fleet;
@@ -27,7 +23,8 @@ final class JavaNodes {
         this.fleet = fleet;
     }
 
-    ProcessBuilder command(Member node) {
+    @Override
+    public ProcessBuilder command(Member node) {
         List<String> words = new ArrayList<>();
         words.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
         words.addAll(javaOptions(node.role()));
@@ -45,25 +42,21 @@ final class JavaNodes {
         // The caller's variables may name another cluster, or another database's password.
         command.environment().keySet().removeIf(name -> name.startsWith("SWITCHBACK_") || name.startsWith("PG"));
         command.environment().put("PGPASSFILE", folder.pgpass().toString());
+        for (String variable : AGENTS_FILES) {
+            String file = System.getenv().getOrDefault(variable, "");
+            if (!file.isEmpty()) {
+                command.environment()
+                        .put(variable, Path.of(file).toAbsolutePath().toString());
+            }
+        }
         // Otherwise glibc gives each thread an arena, and hundreds of nodes each keep tens of megabytes in them.
         command.environment().put("MALLOC_ARENA_MAX", "2");
         return command;
     }
 
-    boolean isReady(Member node) {
-        try {
-            HttpURLConnection probe = (HttpURLConnection)
-                    URI.create(node.httpUrl() + "/readyz").toURL().openConnection(Proxy.NO_PROXY);
-            probe.setConnectTimeout(PROBE_TIMEOUT_MILLIS);
-            probe.setReadTimeout(PROBE_TIMEOUT_MILLIS);
-            try {
-                return probe.getResponseCode() == 200;
-            } finally {
-                probe.disconnect();
-            }
-        } catch (IOException notYet) {
-            return false;
-        }
+    @Override
+    public boolean isReady(Member node) {
+        return Launcher.answers(node.httpUrl() + "/readyz");
     }
 
     private static List<String> javaOptions(Role role) {

@@ -6,7 +6,7 @@ import java.util.Locale;
 /**
  * A process that the fleet should have.
  *
- * @param ports the one for clients, and for a controller also the one for Raft
+ * @param ports the one for clients, and for a controller or the search server also the one for its peers
  */
 record Member(String name, Role role, List<Integer> ports) {
     static final String HOST = "127.0.0.1";
@@ -14,6 +14,7 @@ record Member(String name, Role role, List<Integer> ports) {
     enum Role {
         CONTROLLER,
         POSTGRES,
+        OPENSEARCH,
         AGENT,
         ROUTER;
 

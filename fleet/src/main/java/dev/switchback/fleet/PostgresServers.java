@@ -1,7 +1,6 @@
 package dev.switchback.fleet;
 
 import com.sun.management.OperatingSystemMXBean;
-import com.sun.security.auth.module.UnixSystem;
 import dev.switchback.fleet.Member.Role;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
@@ -15,8 +14,7 @@ import java.util.List;
 import java.util.Optional;
 
 /** Makes the shards' data folders, and knows how to run a server on one. */
-final class PostgresServers {
-    private static final boolean ROOT = new UnixSystem().getUid() == 0;
+final class PostgresServers implements Launcher {
     private static final long MEGABYTE = 1 << 20;
 
     private final Folder folder;
@@ -53,14 +51,16 @@ final class PostgresServers {
         Files.delete(staging);
     }
 
-    ProcessBuilder command(Member shard) throws IOException {
+    @Override
+    public ProcessBuilder command(Member shard) throws IOException {
         Path data = folder.data(shard.name());
         releaseLockFile(shard);
         return new ProcessBuilder(
                 on(data, "postgres", "-p", Integer.toString(shard.port()), "-c", "cluster_name=" + shard.name()));
     }
 
-    boolean isReady(Member shard) {
+    @Override
+    public boolean isReady(Member shard) {
         String url = "jdbc:postgresql://" + Member.HOST + ":" + shard.port() + "/" + FleetFile.DATABASE
                 + "?sslmode=disable&connectTimeout=5&socketTimeout=5";
         try (var _ = DriverManager.getConnection(url, FleetFile.OWNER, fleet.ownerPassword())) {
@@ -85,7 +85,7 @@ final class PostgresServers {
     }
 
     private void initialise(Path data) throws IOException, InterruptedException {
-        if (ROOT) {
+        if (Programs.ROOT) {
             String user = Programs.run("sh", "-c", "id -un postgres 2>/dev/null || echo nobody");
             Programs.run("chown", user + ":", data.toString());
         }
@@ -165,16 +165,12 @@ final class PostgresServers {
      */
     private List<String> on(Path data, String program, String... arguments) throws IOException {
         List<String> words = new ArrayList<>();
-        if (ROOT) {
+        if (Programs.ROOT) {
             words.addAll(List.of("sh", "-c", "exec \"$@\" 9<\"$0\"", data.toString()));
-            words.addAll(List.of(
-                    "setpriv",
-                    "--reuid=" + Files.getAttribute(data, "unix:uid"),
-                    "--regid=" + Files.getAttribute(data, "unix:gid"),
-                    "--clear-groups"));
+            words.addAll(Programs.asOwnerOf(data));
         }
         // Through the environment, because "--single" must be the first argument.
-        words.addAll(List.of("env", "PGDATA=" + (ROOT ? "/proc/self/fd/9" : data), install.program(program)));
+        words.addAll(List.of("env", "PGDATA=" + (Programs.ROOT ? "/proc/self/fd/9" : data), install.program(program)));
         words.addAll(List.of(arguments));
         return words;
     }

@@ -1,16 +1,30 @@
 package dev.switchback.fleet;
 
+import com.sun.security.auth.module.UnixSystem;
 import dev.switchback.protocol.ProblemException;
 import java.io.File;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Collectors;
 
 /** Runs short programs to their end. */
 final class Programs {
+    static final boolean ROOT = new UnixSystem().getUid() == 0;
+
     private Programs() {}
+
+    /** The words with which root runs a program as a folder's owner. */
+    static List<String> asOwnerOf(Path folder) throws IOException {
+        return List.of(
+                "setpriv",
+                "--reuid=" + Files.getAttribute(folder, "unix:uid"),
+                "--regid=" + Files.getAttribute(folder, "unix:gid"),
+                "--clear-groups");
+    }
 
     /** Returns the output, which is also the explanation if the program fails. */
     static String run(List<String> command, String input) throws IOException, InterruptedException {

@@ -29,7 +29,11 @@ final class Shutdown {
         stop(Role.AGENT, "TERM");
         // INT is PostgreSQL's fast shutdown; after TERM it would wait for its clients to leave.
         Parallel.forEach(
-                List.of(Role.CONTROLLER, Role.POSTGRES), role -> stop(role, role == Role.POSTGRES ? "INT" : "TERM"));
+                List.of(Role.CONTROLLER, Role.POSTGRES, Role.OPENSEARCH),
+                role -> stop(role, role == Role.POSTGRES ? "INT" : "TERM"));
+        for (Member server : fleet.withRole(Role.OPENSEARCH)) {
+            new SearchFolder(folder, server).takeBack();
+        }
     }
 
     private void stop(Role role, String signal) throws IOException, InterruptedException {

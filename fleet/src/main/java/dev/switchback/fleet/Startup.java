@@ -30,6 +30,7 @@ final class Startup {
     private final FleetFile fleet;
     private final PostgresServers postgres;
     private final JavaNodes nodes;
+    private final OpenSearchServer search;
     private final Map<String, AtomicInteger> launches = new ConcurrentHashMap<>();
     // Hundreds of JVMs that start together would starve the controllers that they are waiting for.
     private final Semaphore routerTurns =
@@ -40,9 +41,14 @@ final class Startup {
         this.fleet = fleet;
         this.postgres = new PostgresServers(folder, fleet, install);
         this.nodes = new JavaNodes(folder, fleet);
+        this.search = new OpenSearchServer(folder);
     }
 
     void run() throws IOException, InterruptedException {
+        if (fleet.spec().search()) {
+            // A slow download must not count against the server's time to start.
+            OpenSearchInstall.provide();
+        }
         Parallel.forEach(List.of(Role.values()), role -> {
             if (role == Role.POSTGRES) {
                 postgres.createMissing();
@@ -64,19 +70,25 @@ final class Startup {
     }
 
     private void bringUp(Member member) throws IOException, InterruptedException {
-        boolean isPostgres = member.role() == Role.POSTGRES;
         long deadline = System.nanoTime() + PATIENCE.toNanos();
         while (System.nanoTime() - deadline < 0) {
             Daemon.State state = launchIfGone(member);
             if (state == Daemon.State.PAUSED
-                    || (state != Daemon.State.GONE
-                            && (isPostgres ? postgres.isReady(member) : nodes.isReady(member)))) {
+                    || (state != Daemon.State.GONE && launcher(member).isReady(member))) {
                 return;
             }
             keepControllersUp();
             Thread.sleep(POLL);
         }
         throw failure(member, "was not ready after " + PATIENCE.toSeconds() + " s");
+    }
+
+    private Launcher launcher(Member member) {
+        return switch (member.role()) {
+            case POSTGRES -> postgres;
+            case OPENSEARCH -> search;
+            case CONTROLLER, AGENT, ROUTER -> nodes;
+        };
     }
 
     /** No node gets ready without them, and no other {@code up} can restart them while this one holds the lock. */
@@ -98,10 +110,7 @@ final class Startup {
                 }
                 Thread.sleep(launched.getAndIncrement() == 0 ? Duration.ZERO : RELAUNCH_PAUSE);
                 requireFreePorts(member);
-                Daemon.launch(
-                        folder,
-                        member.name(),
-                        member.role() == Role.POSTGRES ? postgres.command(member) : nodes.command(member));
+                Daemon.launch(folder, member.name(), launcher(member).command(member));
             }
             return state;
         }
@@ -127,14 +136,13 @@ final class Startup {
                 fleet.httpUrls(Role.CONTROLLER).stream().map(URI::create).toList(), fleet.token());
         for (Map.Entry<String, List<String>> store :
                 fleet.storeUrls(FleetFile.OWNER).entrySet()) {
-            Command define = new Command.DefineStore(new StoreSpec(store.getKey(), store.getValue()));
-            commit(
-                    controllers,
-                    new CommandRequest(UUID.randomUUID().toString(), System.getProperty("user.name"), false, define));
+            commit(controllers, new Command.DefineStore(new StoreSpec(store.getKey(), store.getValue())));
         }
     }
 
-    private void commit(ApiClient controllers, CommandRequest request) throws IOException, InterruptedException {
+    private void commit(ApiClient controllers, Command command) throws IOException, InterruptedException {
+        CommandRequest request =
+                new CommandRequest(UUID.randomUUID().toString(), System.getProperty("user.name"), false, command);
         long deadline = System.nanoTime() + PATIENCE.toNanos();
         while (true) {
             try {

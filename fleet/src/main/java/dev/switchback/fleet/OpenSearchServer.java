@@ -1,0 +1,107 @@
+package dev.switchback.fleet;
+
+import com.sun.management.OperatingSystemMXBean;
+import dev.switchback.protocol.ProblemException;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** Knows how to run the fleet's one search server. */
+final class OpenSearchServer implements Launcher {
+    private static final String HEAP_VARIABLE = "SWITCHBACK_SEARCH_HEAP";
+    private static final Pattern HEAP_SIZE = Pattern.compile("(?i)(\\d{1,6}) ?([mg])b?");
+    private static final long LEAST_HEAP_MB = 256;
+    private static final long SMALL_HEAP_MB = 512;
+    private static final long LARGEST_HEAP_MB = 8192;
+
+    // The distribution's start script runs three more JVMs to arrive at these.
+    private static final List<String> USUAL_OPTIONS = List.of(
+            "--add-modules=jdk.incubator.vector",
+            "--enable-native-access=ALL-UNNAMED",
+            "--sun-misc-unsafe-memory-access=allow",
+            "-XX:+UseCompactObjectHeaders",
+            "-Djava.awt.headless=true",
+            "-Djava.locale.providers=SPI,CLDR",
+            "-Djna.nosys=true",
+            "-Dio.netty.noUnsafe=true",
+            "-Dio.netty.noKeySetOptimization=true",
+            "-Dio.netty.recycler.maxCapacityPerThread=0",
+            "-Dio.netty.allocator.numDirectArenas=0",
+            "-Dlog4j.shutdownHookEnabled=false",
+            "-Dlog4j2.disable.jmx=true",
+            "-Dorg.apache.lucene.store.MMapDirectory.sharedArenaMaxPermits=1",
+            "-Dopensearch.distribution.type=zip",
+            "-Dopensearch.bundled_jdk=false");
+
+    private final Folder folder;
+
+    OpenSearchServer(Folder folder) {
+        this.folder = folder;
+    }
+
+    @Override
+    public ProcessBuilder command(Member server) throws IOException, InterruptedException {
+        long heapMb = heapMb();
+        OpenSearchInstall install = OpenSearchInstall.provide();
+        Path own = new SearchFolder(folder, server).open();
+        List<String> words = new ArrayList<>(Programs.ROOT ? Programs.asOwnerOf(own) : List.of());
+        words.add(install.java().toString());
+        words.addAll(USUAL_OPTIONS);
+        words.addAll(List.of("-Xms" + heapMb + "m", "-Xmx" + heapMb + "m", "-XX:+PerfDisableSharedMem"));
+        words.addAll(tuning());
+        words.addAll(List.of(
+                "-javaagent:" + install.home().resolve("agent/opensearch-agent.jar"),
+                "-Djava.io.tmpdir=" + own.resolve("tmp"),
+                "-Djna.tmpdir=" + own.resolve("tmp"),
+                "-Dopensearch.path.home=" + install.home(),
+                "-Dopensearch.path.conf=" + own.resolve("config"),
+                "-cp",
+                install.home().resolve("lib") + "/*",
+                "org.opensearch.bootstrap.OpenSearch",
+                "-Enode.name=" + server.name(),
+                "-Epath.data=" + own.resolve("data"),
+                "-Epath.logs=" + own.resolve("tmp"),
+                "-Enetwork.host=" + Member.HOST,
+                "-Ehttp.port=" + server.port(),
+                "-Etransport.port=" + server.ports().get(1)));
+        ProcessBuilder command = new ProcessBuilder(words);
+        command.environment().clear();
+        command.environment().putAll(Map.of("PATH", System.getenv("PATH"), "LC_ALL", "C.UTF-8"));
+        return command;
+    }
+
+    /** Its indexes may still be recovering, or be lost for good; neither keeps the fleet from starting. */
+    @Override
+    public boolean isReady(Member server) {
+        return Launcher.answers(server.httpUrl() + "/_cat/indices?h=index");
+    }
+
+    private static List<String> tuning() {
+        return List.of("-XX:+UseG1GC", "-XX:MaxGCPauseMillis=10");
+    }
+
+    private static long heapMb() {
+        String chosen = System.getenv().getOrDefault(HEAP_VARIABLE, "").strip();
+        if (chosen.isEmpty()) {
+            long memory = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class)
+                    .getTotalMemorySize();
+            return Math.clamp((memory >> 20) / 16, SMALL_HEAP_MB, LARGEST_HEAP_MB);
+        }
+        Matcher size = HEAP_SIZE.matcher(chosen);
+        long heapMb =
+                size.matches() ? Long.parseLong(size.group(1)) << (size.group(2).equalsIgnoreCase("g") ? 10 : 0) : 0;
+        if (heapMb < LEAST_HEAP_MB) {
+            throw new ProblemException(
+                    400,
+                    "bad_fleet",
+                    HEAP_VARIABLE + " must be a size of at least " + LEAST_HEAP_MB + "m, such as 512m or 4g, not '"
+                            + chosen + "'");
+        }
+        return heapMb;
+    }
+}

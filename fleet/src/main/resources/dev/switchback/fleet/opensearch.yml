@@ -1,0 +1,8 @@
+# Switchback's local fleet: one server on this machine. Its paths and ports are on the command line.
+cluster.name: switchback
+discovery.type: single-node
+
+# The defaults are shares of the disk, and would stop writes on a large disk that has many gigabytes left.
+cluster.routing.allocation.disk.watermark.low: 200mb
+cluster.routing.allocation.disk.watermark.high: 150mb
+cluster.routing.allocation.disk.watermark.flood_stage: 100mb

@@ -1,0 +1,129 @@
+package dev.switchback.stores.opensearch;
+
+import dev.switchback.protocol.Blocker;
+import dev.switchback.protocol.Problem;
+import dev.switchback.protocol.ProblemException;
+import dev.switchback.protocol.search.IndexPlan;
+import java.util.List;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/** An index that a team already has, as a plan's {@code existing} names it. */
+final class Adoption {
+    // The team goes on writing until the attach, with versions that count up or that follow a clock.
+    private static final long LEAST_MARGIN = 1L << 32;
+    private static final int MARGIN_SHARE = 1024;
+    private static final long HIGHEST_ADOPTABLE = 1L << 62;
+
+    private final Cluster cluster;
+    private final IndexPlan plan;
+    private final String name;
+    private final JsonNode index;
+
+    Adoption(Cluster cluster, Indexes indexes, IndexPlan plan, String existing) {
+        this.cluster = cluster;
+        this.plan = plan;
+        JsonNode found = existing.startsWith("_") ? Reply.JSON.createObjectNode() : indexes.describe(existing);
+        List<String> names = List.copyOf(found.propertyNames());
+        if (names.isEmpty()) {
+            throw ProblemException.refused(
+                    "no_such_index",
+                    "the store " + plan.store() + " has no index or alias " + existing,
+                    "correct 'existing'");
+        }
+        if (names.size() > 1) {
+            throw new ProblemException(Problem.refused(List.of(severalIndexes(existing, names))));
+        }
+        this.name = names.getFirst();
+        this.index = found.path(name);
+    }
+
+    static Blocker severalIndexes(String alias, List<String> names) {
+        return Blocker.of(
+                "alias_of_several",
+                alias + " stands for " + String.join(", ", names) + ", and a layout is one index",
+                "build a new index under another alias, or leave " + alias + " on one index");
+    }
+
+    String name() {
+        return name;
+    }
+
+    JsonNode index() {
+        return index;
+    }
+
+    void check(List<Blocker> blockers, List<String> notes) {
+        blockers.addAll(Requirements.unmetBy(index, name));
+        if (index.has("data_stream")) {
+            blockers.add(Blocker.of(
+                    "append_only",
+                    name + " is part of a data stream, whose documents cannot change",
+                    "build a new index"));
+        }
+        index.path("aliases").forEachEntry((alias, definition) -> checkAlias(alias, definition, blockers, notes));
+        if (blockers.isEmpty() && hasRoutedDocuments()) {
+            blockers.add(Blocker.of(
+                    "routing_required",
+                    "documents of " + name + " have a routing of their own, and ours are written by id alone",
+                    "build a new index"));
+        }
+        notes.add("stop other writers of " + name + " before the start: what they write is a difference, and "
+                + plan.alias() + " will refuse writes");
+    }
+
+    private void checkAlias(String alias, JsonNode definition, List<Blocker> blockers, List<String> notes) {
+        if (Indexes.isOwnAlias(alias)) {
+            blockers.add(Blocker.of(
+                    "index_in_use",
+                    name + " has the alias " + alias + ", so Switchback already keeps it",
+                    "release that index first, or remove the alias if nothing uses it"));
+        } else if (definition.has("index_routing") || definition.has("search_routing")) {
+            blockers.add(Blocker.of(
+                    "routing_required",
+                    "the alias " + alias + " has a routing, and documents are written by id alone",
+                    "take the routing off the alias, or build a new index"));
+        } else if (!alias.equals(plan.alias())) {
+            notes.add("the alias " + alias + " will stay on " + name + " after a rebuild; only " + plan.alias()
+                    + " follows a switch");
+        }
+        if (!Tombstones.usersPart(definition.path("filter")).isMissingNode()) {
+            notes.add("the alias " + alias
+                    + " keeps its filter, but searches through a router, verification and repair cover all of " + name);
+        }
+    }
+
+    private boolean hasRoutedDocuments() {
+        OpenSearchStore.refresh(cluster, name);
+        ObjectNode search = Reply.JSON.createObjectNode();
+        search.putObject("query").putObject("exists").put("field", "_routing");
+        JsonNode counted =
+                cluster.send(Call.post(Call.path(name, "/_count"), search)).json();
+        Fault.requireEveryShard(counted.path("_shards"), false);
+        return counted.path("count").asLong() > 0;
+    }
+
+    long versionBase() {
+        long highest = highestVersion();
+        if (highest > HIGHEST_ADOPTABLE) {
+            throw ProblemException.refused(
+                    "versions_too_high",
+                    "a document of " + name + " has the version " + highest + ", which leaves no room for ours",
+                    "build a new index");
+        }
+        return highest + Math.max(LEAST_MARGIN, highest / MARGIN_SHARE);
+    }
+
+    /** OpenSearch can neither sort nor aggregate by version. */
+    private long highestVersion() {
+        long highest = 0;
+        try (Scroll scroll = new Scroll(cluster, name, 0, 1, true)) {
+            for (JsonNode hits = scroll.nextHits(); !hits.isEmpty(); hits = scroll.nextHits()) {
+                for (JsonNode hit : hits) {
+                    highest = Math.max(highest, hit.path("_version").asLong());
+                }
+            }
+        }
+        return highest;
+    }
+}

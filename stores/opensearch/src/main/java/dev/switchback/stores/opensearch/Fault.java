@@ -1,0 +1,127 @@
+package dev.switchback.stores.opensearch;
+
+import dev.switchback.stores.api.SearchStore;
+import dev.switchback.stores.api.StoreException;
+import dev.switchback.stores.api.StoreException.Kind;
+import java.util.Optional;
+import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import tools.jackson.databind.JsonNode;
+
+/** OpenSearch's account of a failed request, or of one failed item. Its own words may quote a document or a query. */
+record Fault(int status, JsonNode error) {
+    private static final Pattern HELD_VERSION =
+            Pattern.compile(".*current version \\[(\\d+)] is higher", Pattern.DOTALL);
+    private static final Set<String> REJECTIONS = Set.of(
+            "mapper_parsing_exception",
+            "strict_dynamic_mapping_exception",
+            "mapper_exception",
+            "illegal_argument_exception",
+            "json_parse_exception",
+            "not_x_content_exception");
+
+    /** The parts of a rejection that name fields and limits, and no value. */
+    private static final Pattern SAFE_WORDS = Pattern.compile(String.join(
+            "|",
+            "^failed to parse field \\[[^]]*] of type \\[\\w+]",
+            "^mapping set to strict, dynamic introduction of \\[[^]]*] within \\[[^]]*] is not allowed",
+            "^object mapping for \\[[^]]*] tried to parse field \\[[^]]*] as object",
+            "^Field \\[\\w+] is a metadata field",
+            "^Limit of [a-z ]+ \\[\\d+]( in index \\[[^]]*])? has been exceeded",
+            "^mapper \\[[^]]*] cannot be changed from type \\[\\w+] to \\[\\w+]",
+            "^The number of nested documents has exceeded the allowed limit of \\[\\d+]",
+            "^Document contains at least one immense term in field=\"[^\"]*\"",
+            "^startOffset must be non-negative"));
+
+    String type() {
+        return error.path("type").asString("");
+    }
+
+    /** Only for a request that held no document. */
+    String reason() {
+        JsonNode cause = error.path("caused_by").path("reason");
+        String reason = error.path("reason").asString("HTTP " + status);
+        return cause.isString() && !reason.contains(cause.asString()) ? reason + ": " + cause.asString() : reason;
+    }
+
+    boolean isMissingIndex() {
+        return type().equals("index_not_found_exception");
+    }
+
+    boolean isPassing() {
+        return !isBlock()
+                && (status == 429 || status == 503 || type().equals("process_cluster_event_timeout_exception"));
+    }
+
+    private boolean isBlock() {
+        return type().equals("cluster_block_exception") && status != 503;
+    }
+
+    /** Why one document did not land, if it is that document's own fault. */
+    Optional<SearchStore.Refusal> refusal() {
+        String reason = error.path("reason").asString("");
+        Matcher held = HELD_VERSION.matcher(reason);
+        if (status == 409 && held.lookingAt()) {
+            return Optional.of(new SearchStore.Refusal.Conflict(Long.parseLong(held.group(1))));
+        }
+        if (status != 400 || !REJECTIONS.contains(type()) || reason.startsWith("no write index")) {
+            return Optional.empty();
+        }
+        Matcher safe = SAFE_WORDS.matcher(reason);
+        Matcher safeCause =
+                SAFE_WORDS.matcher(error.path("caused_by").path("reason").asString(""));
+        return Optional.of(new SearchStore.Refusal.Rejected(
+                safe.find()
+                        ? safe.group()
+                        : safeCause.find() ? safeCause.group() : "the index rejects it with " + type()));
+    }
+
+    StoreException exception() {
+        if (status == 401) {
+            return new StoreException(
+                    Kind.UNREACHABLE,
+                    "search_credentials",
+                    "the search cluster wants another user or password; the user is in the store's URL, and the password in the file that "
+                            + Credentials.PASSWORDS + " names",
+                    null);
+        }
+        if (isBlock()) {
+            return new StoreException(Kind.FAILED, StoreException.REFUSES_WRITES, reason(), null);
+        }
+        if (isMissingIndex()) {
+            return new StoreException(
+                    Kind.FAILED,
+                    "index_missing",
+                    "the search cluster has no index or alias "
+                            + error.path("index").asString(""),
+                    null);
+        }
+        if (type().equals("security_exception")) {
+            return new StoreException(Kind.FAILED, "search_credentials", reason(), null);
+        }
+        String cause = error.path("root_cause").path(0).path("type").asString(type());
+        String message = ("the search cluster answered " + status + " " + type()
+                        + (cause.equals(type()) ? "" : " (" + cause + ")"))
+                .strip();
+        return status == 429 || status >= 500
+                ? new StoreException(Kind.LOST, "search_unavailable", message, null)
+                : new StoreException(Kind.FAILED, "search_failed", message, null);
+    }
+
+    /** A shard that has no copy is not counted as failed, but neither is it counted as successful. */
+    static void requireEveryShard(JsonNode shards, boolean timedOut) {
+        int total = shards.path("total").asInt(0);
+        int answered = shards.path("successful").asInt(total);
+        if (timedOut || answered < total || shards.path("failed").asInt(0) > 0) {
+            throw incomplete(
+                    timedOut
+                            ? "the search timed out"
+                            : "only " + answered + " of the index's " + total + " shards answered");
+        }
+    }
+
+    static StoreException incomplete(String message) {
+        return new StoreException(Kind.FAILED, "search_incomplete", message, null);
+    }
+}

@@ -1,0 +1,198 @@
+package dev.switchback.stores.opensearch;
+
+import dev.switchback.protocol.search.IndexLayout;
+import dev.switchback.stores.api.StoreException;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/** Makes and removes indexes, and changes their aliases. */
+final class Indexes {
+    static final String WRITABLE = "is_write_index";
+    private static final String OWN_PREFIX = "switchback-";
+    // OpenSearch gives up on a change of the cluster's state after 30 s, and then says so.
+    private static final Duration CHANGE_LIMIT = Duration.ofSeconds(40);
+
+    private final Cluster cluster;
+
+    Indexes(Cluster cluster) {
+        this.cluster = cluster;
+    }
+
+    /** An index is ours to write and to drop only while it has this alias. */
+    static String ownAlias(IndexLayout layout) {
+        return ownAlias(layout.plan().index() + "-" + layout.id());
+    }
+
+    static String ownAlias(String name) {
+        return OWN_PREFIX + name;
+    }
+
+    static boolean isOwnAlias(String alias) {
+        return alias.startsWith(OWN_PREFIX);
+    }
+
+    /** The aliases, mappings and flat settings of each index that a name or pattern stands for, by concrete name. */
+    JsonNode describe(String name) {
+        Reply reply = cluster.send(Call.get(Call.path(name, "?flat_settings=true&expand_wildcards=all")));
+        return reply.status() == 404 && reply.fault().isMissingIndex() ? Reply.JSON.createObjectNode() : reply.json();
+    }
+
+    /** The index comes with its alias or not at all. */
+    Reply make(String name, JsonNode settings, ObjectNode mappings, String ownAlias) {
+        ObjectNode body = Reply.JSON.createObjectNode();
+        body.set("settings", settings);
+        body.set("mappings", Tombstones.mapped(mappings.deepCopy()));
+        body.putObject("aliases").set(ownAlias, hiding(Reply.JSON.createObjectNode()));
+        return change("PUT", Call.path(name, ""), body.toString());
+    }
+
+    void remove(String name) {
+        Reply reply = change("DELETE", Call.path(name, ""), "");
+        if (!reply.fault().isMissingIndex()) {
+            reply.requireAcknowledged();
+        }
+    }
+
+    void create(IndexLayout layout) {
+        String name = layout.concreteIndex();
+        JsonNode index = describe(name).path(name);
+        if (layout.design().adopted() != null) {
+            adopt(layout, index);
+            return;
+        }
+        if (index.isMissingNode()) {
+            Reply made = make(
+                    name, object(layout.plan().settings()), object(layout.plan().mappings()), ownAlias(layout));
+            if (made.status() == 400 && !made.fault().type().equals("resource_already_exists_exception")) {
+                throw new StoreException(
+                        StoreException.Kind.FAILED,
+                        "search_failed",
+                        "cannot make " + name + ": " + made.fault().reason(),
+                        null);
+            }
+            // Each shard's agent makes it, so another may have been first.
+            if (made.status() != 400) {
+                made.requireAcknowledged();
+            }
+            index = describe(name).path(name);
+        }
+        if (!isOurs(layout, index)) {
+            throw new StoreException(
+                    StoreException.Kind.FAILED,
+                    "index_name_taken",
+                    "the search cluster has an index " + name + " that lacks our alias " + ownAlias(layout)
+                            + "; remove it, or roll back and start again",
+                    null);
+        }
+    }
+
+    private void adopt(IndexLayout layout, JsonNode index) {
+        if (isOurs(layout, index)) {
+            return;
+        }
+        String name = layout.concreteIndex();
+        change(
+                        "PUT",
+                        Call.path(name, "/_mapping"),
+                        Tombstones.mapped(Reply.JSON.createObjectNode()).toString())
+                .requireAcknowledged();
+        ArrayNode actions = Reply.JSON.createArrayNode();
+        index.path("aliases").forEachEntry((alias, definition) -> add(actions, name, alias, hiding(definition)));
+        add(actions, name, ownAlias(layout), hiding(Reply.JSON.createObjectNode()));
+        apply(actions);
+    }
+
+    /** A filter that the user had put on the alias moves with it. */
+    void pointAlias(IndexLayout layout) {
+        String alias = layout.plan().alias();
+        JsonNode definition = Reply.JSON.createObjectNode();
+        ArrayNode actions = Reply.JSON.createArrayNode();
+        // By pattern too, in case another agent moves it to a third layout meanwhile.
+        ArrayNode holders =
+                actions.addObject().putObject("remove").put("alias", alias).putArray("indices");
+        holders.add(layout.concreteIndex()).add(layout.plan().index() + "-*");
+        for (Map.Entry<String, JsonNode> holder : describe(alias).properties()) {
+            holders.add(holder.getKey());
+            definition = holder.getValue().path("aliases").path(alias);
+        }
+        add(actions, layout.concreteIndex(), alias, hiding(definition).put(WRITABLE, false));
+        apply(actions);
+    }
+
+    void drop(IndexLayout layout) {
+        String name = layout.concreteIndex();
+        if (isOurs(layout, describe(name).path(name))) {
+            remove(name);
+        }
+    }
+
+    /**
+     * Takes our alias away before the sweep, so that no later write lands. One that the cluster had accepted by then
+     * still may, which is why the stable alias keeps its filter.
+     */
+    void leave(IndexLayout layout, Runnable sweep) {
+        String name = layout.concreteIndex();
+        JsonNode index = describe(name).path(name);
+        Set<String> others = new HashSet<>(index.path("aliases").propertyNames());
+        others.remove(ownAlias(layout));
+        if (isOurs(layout, index)) {
+            ArrayNode actions = Reply.JSON.createArrayNode();
+            actions.addObject().putObject("remove").put("index", name).put("alias", ownAlias(layout));
+            apply(actions);
+        }
+        // It may have been adopted again since, and then its tombstones are another layout's.
+        if (index.isMissingNode() || others.stream().anyMatch(Indexes::isOwnAlias)) {
+            return;
+        }
+        sweep.run();
+        ArrayNode actions = Reply.JSON.createArrayNode();
+        for (String alias : others) {
+            ObjectNode definition = index.path("aliases").path(alias).asObject().deepCopy();
+            if (alias.equals(layout.plan().alias())) {
+                definition.remove(WRITABLE);
+            } else {
+                JsonNode filter = Tombstones.usersPart(definition.path("filter"));
+                definition = filter.isMissingNode() ? definition.without("filter") : definition.set("filter", filter);
+            }
+            add(actions, name, alias, definition);
+        }
+        if (!actions.isEmpty()) {
+            apply(actions);
+        }
+    }
+
+    static ObjectNode object(@Nullable String json) {
+        return json == null ? Reply.JSON.createObjectNode() : Reply.JSON.readValue(json, ObjectNode.class);
+    }
+
+    private static boolean isOurs(IndexLayout layout, JsonNode index) {
+        return index.path("aliases").has(ownAlias(layout));
+    }
+
+    private static ObjectNode hiding(JsonNode definition) {
+        ObjectNode copy = definition instanceof ObjectNode given ? given.deepCopy() : Reply.JSON.createObjectNode();
+        return copy.set("filter", Tombstones.hiddenFrom(definition.path("filter")));
+    }
+
+    private static void add(ArrayNode actions, String index, String alias, ObjectNode definition) {
+        actions.addObject().set("add", definition.put("index", index).put("alias", alias));
+    }
+
+    private void apply(ArrayNode actions) {
+        change(
+                        "POST",
+                        "/_aliases",
+                        Reply.JSON.createObjectNode().set("actions", actions).toString())
+                .requireAcknowledged();
+    }
+
+    private Reply change(String method, String path, String body) {
+        return cluster.send(Call.of(method, path, body).within(CHANGE_LIMIT));
+    }
+}

@@ -1,0 +1,110 @@
+package dev.switchback.stores.opensearch;
+
+import dev.switchback.protocol.search.IndexLayout;
+import dev.switchback.protocol.search.IndexPlan;
+import dev.switchback.stores.api.SearchStore;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/** One OpenSearch cluster. */
+final class OpenSearchStore implements SearchStore {
+    private static final Duration SWEEP_LIMIT = Duration.ofMinutes(5);
+    private static final int IDS_PER_DELETE = 1000;
+
+    private final Cluster cluster;
+    private final Indexes indexes;
+
+    OpenSearchStore(Cluster cluster) {
+        this.cluster = cluster;
+        this.indexes = new Indexes(cluster);
+    }
+
+    @Override
+    public Rehearsed rehearse(IndexPlan plan, boolean first, List<Document> sample) {
+        return new Rehearsal(cluster, indexes, plan).run(first, sample);
+    }
+
+    @Override
+    public void create(IndexLayout layout) {
+        indexes.create(layout);
+    }
+
+    @Override
+    public Map<Integer, Refusal> write(IndexLayout layout, List<Document> documents) {
+        return new Bulk(cluster, Indexes.ownAlias(layout), documents).write();
+    }
+
+    @Override
+    public Map<String, Document> read(IndexLayout layout, List<String> ids) {
+        return MultiGet.read(cluster, Indexes.ownAlias(layout), ids);
+    }
+
+    @Override
+    public Scan scan(IndexLayout layout, int slice, int slices) {
+        refresh(layout);
+        return new Scroll(cluster, Indexes.ownAlias(layout), slice, slices, false);
+    }
+
+    @Override
+    public void delete(IndexLayout layout, List<String> ids) {
+        for (int from = 0; from < ids.size(); from += IDS_PER_DELETE) {
+            ObjectNode query = Reply.JSON.createObjectNode();
+            query.putObject("ids").putPOJO("values", ids.subList(from, Math.min(ids.size(), from + IDS_PER_DELETE)));
+            deleteAll(Indexes.ownAlias(layout), query);
+        }
+    }
+
+    @Override
+    public void refresh(IndexLayout layout) {
+        refresh(cluster, Indexes.ownAlias(layout));
+    }
+
+    /**
+     * The reply counts replicas that no node holds, so only failures tell. A shard with no primary holds the reply up for
+     * longer than we wait.
+     */
+    static void refresh(Cluster cluster, String target) {
+        JsonNode shards = cluster.send(Call.of("POST", Call.path(target, "/_refresh"), ""))
+                .json()
+                .path("_shards");
+        if (shards.path("failed").asInt(0) > 0 || shards.path("successful").asInt(0) == 0) {
+            throw Fault.incomplete("not every shard of " + target + " was refreshed");
+        }
+    }
+
+    @Override
+    public Result search(IndexLayout layout, Map<String, String> parameters, String body) {
+        return Searches.run(cluster, layout, parameters, body);
+    }
+
+    @Override
+    public void pointAlias(IndexLayout layout) {
+        indexes.pointAlias(layout);
+    }
+
+    @Override
+    public void drop(IndexLayout layout) {
+        indexes.drop(layout);
+    }
+
+    @Override
+    public void leave(IndexLayout layout) {
+        indexes.leave(layout, () -> deleteAll(layout.concreteIndex(), Tombstones.query()));
+    }
+
+    /** By query, which cannot create an index, and also finds a document that was written with a routing of its own. */
+    private void deleteAll(String target, JsonNode query) {
+        refresh(cluster, target);
+        Call call = Call.post(
+                Call.path(target, "/_delete_by_query?refresh=true&conflicts=proceed"),
+                Reply.JSON.createObjectNode().set("query", query));
+        JsonNode outcome = cluster.send(call.within(SWEEP_LIMIT)).json();
+        if (outcome.path("timed_out").asBoolean(false)
+                || !outcome.path("failures").isEmpty()) {
+            throw Fault.incomplete("not every shard of " + target + " deleted its documents");
+        }
+    }
+}

@@ -1,0 +1,55 @@
+package dev.switchback.stores.opensearch;
+
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/** A deleted record keeps a document with one field of ours, because OpenSearch soon forgets a delete's version. */
+final class Tombstones {
+    static final String FIELD = "switchback_deleted";
+    static final String SOURCE = "{\"" + FIELD + "\":true}";
+
+    private Tombstones() {}
+
+    static ObjectNode query() {
+        ObjectNode query = Reply.JSON.createObjectNode();
+        query.putObject("term").put(FIELD, true);
+        return query;
+    }
+
+    /** Adds our field to an index's mappings. */
+    static ObjectNode mapped(ObjectNode mappings) {
+        mappings.withObjectProperty("properties")
+                .putObject(FIELD)
+                .put("type", "boolean")
+                .put("doc_values", false);
+        return mappings;
+    }
+
+    /** An alias's filter that also hides tombstones. The user's own may be a missing node. */
+    static JsonNode hiddenFrom(JsonNode filter) {
+        JsonNode own = usersPart(filter);
+        ObjectNode hiding = Reply.JSON.createObjectNode();
+        ObjectNode clauses = hiding.putObject("bool").set("must_not", query());
+        if (!own.isMissingNode()) {
+            clauses.set("filter", own);
+        }
+        return hiding;
+    }
+
+    /** Undoes {@link #hiddenFrom}. */
+    static JsonNode usersPart(JsonNode filter) {
+        return filter.path("bool").path("must_not").equals(query())
+                ? filter.path("bool").path("filter")
+                : filter;
+    }
+
+    /** Whether a live document has our field, and so would be hidden. */
+    static boolean areImitatedBy(String source) {
+        try {
+            return source.contains(FIELD) && Reply.JSON.readTree(source).has(FIELD);
+        } catch (JacksonException _) {
+            return false;
+        }
+    }
+}
