@@ -6,6 +6,7 @@ import dev.switchback.protocol.ProblemException;
 import dev.switchback.protocol.operator.Command;
 import dev.switchback.protocol.operator.CommandReply;
 import dev.switchback.protocol.operator.CommandRequest;
+import dev.switchback.protocol.search.SearchStoreSpec;
 import dev.switchback.protocol.spec.StoreSpec;
 import java.io.IOException;
 import java.net.URI;
@@ -137,6 +138,11 @@ final class Startup {
         for (Map.Entry<String, List<String>> store :
                 fleet.storeUrls(FleetFile.OWNER).entrySet()) {
             commit(controllers, new Command.DefineStore(new StoreSpec(store.getKey(), store.getValue())));
+        }
+        for (Member server : fleet.withRole(Role.OPENSEARCH)) {
+            commit(
+                    controllers,
+                    new Command.DefineSearchStore(new SearchStoreSpec(server.name(), List.of(server.httpUrl()))));
         }
     }
 
