@@ -118,7 +118,7 @@ public final class Dataset {
         return Version.parse(response.headers().firstValue("ETag").orElseThrow().replace("\"", ""));
     }
 
-    private static String encoded(String segment) {
+    static String encoded(String segment) {
         String bytes = new String(Routers.utf8(segment), StandardCharsets.ISO_8859_1);
         return URLEncoder.encode(bytes, StandardCharsets.ISO_8859_1).replace("+", "%20");
     }

@@ -54,6 +54,10 @@ final class Routers {
         static Request get(String path) {
             return new Request("GET", path, Map.of(), "", true);
         }
+
+        boolean onlyReads() {
+            return method.equals("GET") || path.startsWith(SearchIndex.PREFIX);
+        }
     }
 
     Routers(List<URI> urls, String token, Duration retryFor, Duration timeout) {
@@ -154,6 +158,10 @@ final class Routers {
         int status = response.statusCode();
         Problem problem = problemIn(response);
         if (problem == null) {
+            if (status < 500
+                    && response.headers().firstValue(SearchIndex.LAYOUT).isPresent()) {
+                return new RefusedException(Problem.of(status, "bad_search", response.body()));
+            }
             // Something in between has answered, and its 503 does not say what the router did.
             String detail = router + " answered " + status;
             return status < 500
@@ -166,9 +174,7 @@ final class Routers {
         if (status < 500 || problem.code().equals("reply_too_large")) {
             return new RefusedException(problem);
         }
-        return request.method().equals("GET")
-                ? new UnavailableException(problem)
-                : new OutcomeUnknownException(problem);
+        return request.onlyReads() ? new UnavailableException(problem) : new OutcomeUnknownException(problem);
     }
 
     private static @Nullable Problem problemIn(HttpResponse<String> response) {

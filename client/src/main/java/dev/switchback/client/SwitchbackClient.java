@@ -21,6 +21,11 @@ public final class SwitchbackClient {
         return new Dataset(routers, name);
     }
 
+    /** Makes no call, so an index that does not exist shows only when it is searched. */
+    public SearchIndex index(String name) {
+        return new SearchIndex(routers, name);
+    }
+
     /** Needs {@link #routers} and {@link #token}. */
     public static final class Builder {
         private List<URI> routers = List.of();

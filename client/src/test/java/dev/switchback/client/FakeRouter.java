@@ -77,6 +77,7 @@ final class FakeRouter implements AutoCloseable {
                         .add(
                                 "Content-Type",
                                 reply.body().contains("urn:switchback") ? Problem.MEDIA_TYPE : "application/json");
+                exchange.getResponseHeaders().add("Switchback-Layout", "original");
                 exchange.sendResponseHeaders(reply.status(), body.length == 0 ? -1 : body.length);
                 exchange.getResponseBody().write(body);
             }

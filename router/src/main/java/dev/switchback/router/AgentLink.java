@@ -1,7 +1,9 @@
 package dev.switchback.router;
 
 import dev.switchback.protocol.Json;
+import dev.switchback.protocol.Problem;
 import dev.switchback.protocol.data.DataReply;
+import dev.switchback.protocol.search.SearchReply;
 import dev.switchback.router.Forwarder.Safety;
 import io.vertx.core.Future;
 import io.vertx.core.Promise;
@@ -38,7 +40,8 @@ final class AgentLink {
 
     /** How a call ended. */
     sealed interface Outcome {
-        record Answered(DataReply reply) implements Outcome {}
+        /** With a {@link DataReply}, or a {@link SearchReply}. */
+        record Answered(Record reply) implements Outcome {}
 
         /** The agent has not acted on the call, and never will. */
         record NotTaken(String why) implements Outcome {}
@@ -106,6 +109,7 @@ final class AgentLink {
     private final class Call {
         private final Promise<Outcome> outcome = Promise.promise();
         private final boolean write;
+        private final boolean search;
         private final Duration timeout;
         private final boolean impatient;
         private final Budget.Share share;
@@ -114,6 +118,7 @@ final class AgentLink {
 
         Call(Safety safety, boolean impatient, Budget.Share share) {
             this.write = safety == Safety.WRITE;
+            this.search = safety == Safety.SEARCH;
             // An agent keeps a ticket waiting for the other store as long as a write, and then says why.
             this.timeout = safety == Safety.READ ? limits.readTimeout() : limits.writeTimeout();
             this.impatient = impatient;
@@ -166,15 +171,25 @@ final class AgentLink {
         }
 
         private Outcome interpret(int status) {
-            if (status != 200) {
+            // A search is refused with a problem, where a shard's refusal comes inside a reply.
+            if (status != 200 && (!search || status == 401)) {
                 String why = url + " answered " + status;
                 return status < 500 || status == 503 ? new Outcome.NotTaken(why) : new Outcome.Lost(why);
             }
             try {
-                return new Outcome.Answered(Json.read(reply.getBytes(), DataReply.class));
+                return new Outcome.Answered(read(status));
             } catch (JacksonException unreadable) {
                 return new Outcome.Lost(url + " sent a reply that this router cannot read");
             }
+        }
+
+        private Record read(int status) {
+            if (!search) {
+                return (Record) Json.read(reply.getBytes(), DataReply.class);
+            }
+            return status == 200
+                    ? Json.read(reply.getBytes(), SearchReply.class)
+                    : new DataReply.Failed(Json.read(reply.getBytes(), Problem.class));
         }
 
         private void broken(Throwable cause) {
@@ -186,7 +201,9 @@ final class AgentLink {
 
         void finish(Outcome result) {
             vertx.cancelTimer(timer);
-            if (!(result instanceof Outcome.Answered(DataReply.Served _))) {
+            boolean passedOn = result instanceof Outcome.Answered(var answer)
+                    && (answer instanceof DataReply.Served || answer instanceof SearchReply);
+            if (!passedOn) {
                 share.giveBack(reply.length());
             }
             reply = Buffer.buffer(0);

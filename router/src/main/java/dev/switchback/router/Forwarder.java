@@ -2,13 +2,14 @@ package dev.switchback.router;
 
 import dev.switchback.node.NodeServer;
 import dev.switchback.protocol.Backoff;
-import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.Problem;
 import dev.switchback.protocol.ProblemException;
 import dev.switchback.protocol.Route;
 import dev.switchback.protocol.data.DataReply;
 import dev.switchback.protocol.data.RecordResult;
 import dev.switchback.protocol.routing.DatasetRoutes;
+import dev.switchback.protocol.search.SearchReply;
+import dev.switchback.protocol.search.SearchRequest;
 import dev.switchback.router.AgentLink.Outcome;
 import io.micrometer.core.instrument.Counter;
 import io.vertx.core.Future;
@@ -26,7 +27,7 @@ import java.util.Map;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** Gets a call served by one of a shard's agents, trying again for as long as that is safe. One for each event loop. */
+/** Gets a call served by one of a shard's or an index's agents, trying again for as long as that is safe. One for each event loop. */
 final class Forwarder {
     // An agent that says "not now" for this long may be the only one that is cut off from the shard.
     private static final Duration REFUSING_BEFORE_NEXT_AGENT = Duration.ofMillis(200);
@@ -42,11 +43,14 @@ final class Forwarder {
     private final Counter retries;
     private final Map<String, AgentLink> links = new HashMap<>();
     private final Allowance<ShardKey> allowance;
+    private final Allowance<String> searchAllowance;
 
     /** What may be done when a call's answer is lost. */
     enum Safety {
         /** Sent again, also when the agent has lost the store's answer. */
         READ,
+        /** As a read, but it may take as long as a write, because an agent holds it during a switch. */
+        SEARCH,
         /** Sent again, but an agent that says "unknown" has the last word. */
         SETTLE,
         /** Never sent again. */
@@ -58,11 +62,7 @@ final class Forwarder {
      *
      * @param stamp is run for each attempt, because a move that starts or ends numbers the shards anew
      */
-    record ShardCall(String dataset, String path, Safety safety, Function<DatasetRoutes, Stamped> stamp) {
-        boolean write() {
-            return safety == Safety.WRITE;
-        }
-    }
+    record ShardCall(String dataset, String path, Safety safety, Function<DatasetRoutes, Stamped> stamp) {}
 
     /** One attempt's message, with the routes of the slices that it concerns. */
     record Stamped(int shard, List<Route> routes, Object message) {}
@@ -91,6 +91,7 @@ final class Forwarder {
         this.routes = routes;
         this.limits = limits;
         this.allowance = new Allowance<>(limits.requestsPerShard());
+        this.searchAllowance = new Allowance<>(limits.requestsPerShard());
         this.staleRejections = server.metrics().counter("switchback.router.stale.rejections");
         this.retries = server.metrics().counter("switchback.router.retries");
         this.http = vertx.createHttpClient(new HttpClientOptions()
@@ -104,13 +105,15 @@ final class Forwarder {
 
     /** Fails with {@link Refused}, or with a {@link ProblemException}: 503 if not applied, 504 if it may have been. */
     Future<Served> forward(ShardCall call, Budget.Share share) {
-        DatasetRoutes current = routes.of(call.dataset());
-        Stamped first = call.stamp().apply(current);
-        return allowance.run(new ShardKey(call.dataset(), first.shard()), () -> {
-            Attempts attempts = new Attempts(call, share);
-            Steps.guarded(attempts.result, () -> attempts.send(current, first));
-            return attempts.result.future();
-        });
+        ShardAttempts attempts = new ShardAttempts(call, share);
+        return allowance.run(
+                new ShardKey(call.dataset(), attempts.stamped.shard()), () -> attempts.start(attempts::sendStamped));
+    }
+
+    /** Fails with a {@link ProblemException}. */
+    Future<SearchReply> search(SearchRequest request, Budget.Share share) {
+        SearchAttempts attempts = new SearchAttempts(request, share);
+        return searchAllowance.run(request.index(), () -> attempts.start(attempts::next));
     }
 
     /** The agent that is {@code skip} places down the list of those believed up, or of all if none is. */
@@ -129,10 +132,12 @@ final class Forwarder {
         return links.computeIfAbsent(url, _ -> new AgentLink(vertx, http, URI.create(url), token, limits));
     }
 
-    private final class Attempts {
-        private final Promise<Served> result = Promise.promise();
+    /** The choice of an agent, and of whether to try again, which is the same for every kind of call. */
+    private abstract class Attempts<T> {
+        final Promise<T> result = Promise.promise();
         private final Backoff backoff = new Backoff(limits.retryFor());
-        private final ShardCall call;
+        private final String path;
+        private final Safety safety;
         private final Budget.Share share;
         private Duration passOverAfter = REFUSING_BEFORE_NEXT_AGENT;
         private @Nullable Problem mirrorUnavailable;
@@ -141,64 +146,56 @@ final class Forwarder {
         /** A read leaves a hanging agent early only once. Where all of them are slow, it would never wait for an answer. */
         private boolean lostOnce;
 
-        Attempts(ShardCall call, Budget.Share share) {
-            this.call = call;
+        Attempts(String path, Safety safety, Budget.Share share) {
+            this.path = path;
+            this.safety = safety;
             this.share = share;
         }
 
-        private void next() {
-            DatasetRoutes current = routes.of(call.dataset());
-            send(current, call.stamp().apply(current));
+        /** Makes an attempt, by the routes of the moment. */
+        abstract void next();
+
+        abstract void answered(Record reply);
+
+        abstract RuntimeException refusal(Problem problem);
+
+        /** What the last attempt was for, as a message names it. */
+        abstract String subject();
+
+        Future<T> start(Runnable first) {
+            Steps.guarded(result, first);
+            return result.future();
         }
 
-        void send(DatasetRoutes current, Stamped stamped) {
-            List<String> agents = current.shards().get(stamped.shard()).agents();
+        void send(List<String> agents, Object message) {
             if (agents.isEmpty()) {
-                retryLater(stamped, "no agent serves the shard");
+                retryLater("no agent serves it");
                 return;
             }
             AgentLink agent = choose(agents, agentsSkipped);
             boolean believedUp = agent.isBelievedUp();
-            agent.call(call.path(), stamped.message(), call.safety(), !lostOnce, share)
-                    .onSuccess(outcome -> Steps.guarded(result, () -> {
-                        // An agent that has just gone down has left the list, and the next one has its place.
-                        int skip = believedUp && !agent.isBelievedUp() ? 0 : 1;
-                        decide(outcome, current.shapedAt(), stamped, skip);
-                    }));
+            agent.call(path, message, safety, !lostOnce, share)
+                    // An agent that has just gone down has left the list, and the next one has its place.
+                    .onSuccess(outcome ->
+                            Steps.guarded(result, () -> decide(outcome, believedUp && !agent.isBelievedUp() ? 0 : 1)));
         }
 
-        private void decide(Outcome outcome, Epoch shapedAt, Stamped stamped, int skip) {
+        private void decide(Outcome outcome, int skip) {
             switch (outcome) {
-                case Outcome.Answered(DataReply.Served(var results)) ->
-                    result.complete(new Served(results, stamped.routes()));
-                case Outcome.Answered(DataReply.Stale(var inStore)) -> followStore(inStore, shapedAt, stamped);
-                case Outcome.Answered(DataReply.Failed(var problem)) -> failed(problem, stamped);
+                case Outcome.Answered(DataReply.Failed(var problem)) -> failed(problem);
+                case Outcome.Answered(var reply) -> answered(reply);
                 case Outcome.NotTaken(var why) -> {
                     agentsSkipped += skip;
-                    retryLater(stamped, why);
+                    retryLater(why);
                 }
-                case Outcome.Lost(var why) -> lost(stamped, why, skip);
-                case Outcome.NoRoom() when call.write() -> lost(stamped, "the router had no room for the reply", skip);
+                case Outcome.Lost(var why) -> lost(why, skip);
+                case Outcome.NoRoom() when write() -> lost("the router had no room for the reply", skip);
                 // Fetching the reply again would add to the very load that left no room for it.
                 case Outcome.NoRoom() -> result.fail(Budget.overloaded());
             }
         }
 
-        private void followStore(List<Route> inStore, Epoch shapedAt, Stamped stamped) {
-            staleRejections.increment();
-            routes.learn(call.dataset(), shapedAt, stamped.shard(), inStore);
-            DatasetRoutes current = routes.of(call.dataset());
-            Stamped again = call.stamp().apply(current);
-            // This cannot spin, because each turn needs a newer route.
-            if (!again.routes().equals(stamped.routes())) {
-                retries.increment();
-                send(current, again);
-            } else {
-                retryLater(stamped, "the shard has not yet reached the router's epoch");
-            }
-        }
-
-        private void failed(Problem problem, Stamped stamped) {
+        private void failed(Problem problem) {
             if (problem.status() == 503) {
                 if (problem.code().equals(MIRROR_UNAVAILABLE)) {
                     mirrorUnavailable = problem;
@@ -207,28 +204,26 @@ final class Forwarder {
                     passOverAfter = backoff.elapsed().plus(REFUSING_BEFORE_NEXT_AGENT);
                     agentsSkipped++;
                 }
-                retryLater(stamped, problem.detail());
-            } else if (call.write()
-                    ? problem.status() >= 500
-                    : problem.status() == 504 && call.safety() == Safety.READ) {
-                lost(stamped, problem.detail(), 1);
+                retryLater(problem.detail());
+            } else if (write() ? problem.status() >= 500 : problem.status() == 504 && safety != Safety.SETTLE) {
+                lost(problem.detail(), 1);
             } else {
-                result.fail(new Refused(problem, stamped.routes()));
+                result.fail(refusal(problem));
             }
         }
 
-        private void lost(Stamped stamped, String why, int skip) {
-            if (call.write()) {
+        private void lost(String why, int skip) {
+            if (write()) {
                 result.fail(new ProblemException(
                         504, "outcome_unknown", "the write may or may not have been applied: " + why));
             } else {
                 lostOnce = true;
                 agentsSkipped += skip;
-                retryLater(stamped, why);
+                retryLater(why);
             }
         }
 
-        private void retryLater(Stamped stamped, String why) {
+        void retryLater(String why) {
             if (!backoff.isOver()) {
                 retries.increment();
                 vertx.setTimer(backoff.pauseMillis(), _ -> Steps.guarded(result, this::next));
@@ -239,9 +234,102 @@ final class Forwarder {
                 result.fail(new ProblemException(
                         503,
                         "unavailable",
-                        "shard " + stamped.shard() + " is unavailable"
-                                + (call.write() ? ", and nothing was applied: " : ": ") + why));
+                        subject() + " is unavailable" + (write() ? ", and nothing was applied: " : ": ") + why));
             }
+        }
+
+        private boolean write() {
+            return safety == Safety.WRITE;
+        }
+    }
+
+    private final class ShardAttempts extends Attempts<Served> {
+        private final ShardCall call;
+        private DatasetRoutes current;
+        private Stamped stamped;
+
+        ShardAttempts(ShardCall call, Budget.Share share) {
+            super(call.path(), call.safety(), share);
+            this.call = call;
+            this.current = routes.of(call.dataset());
+            this.stamped = call.stamp().apply(current);
+        }
+
+        @Override
+        void next() {
+            restamp();
+            sendStamped();
+        }
+
+        @Override
+        void answered(Record reply) {
+            if (reply instanceof DataReply.Stale(var inStore)) {
+                followStore(inStore);
+            } else {
+                result.complete(new Served(((DataReply.Served) reply).results(), stamped.routes()));
+            }
+        }
+
+        @Override
+        RuntimeException refusal(Problem problem) {
+            return new Refused(problem, stamped.routes());
+        }
+
+        @Override
+        String subject() {
+            return "shard " + stamped.shard();
+        }
+
+        private void followStore(List<Route> inStore) {
+            staleRejections.increment();
+            routes.learn(call.dataset(), current.shapedAt(), stamped.shard(), inStore);
+            List<Route> rejected = stamped.routes();
+            restamp();
+            // This cannot spin, because each turn needs a newer route.
+            if (!stamped.routes().equals(rejected)) {
+                retries.increment();
+                sendStamped();
+            } else {
+                retryLater("the shard has not yet reached the router's epoch");
+            }
+        }
+
+        private void restamp() {
+            current = routes.of(call.dataset());
+            stamped = call.stamp().apply(current);
+        }
+
+        private void sendStamped() {
+            send(current.shards().get(stamped.shard()).agents(), stamped.message());
+        }
+    }
+
+    private final class SearchAttempts extends Attempts<SearchReply> {
+        private final SearchRequest request;
+
+        SearchAttempts(SearchRequest request, Budget.Share share) {
+            super(SearchRequest.PATH, Safety.SEARCH, share);
+            this.request = request;
+        }
+
+        @Override
+        void next() {
+            send(routes.index(request.index()).agents(), request);
+        }
+
+        @Override
+        void answered(Record reply) {
+            result.complete((SearchReply) reply);
+        }
+
+        @Override
+        RuntimeException refusal(Problem problem) {
+            return new ProblemException(problem);
+        }
+
+        @Override
+        String subject() {
+            return "index '" + request.index() + "'";
         }
     }
 }

@@ -13,13 +13,14 @@ import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.HttpServerResponse;
 import io.vertx.ext.web.RoutingContext;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Admits requests, hands each to an {@link Exchange} or the {@link ServiceProxy}, and sends its reply or problem. One for each event loop. */
+/** Admits requests, hands each to an {@link Exchange}, a {@link SearchExchange} or the {@link ServiceProxy}, and sends its reply or problem. One for each event loop. */
 final class RecordApi implements Handler<RoutingContext> {
     private static final Logger LOG = LoggerFactory.getLogger(RecordApi.class);
 
@@ -72,6 +73,7 @@ final class RecordApi implements Handler<RoutingContext> {
         String path = Objects.requireNonNullElse(context.request().path(), "");
         return Target.parse(path)
                 .map(target -> serveRecords(context, target, share))
+                .or(() -> SearchExchange.indexIn(path).map(index -> search(context, index, share)))
                 .orElseGet(() -> proxy(context, path, share));
     }
 
@@ -86,11 +88,7 @@ final class RecordApi implements Handler<RoutingContext> {
     }
 
     private Future<Buffer> serveRecords(RoutingContext context, Target target, Budget.Share share) {
-        String method = context.request().method().name();
-        if (!target.resource().methods.contains(method)) {
-            context.response().putHeader(HttpHeaders.ALLOW, String.join(", ", target.resource().methods));
-            throw new ProblemException(405, "method_not_allowed", "this path does not take " + method);
-        }
+        String method = allowedMethod(context, target.resource().methods);
         Exchange exchange = new Exchange(context.request(), target, routes, forwarder, share);
         return switch (target.resource()) {
             case LIST -> exchange.list();
@@ -106,6 +104,23 @@ final class RecordApi implements Handler<RoutingContext> {
                     default -> exchange.get();
                 };
         };
+    }
+
+    private Future<Buffer> search(RoutingContext context, String index, Budget.Share share) {
+        allowedMethod(context, SearchExchange.METHODS);
+        var _ = routes.index(index);
+        return body(context, share)
+                .compose(body -> forwarder.search(SearchExchange.request(index, context.request(), body), share))
+                .map(reply -> SearchExchange.reply(reply, context.response()));
+    }
+
+    private static String allowedMethod(RoutingContext context, List<String> allowed) {
+        String method = context.request().method().name();
+        if (!allowed.contains(method)) {
+            context.response().putHeader(HttpHeaders.ALLOW, String.join(", ", allowed));
+            throw new ProblemException(405, "method_not_allowed", "this path does not take " + method);
+        }
+        return method;
     }
 
     private Future<byte[]> body(RoutingContext context, Budget.Share share) {

@@ -8,6 +8,7 @@ import dev.switchback.protocol.routing.DatasetRoutes;
 import dev.switchback.protocol.routing.DatasetRoutes.LayoutName;
 import dev.switchback.protocol.routing.DatasetRoutes.ShardRoutes;
 import dev.switchback.protocol.routing.RoutingTable;
+import dev.switchback.protocol.search.IndexRoutes;
 import dev.switchback.protocol.spec.ServiceSpec;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -39,6 +40,14 @@ final class Routes {
         DatasetRoutes routes = table.datasets().get(dataset);
         if (routes == null) {
             throw new ProblemException(404, "no_such_dataset", "no dataset named '" + dataset + "' has been adopted");
+        }
+        return routes;
+    }
+
+    IndexRoutes index(String name) {
+        IndexRoutes routes = table.indexes().get(name);
+        if (routes == null) {
+            throw new ProblemException(404, "no_such_index", "there is no index named '" + name + "'");
         }
         return routes;
     }
@@ -93,7 +102,7 @@ final class Routes {
         shards.set(shard, new ShardRoutes(held.agents(), merged));
         Map<String, DatasetRoutes> datasets = new HashMap<>(table.datasets());
         datasets.put(dataset, new DatasetRoutes(routes.epoch(), routes.slicing(), routes.layouts(), shards, shapedAt));
-        table = new RoutingTable(table.revision(), datasets, table.services(), Map.of());
+        table = new RoutingTable(table.revision(), datasets, table.services(), table.indexes());
         aheadOfControllers = true;
     }
 }

@@ -9,6 +9,7 @@ import dev.switchback.protocol.data.ListRequest;
 import dev.switchback.protocol.data.Operation;
 import dev.switchback.protocol.data.RecordResult;
 import dev.switchback.protocol.data.RecordResult.Outcome;
+import dev.switchback.protocol.search.SearchRequest;
 import io.vertx.core.http.HttpServerRequest;
 import io.vertx.core.http.HttpVersion;
 import java.util.List;
@@ -24,9 +25,11 @@ final class FakeAgent extends FakeServer {
     static final Version VERSION = Version.parse("3.17");
 
     final List<DataRequest> requests = new CopyOnWriteArrayList<>();
+    final List<SearchRequest> searches = new CopyOnWriteArrayList<>();
     final Queue<Consumer<HttpServerRequest>> script = new ConcurrentLinkedQueue<>();
     volatile Function<DataRequest, DataReply> usual = FakeAgent::echo;
     volatile Function<ListRequest, DataReply> lists = _ -> new DataReply.Served(List.of());
+    volatile Object searched = Problem.of(500, "unexpected", "this test expects no search");
 
     void willAnswer(Object... replies) {
         for (Object reply : replies) {
@@ -61,9 +64,15 @@ final class FakeAgent extends FakeServer {
         if (data != null) {
             requests.add(data);
         }
+        boolean search = request.path().equals(SearchRequest.PATH);
+        if (search) {
+            searches.add(Json.read(body, SearchRequest.class));
+        }
         Consumer<HttpServerRequest> step = script.poll();
         if (step != null) {
             step.accept(request);
+        } else if (search) {
+            reply(request, searched);
         } else {
             reply(request, data != null ? usual.apply(data) : lists.apply(Json.read(body, ListRequest.class)));
         }

@@ -12,6 +12,7 @@ import dev.switchback.protocol.routing.DatasetRoutes;
 import dev.switchback.protocol.routing.DatasetRoutes.LayoutName;
 import dev.switchback.protocol.routing.DatasetRoutes.ShardRoutes;
 import dev.switchback.protocol.routing.RoutingTable;
+import dev.switchback.protocol.search.IndexRoutes;
 import dev.switchback.protocol.spec.Placement;
 import dev.switchback.protocol.spec.Slicing;
 import java.io.IOException;
@@ -36,7 +37,7 @@ import org.junit.jupiter.api.Timeout;
 
 /**
  * A real router between a real HTTP client and fake nodes. It knows {@code people}, with an integer key on three
- * shards, and {@code files}, with a key of two texts on one.
+ * shards, and {@code files}, with a key of two texts on one. Its index is {@code staff}.
  */
 @Timeout(120)
 abstract class RouterFixture {
@@ -114,7 +115,7 @@ abstract class RouterFixture {
                                         new Epoch(epoch), people, names, Collections.nCopies(3, shard), Epoch.NONE),
                         "files", new DatasetRoutes(new Epoch(epoch), files, names, List.of(shard), Epoch.NONE)),
                 Map.of(),
-                Map.of());
+                Map.of("staff", new IndexRoutes(shard.agents())));
     }
 
     static List<Route> routes(long epoch, LayoutId authority) {

@@ -15,8 +15,9 @@ public record RoutingTable(
         Map<String, DatasetRoutes> datasets,
         Map<String, ServiceSpec> services,
         Map<String, IndexRoutes> indexes) {
-    /** A controller of the first release leaves {@code services} out. */
+    /** A controller of the first release leaves {@code services} and {@code indexes} out. */
     public RoutingTable {
         services = Objects.requireNonNullElse(services, Map.of());
+        indexes = Objects.requireNonNullElse(indexes, Map.of());
     }
 }
