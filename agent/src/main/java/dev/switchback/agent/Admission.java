@@ -1,8 +1,13 @@
 package dev.switchback.agent;
 
+import dev.switchback.protocol.Problem;
+import dev.switchback.protocol.ProblemException;
 import dev.switchback.protocol.data.DataReply;
+import dev.switchback.protocol.search.SearchReply;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /** Bounds the memory of all the requests that wait in this agent. */
@@ -14,11 +19,35 @@ final class Admission {
 
     /** Runs the call if there is room for it, and sheds it otherwise. */
     CompletableFuture<DataReply> admit(int bodyBytes, Supplier<CompletableFuture<DataReply>> call) {
+        return admit(bodyBytes, call, problem -> CompletableFuture.completedFuture(new DataReply.Failed(problem)));
+    }
+
+    /** The same for a search, which blocks, on a thread of its own. */
+    CompletableFuture<SearchReply> admitSearch(int bodyBytes, Callable<SearchReply> search) {
+        return admit(
+                bodyBytes,
+                () -> {
+                    CompletableFuture<SearchReply> reply = new CompletableFuture<>();
+                    Thread.startVirtualThread(() -> {
+                        try {
+                            reply.complete(search.call());
+                        } catch (Exception e) {
+                            reply.completeExceptionally(e);
+                        }
+                    });
+                    return reply;
+                },
+                problem -> CompletableFuture.failedFuture(new ProblemException(problem)));
+    }
+
+    private <T> CompletableFuture<T> admit(
+            int bodyBytes, Supplier<CompletableFuture<T>> call, Function<Problem, CompletableFuture<T>> shed) {
         int cost = Math.min(BUDGET_BYTES, REQUEST_OVERHEAD_BYTES + 2 * bodyBytes);
         if (!bytes.tryAcquire(cost)) {
-            return CompletableFuture.completedFuture(
-                    DataReply.failed(503, "overloaded", "too many requests are waiting at the agent"));
+            return shed.apply(Problem.of(503, "overloaded", "too many requests are waiting at the agent"));
         }
-        return call.get().whenComplete((reply, failure) -> bytes.release(cost));
+        CompletableFuture<T> reply = call.get();
+        var _ = reply.whenComplete((_, _) -> bytes.release(cost));
+        return reply;
     }
 }

@@ -7,6 +7,9 @@ import dev.switchback.protocol.data.DataRequest;
 import dev.switchback.protocol.data.ListRequest;
 import dev.switchback.protocol.data.SettleRequest;
 import dev.switchback.protocol.orders.Inspection;
+import dev.switchback.protocol.search.IndexInspection;
+import dev.switchback.protocol.search.SearchRequest;
+import dev.switchback.stores.api.SearchDriver;
 import dev.switchback.stores.api.StoreDriver;
 import io.vertx.ext.web.Router;
 import java.util.List;
@@ -17,20 +20,22 @@ public final class AgentNode implements AutoCloseable {
 
     private final NodeServer server;
     private final StoreDriver driver;
+    private final SearchDriver search;
     private final Shards shards;
     private final ControllerLink link;
 
-    private AgentNode(NodeConfig config, List<String> near, StoreDriver driver) {
+    private AgentNode(NodeConfig config, List<String> near, StoreDriver driver, SearchDriver search) {
         this.server = new NodeServer(config, Math.clamp(Runtime.getRuntime().availableProcessors() / 8, 1, 4));
         this.driver = driver;
+        this.search = search;
         Signal news = new Signal();
-        this.shards = new Shards(config.name(), driver, server.metrics(), news);
+        this.shards = new Shards(config.name(), driver, search, server.metrics(), news);
         this.link = new ControllerLink(config, near, shards, news);
     }
 
     /** Returns once it listens. {@code near} names the shards that it should be first choice for. */
-    public static AgentNode start(NodeConfig config, List<String> near, StoreDriver driver) {
-        AgentNode node = new AgentNode(config, near, driver);
+    public static AgentNode start(NodeConfig config, List<String> near, StoreDriver driver, SearchDriver search) {
+        AgentNode node = new AgentNode(config, near, driver, search);
         node.server.listen(MAX_BODY_BYTES, node.shards::hasOrders, node::routes);
         node.link.start();
         DataReply.warmUp();
@@ -47,6 +52,12 @@ public final class AgentNode implements AutoCloseable {
         router.post(SettleRequest.PATH)
                 .handler(context ->
                         NodeServer.reply(context, shards.serve(NodeServer.body(context, SettleRequest.class))));
+        router.post(SearchRequest.PATH)
+                .handler(context -> NodeServer.reply(
+                        context, shards.indexes().search(NodeServer.body(context, SearchRequest.class))));
+        router.post(IndexInspection.PATH)
+                .handler(server.blocking(context ->
+                        new IndexRehearsal(driver, search).run(NodeServer.body(context, IndexInspection.class))));
         router.post(Inspection.OfDataset.PATH)
                 .handler(server.blocking(
                         context -> driver.inspect(NodeServer.body(context, Inspection.OfDataset.class))));
@@ -61,5 +72,6 @@ public final class AgentNode implements AutoCloseable {
         shards.close();
         server.close();
         driver.close();
+        search.close();
     }
 }

@@ -74,7 +74,8 @@ final class ControllerLink implements AutoCloseable {
         try {
             controller.post(
                     AgentReport.PATH,
-                    new AgentReport(config.name(), shards.reports(), List.of()),
+                    new AgentReport(
+                            config.name(), shards.reports(), shards.indexes().reports()),
                     Done.class,
                     REPORT_TIMEOUT);
         } catch (ProblemException e) {

@@ -45,7 +45,9 @@ final class Pace {
     enum Work {
         /** A write to a record in the chunk waits for it, and so does the rest of that write's group. */
         COPY(0.45),
-        VERIFY(1);
+        VERIFY(1),
+        /** No write waits for it, and each call to the index has a cost of its own. */
+        INDEX(2);
 
         private final double partOfTarget;
 

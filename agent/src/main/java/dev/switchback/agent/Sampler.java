@@ -10,13 +10,16 @@ final class Sampler {
     private static final Duration PROBE_INTERVAL = Duration.ofMillis(20);
     private static final int WRITES_THAT_SPARE_THE_PROBE = 20;
 
-    private final Workplace shard;
+    private final Runnable probe;
+    private final boolean throughIndex;
     private final WriteLatency latency;
     private boolean routedTrafficSeen;
     private volatile double p99Millis;
 
-    Sampler(Workplace shard, WriteLatency latency) {
-        this.shard = shard;
+    /** A write that passes {@code throughIndex} has a median far less steady, and may rise as much as a probe's. */
+    Sampler(Runnable probe, WriteLatency latency, boolean throughIndex) {
+        this.probe = probe;
+        this.throughIndex = throughIndex;
         this.latency = latency;
     }
 
@@ -32,7 +35,7 @@ final class Sampler {
         WriteLatency.Interval interval = latency.take();
         p99Millis = interval.p99Millis();
         routedTrafficSeen = interval.writes() - probes >= WRITES_THAT_SPARE_THE_PROBE;
-        streams.observe(interval, probes > 0, replicaLag.get());
+        streams.observe(interval, probes > 0 || throughIndex, replicaLag.get());
     }
 
     /** Of the last interval. */
@@ -43,7 +46,7 @@ final class Sampler {
     private boolean probe() {
         long began = System.nanoTime();
         try {
-            shard.probe();
+            probe.run();
         } catch (StoreException unreachable) {
             return false;
         }

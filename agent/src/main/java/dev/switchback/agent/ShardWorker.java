@@ -53,7 +53,7 @@ final class ShardWorker implements AutoCloseable {
         this.index = index;
         this.shard = shard;
         this.mirror = shard.mirror();
-        this.sampler = new Sampler(shard, latency);
+        this.sampler = new Sampler(shard::probe, latency, false);
         this.news = news;
         String name = name();
         looking = new Trouble(name);
@@ -235,9 +235,7 @@ final class ShardWorker implements AutoCloseable {
 
     /** Keeps a loop from acting twice on one look. */
     private void awaitFreshLook() throws InterruptedException {
-        long seen = looked.await(-1, Duration.ZERO);
-        lookNow.raise();
-        looked.await(seen, AgentReport.INTERVAL);
+        looked.awaitAfter(lookNow, AgentReport.INTERVAL);
     }
 
     private Optional<Look> latest() {

@@ -16,6 +16,7 @@ import dev.switchback.protocol.orders.ShardOrders;
 import dev.switchback.protocol.orders.ShardReport;
 import dev.switchback.protocol.spec.Slicing;
 import dev.switchback.protocol.spec.StoreSpec;
+import dev.switchback.stores.api.SearchDriver;
 import dev.switchback.stores.api.Shard;
 import dev.switchback.stores.api.StoreDriver;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -71,6 +72,7 @@ final class Shards implements AutoCloseable {
     private final StoreDriver driver;
     private final MeterRegistry metrics;
     private final Signal news;
+    private final Indexes indexes;
     private final ExecutorService threads = Executors.newCachedThreadPool(
             Thread.ofPlatform().name("lane-", 0).daemon().factory());
     private final Admission admission = new Admission();
@@ -81,7 +83,8 @@ final class Shards implements AutoCloseable {
     /** A dataset's orders, with objects that fit them. */
     private record Held(DatasetOrders orders, Shape shape, Map<Integer, Opened> opened) {}
 
-    Shards(String agent, StoreDriver driver, MeterRegistry metrics, Signal news) {
+    Shards(String agent, StoreDriver driver, SearchDriver search, MeterRegistry metrics, Signal news) {
+        this.indexes = new Indexes(agent, driver, search, threads, admission, news);
         this.agent = agent;
         this.driver = driver;
         this.metrics = metrics;
@@ -93,6 +96,10 @@ final class Shards implements AutoCloseable {
                 () -> held().values().stream()
                         .flatMap(dataset -> dataset.opened().values().stream())
                         .forEach(each -> each.serving().expire()));
+    }
+
+    Indexes indexes() {
+        return indexes;
     }
 
     boolean hasOrders() {
@@ -164,6 +171,7 @@ final class Shards implements AutoCloseable {
     }
 
     synchronized void obey(Orders orders) {
+        indexes.obey(orders);
         Map<String, Held> before = held();
         Map<String, Held> next = new HashMap<>();
         for (DatasetOrders dataset : orders.datasets()) {
@@ -194,6 +202,10 @@ final class Shards implements AutoCloseable {
             }
         }
         next.values().forEach(this::work);
+        indexes.work(
+                orders,
+                (dataset, shard) ->
+                        open(Objects.requireNonNull(next.get(dataset)), shard).latency());
     }
 
     private void work(Held held) {
@@ -242,15 +254,18 @@ final class Shards implements AutoCloseable {
                         shared.latency());
             }
             Shard whole = driver.open(dataset, index);
+            IndexConfirmer confirmer = new IndexConfirmer(() -> indexes.couriers(dataset.name(), index));
             return new Opened(
                     new WholeShard(dataset, index, whole, driver::openRemnant),
-                    new WholeTraffic(new Traffic(whole.authority(), Confirmer.NONE, dataset.slicing(), index, shared)),
+                    new WholeTraffic(
+                            new Traffic(whole.authority(), confirmer, dataset.slicing(), index, shared), confirmer),
                     shared.latency());
         });
     }
 
     @Override
     public synchronized void close() {
+        indexes.close();
         loops.close();
         workers.values().forEach(ShardWorker::close);
         held().values()

@@ -12,6 +12,13 @@ final class Signal {
         notifyAll();
     }
 
+    /** Raises the other signal, and waits for the raise of this one that follows. */
+    void awaitAfter(Signal cause, Duration atMost) throws InterruptedException {
+        long seen = await(-1, Duration.ZERO);
+        cause.raise();
+        await(seen, atMost);
+    }
+
     /** Returns the number to pass next time. */
     synchronized long await(long seen, Duration atMost) throws InterruptedException {
         long deadline = System.nanoTime() + atMost.toNanos();

@@ -8,7 +8,7 @@ import dev.switchback.protocol.orders.DatasetOrders;
 import java.util.concurrent.CompletableFuture;
 
 /** An ordinary shard's requests. */
-record WholeTraffic(Traffic traffic) implements Serving {
+record WholeTraffic(Traffic traffic, IndexConfirmer indexes) implements Serving {
 
     @Override
     public CompletableFuture<DataReply> submit(DatasetOrders orders, DataRequest request) {
@@ -22,8 +22,7 @@ record WholeTraffic(Traffic traffic) implements Serving {
 
     @Override
     public CompletableFuture<DataReply> settle(SettleRequest request) {
-        return CompletableFuture.completedFuture(
-                DataReply.failed(504, "outcome_unknown", "the move ended before the transaction was settled"));
+        return indexes.settle(request);
     }
 
     @Override

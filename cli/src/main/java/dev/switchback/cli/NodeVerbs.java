@@ -5,6 +5,7 @@ import dev.switchback.controller.ControllerNode;
 import dev.switchback.node.NodeConfig;
 import dev.switchback.protocol.ProblemException;
 import dev.switchback.router.RouterNode;
+import dev.switchback.stores.opensearch.OpenSearchDriver;
 import dev.switchback.stores.postgres.PostgresDriver;
 import java.net.InetAddress;
 import java.net.URI;
@@ -149,7 +150,8 @@ final class NodeVerbs {
 
         @Override
         AutoCloseable start(NodeConfig config) throws Exception {
-            return AgentNode.start(config, Objects.requireNonNullElse(near, List.of()), new PostgresDriver());
+            return AgentNode.start(
+                    config, Objects.requireNonNullElse(near, List.of()), new PostgresDriver(), new OpenSearchDriver());
         }
     }
 }

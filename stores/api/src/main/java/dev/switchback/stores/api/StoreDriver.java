@@ -3,6 +3,7 @@ package dev.switchback.stores.api;
 import dev.switchback.protocol.operator.PlanPreview;
 import dev.switchback.protocol.orders.DatasetOrders;
 import dev.switchback.protocol.orders.Inspection;
+import dev.switchback.protocol.search.IndexInspection;
 import dev.switchback.protocol.spec.Slicing;
 
 /** One kind of store. */
@@ -15,6 +16,12 @@ public interface StoreDriver extends AutoCloseable {
 
     /** Connects only when first used. */
     Shard open(DatasetOrders dataset, int shard);
+
+    /** One shard's part of a search index. */
+    Feed openFeed(DatasetOrders dataset, int shard, String index);
+
+    /** Changes nothing. Fails with a {@code ProblemException} that names each obstacle. */
+    Feed.Sample sampleDocuments(IndexInspection request);
 
     /** One end of a link of the dataset's move. */
     Side openSide(DatasetOrders dataset, int link, boolean old);

@@ -24,7 +24,7 @@ record Blueprint(
      * Pinned on every entry point. Text forms must not depend on the caller's settings, and a plan that was cached
      * while a table was empty must stay good once it is not.
      */
-    private static final String PINNED = "SET search_path FROM CURRENT SET timezone = 'UTC' SET datestyle = 'ISO, YMD'"
+    static final String PINNED = "SET search_path FROM CURRENT SET timezone = 'UTC' SET datestyle = 'ISO, YMD'"
             + " SET intervalstyle = 'postgres' SET extra_float_digits = 1 SET bytea_output = 'hex' SET work_mem = '32MB'"
             + " SET enable_seqscan = off SET enable_bitmapscan = off SET jit = off SET max_parallel_workers_per_gather = 0"
             + " SET plan_cache_mode = force_generic_plan";
@@ -139,10 +139,14 @@ record Blueprint(
         return move == null ? ordinary : MoveCode.scope(ordinary, keys, move);
     }
 
+    /** Our triggers run as the tables' owner, so a caller's temporary table must never stand in for a real one. */
+    static void guardSearchPath(Session session) {
+        session.texts("SELECT set_config('search_path', current_setting('search_path') || ', pg_temp', true)");
+    }
+
     /** Creates the code schema and its functions. It locks none of the user's tables. */
     void createFunctions(Session session) {
-        // Our triggers run as the tables' owner, so a caller's temporary table must never stand in for a real one.
-        session.texts("SELECT set_config('search_path', current_setting('search_path') || ', pg_temp', true)");
+        guardSearchPath(session);
         LayoutCode layouts = new LayoutCode(this);
         MoveCode moving = move == null ? null : new MoveCode(this, move, layouts);
         List<String> parts = new ArrayList<>(List.of(

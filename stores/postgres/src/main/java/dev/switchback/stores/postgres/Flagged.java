@@ -17,18 +17,18 @@ record Flagged(int count, List<String> keys, List<String> reasons) {
 
     /** Adds the queries {@code misfits} and {@code differences}, over the rows of this schema that meet the condition. */
     static Scope queries(Scope scope, Slicing slicing, String schema, String condition) {
-        Scope keyed =
-                scope.with("keyNames", String.join(", ", Keys.parts(slicing))).with("countLimit", COUNT_LIMIT);
-        return scope.with(
-                        "misfits",
-                        keyed.with("rows", schema + ".misfits WHERE " + condition)
-                                .with("reason", "reason")
-                                .render("shard#flagged"))
-                .with(
-                        "differences",
-                        keyed.with("rows", schema + ".differences WHERE " + condition)
-                                .with("reason", "kind")
-                                .render("shard#flagged"));
+        String order = String.join(", ", Keys.parts(slicing));
+        return scope.with("misfits", query(schema + ".misfits WHERE " + condition, "reason", order))
+                .with("differences", query(schema + ".differences WHERE " + condition, "kind", order));
+    }
+
+    static String query(String rows, String reason, String order) {
+        return new Scope()
+                .with("rows", rows)
+                .with("reason", reason)
+                .with("order", order)
+                .with("countLimit", COUNT_LIMIT)
+                .render("shard#flagged");
     }
 
     static List<Blocker> faults(Flagged misfits, Flagged differences, boolean shapeChanged, boolean verdictVoid) {

@@ -38,6 +38,7 @@ final class LayoutCode {
                         .render("layout#row_type")));
         parts.add(scope.with("columnTypes", Sql.list(old.tables(), LayoutCode::columnTypes))
                 .render("layout#types_hold"));
+        parts.add(scope.render("backfill#cut_keys"));
         parts.add(load("old", old));
         parts.add(store("store_old", old.tables(), old.tables()));
         Blueprint.Migration migration = blueprint.migration();
@@ -111,10 +112,6 @@ final class LayoutCode {
                                                 "t.", Table.names(table.table().columns())) + ")) FROM " + table.name()
                                         + " t"))
                 .render("layout#hold_columns");
-    }
-
-    String cutKeys() {
-        return scope.render("backfill#cut_keys");
     }
 
     private String difference(MappedTable table, String held, boolean asElements) {

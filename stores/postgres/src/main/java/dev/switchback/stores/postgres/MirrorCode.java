@@ -52,11 +52,10 @@ record MirrorCode(Blueprint blueprint, LayoutCode layouts) {
     }
 
     private String backfill() {
-        return layouts.cutKeys() + "\n"
-                + blueprint
-                        .scope()
-                        .with("inserts", layouts.inserts(blueprint.newTables()))
-                        .render("backfill#functions");
+        return blueprint
+                .scope()
+                .with("inserts", layouts.inserts(blueprint.newTables()))
+                .render("backfill#functions");
     }
 
     private String verification() {

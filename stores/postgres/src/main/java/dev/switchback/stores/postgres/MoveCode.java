@@ -37,7 +37,7 @@ record MoveCode(Blueprint blueprint, Move move, LayoutCode layouts) {
     }
 
     String functions() {
-        return String.join("\n", outbox(), layouts.cutKeys(), ranges());
+        return String.join("\n", outbox(), ranges());
     }
 
     private String outbox() {

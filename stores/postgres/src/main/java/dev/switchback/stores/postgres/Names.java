@@ -27,8 +27,13 @@ record Names(String dataset, String state, String code) {
         return Sql.identifier("switchbacksql_" + dataset);
     }
 
+    /** The schema of what feeds search indexes. */
+    String feed() {
+        return Sql.identifier("switchbackix_" + dataset);
+    }
+
     String dropSchemas() {
-        return "\nDROP SCHEMA IF EXISTS " + String.join(", ", code, sql(), move(), state) + " CASCADE;\n";
+        return "\nDROP SCHEMA IF EXISTS " + String.join(", ", code, sql(), move(), feed(), state) + " CASCADE;\n";
     }
 
     Scope scope() {
@@ -37,6 +42,8 @@ record Names(String dataset, String state, String code) {
                 .with("state", state)
                 .with("code", code)
                 .with("move", move())
+                .with("feed", feed())
+                .with("feedName", Sql.literal(feed()))
                 .with("moveName", Sql.literal(move()))
                 .with("sql", sql())
                 .with("sqlName", Sql.literal(sql()))

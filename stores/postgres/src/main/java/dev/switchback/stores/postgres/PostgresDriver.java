@@ -6,9 +6,11 @@ import dev.switchback.protocol.orders.DatasetOrders;
 import dev.switchback.protocol.orders.Inspection;
 import dev.switchback.protocol.orders.Leftovers;
 import dev.switchback.protocol.orders.MoveOrders;
+import dev.switchback.protocol.search.IndexInspection;
 import dev.switchback.protocol.spec.Plan;
 import dev.switchback.protocol.spec.Slicing;
 import dev.switchback.protocol.spec.StoreSpec;
+import dev.switchback.stores.api.Feed;
 import dev.switchback.stores.api.Remnant;
 import dev.switchback.stores.api.Shard;
 import dev.switchback.stores.api.Side;
@@ -86,6 +88,29 @@ public final class PostgresDriver implements StoreDriver {
     public Shard open(DatasetOrders dataset, int shard) {
         return new PostgresShard(
                 new Site(server(dataset.store(), shard), Names.of(dataset.name()), dataset.slicing(), shard));
+    }
+
+    @Override
+    public Feed openFeed(DatasetOrders dataset, int shard, String index) {
+        return new PostgresFeed(
+                new Site(server(dataset.store(), shard), Names.of(dataset.name()), dataset.slicing(), shard), index);
+    }
+
+    @Override
+    public Feed.Sample sampleDocuments(IndexInspection request) {
+        StoreSpec store = request.tables();
+        List<Feed.Sample> samples = inspector.onSomeShards(
+                store,
+                (session, shard) -> new FeedInstaller(new Site(
+                                server(store, shard), Names.of(request.plan().dataset()), request.slicing(), shard))
+                        .sample(session, request.plan()),
+                sample -> sample.entries().size());
+        return new Feed.Sample(
+                samples.stream().mapToLong(Feed.Sample::records).sum()
+                        * store.shards().size()
+                        / samples.size(),
+                samples.stream().flatMap(sample -> sample.entries().stream()).toList(),
+                samples.stream().mapToDouble(Feed.Sample::seconds).sum());
     }
 
     @Override

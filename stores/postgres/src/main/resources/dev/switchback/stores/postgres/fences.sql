@@ -31,12 +31,15 @@ END $switchback$;
 GRANT EXECUTE ON FUNCTION ${sql}.begin TO PUBLIC;
 
 -- name: in_one_database
--- There is nothing to settle, and the lock keeps a move from attaching its mirror until the transaction ends.
+-- Only a search index needs settling. The lock keeps a mirror from being attached until the transaction ends.
 CREATE FUNCTION ${code}.begin_sql(_placement text) RETURNS text LANGUAGE plpgsql AS $switchback$
 BEGIN
   PERFORM pg_advisory_xact_lock_shared(${fenceLock}), set_config(${wrapped}, 'all', true);
   IF (SELECT generation FROM ${state}.state) IS DISTINCT FROM ${generation} THEN
     RAISE SQLSTATE 'SB421' USING MESSAGE = 'switchback: the layouts have just changed', HINT = 'Retry the transaction.';
+  END IF;
+  IF to_regproc(${feedName} || '.ticket') IS NOT NULL THEN
+    RETURN ${feed}.ticket();
   END IF;
   RETURN NULL;
 END $switchback$;

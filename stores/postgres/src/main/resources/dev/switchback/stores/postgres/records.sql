@@ -23,6 +23,11 @@ BEGIN
   RETURN ARRAY(SELECT ${rootKey} FROM (${rootKeysBetween}) t);
 END $switchback$;
 
+CREATE FUNCTION ${code}.have_roots(_keys ${code}.key[]) RETURNS boolean[] LANGUAGE plpgsql STABLE AS $switchback$
+BEGIN
+  RETURN ARRAY(SELECT (SELECT true FROM ${root} t WHERE ${rootMatches}) IS NOT NULL FROM unnest(_keys) k);
+END $switchback$;
+
 CREATE FUNCTION ${code}.lock_roots(_keys ${code}.key[]) RETURNS void LANGUAGE plpgsql AS $switchback$
 BEGIN
   PERFORM count(*) FROM unnest(_keys) k, LATERAL (SELECT FROM ${root} t WHERE ${rootMatches} FOR NO KEY UPDATE) locked;

@@ -1,0 +1,124 @@
+package dev.switchback.agent;
+
+import dev.switchback.protocol.LayoutId;
+import dev.switchback.protocol.Route;
+import dev.switchback.protocol.search.IndexLayout;
+import dev.switchback.protocol.search.IndexOrders;
+import dev.switchback.stores.api.Feed;
+import java.time.Duration;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The part of an index's orders that concerns no one shard: which layout searches use, and which are dropped. */
+final class IndexSwitch {
+
+    private static final Duration PATIENCE = Duration.ofSeconds(10);
+    private static final Duration FIRST_HOLD = Duration.ofMillis(300);
+    private static final Duration LONGEST_HOLD = Duration.ofMillis(2_400);
+
+    /** A slow agent's late move of the alias is no fence's concern, so it is put right now and then. */
+    private static final Duration ALIAS_INTERVAL = Duration.ofSeconds(10);
+
+    private final Index index;
+    private final Feed fence;
+    private final Set<LayoutId> removed = ConcurrentHashMap.newKeySet();
+    private volatile @Nullable Route serving;
+    private Duration hold = FIRST_HOLD;
+    private long aliasDueNanos;
+
+    IndexSwitch(Index index) {
+        this.index = index;
+        this.fence = index.feed(0);
+    }
+
+    @Nullable
+    Route serving() {
+        return serving;
+    }
+
+    List<LayoutId> removed(IndexOrders orders) {
+        return Stream.concat(orders.dropped().stream(), orders.kept().stream())
+                .map(IndexLayout::id)
+                .filter(removed::contains)
+                .toList();
+    }
+
+    void switchSearches() throws InterruptedException {
+        Route wanted = index.orders().serving();
+        IndexLayout target =
+                wanted == null ? null : index.layout(wanted.authority()).orElse(null);
+        if (wanted == null || target == null) {
+            return;
+        }
+        if (!isOpenAt(fence.fence(), wanted)) {
+            handOver(wanted, target);
+        }
+        if (isOpenAt(fence.fence(), wanted) && (!wanted.equals(serving) || System.nanoTime() - aliasDueNanos > 0)) {
+            index.store().pointAlias(target);
+            serving = wanted;
+            aliasDueNanos = System.nanoTime() + ALIAS_INTERVAL.toNanos();
+            hold = FIRST_HOLD;
+        }
+    }
+
+    void removeLayouts() {
+        IndexOrders orders = index.orders();
+        remove(orders.dropped(), index.store()::drop);
+        remove(orders.kept(), index.store()::leave);
+    }
+
+    /** The target first gets all that the other layout could have shown, acknowledged or not, while nobody searches. */
+    private void handOver(Route wanted, IndexLayout target) throws InterruptedException {
+        // Before the close too, which shortens the hold, and closes nothing if the target is down.
+        catchUp(target);
+        Feed.Fence before = fence.fence();
+        OptionalLong turn = isOpenAt(before, wanted) ? OptionalLong.empty() : fence.close(before, wanted.epoch());
+        if (turn.isEmpty()) {
+            return;
+        }
+        CompletableFuture<Void> caughtUp =
+                CompletableFuture.runAsync(() -> catchUp(target), Thread::startVirtualThread);
+        LayoutId previous = before.serving();
+        try {
+            caughtUp.get(
+                    (previous == null || hold.compareTo(LONGEST_HOLD) > 0 ? PATIENCE : hold).toMillis(),
+                    TimeUnit.MILLISECONDS);
+            fence.open(turn.getAsLong(), target.id());
+        } catch (ExecutionException | TimeoutException e) {
+            hold = hold.compareTo(LONGEST_HOLD) > 0 ? hold : hold.multipliedBy(2);
+            if (previous != null) {
+                fence.open(turn.getAsLong(), previous);
+            }
+        }
+    }
+
+    private void catchUp(IndexLayout target) {
+        index.drain(target, IntStream.range(0, index.slicing().shards()), PATIENCE);
+        index.store().refresh(target);
+    }
+
+    private void remove(List<IndexLayout> layouts, Consumer<IndexLayout> how) {
+        for (IndexLayout layout : layouts) {
+            if (!removed.contains(layout.id())) {
+                how.accept(layout);
+                removed.add(layout.id());
+            }
+        }
+    }
+
+    private static boolean isOpenAt(Feed.Fence fence, Route route) {
+        return fence.open()
+                && fence.epoch().equals(route.epoch())
+                && route.authority().equals(fence.serving());
+    }
+}

@@ -1,0 +1,277 @@
+package dev.switchback.agent;
+
+import dev.switchback.protocol.Blocker;
+import dev.switchback.protocol.Epoch;
+import dev.switchback.protocol.LayoutId;
+import dev.switchback.protocol.Route;
+import dev.switchback.protocol.orders.AgentReport;
+import dev.switchback.protocol.orders.ShardProgress;
+import dev.switchback.protocol.search.IndexOrders;
+import dev.switchback.protocol.search.IndexReport;
+import dev.switchback.stores.api.Feed;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** The background work on one shard's part of an index, as loops that each start from a look, like a {@link ShardWorker}'s. */
+final class IndexWorker implements AutoCloseable {
+
+    private static final Object ANY_ORDERS = new Object();
+    private static final Duration TEND_INTERVAL = Duration.ofMillis(25);
+
+    private record Sighting(Epoch ordersEpoch, Feed.Seen seen, IndexReport.Facts facts) {}
+
+    private final Index index;
+    private final int shard;
+    private final Feed feed;
+    private final String name;
+    private final Signal news;
+    private final @Nullable IndexSwitch switcher;
+    private final Sampler sampler;
+    private final WriteLatency latency;
+    private final Signal lookNow = new Signal();
+    private final Signal looked = new Signal();
+    private final Loops loops = new Loops();
+    private final Streams streams = new Streams();
+    private final Rate rate = new Rate();
+    private final Trouble looking;
+    private final List<Trouble> troubles = new CopyOnWriteArrayList<>();
+    private volatile @Nullable Sighting sighting;
+
+    private interface Step {
+        void run(Trouble trouble) throws InterruptedException;
+    }
+
+    IndexWorker(Index index, int shard, WriteLatency writes, Signal news) {
+        this.index = index;
+        this.shard = shard;
+        this.feed = index.feed(shard);
+        this.name = index.orders().name() + "@" + shard;
+        this.news = news;
+        this.switcher = shard == 0 ? new IndexSwitch(index) : null;
+        this.latency = writes.fork();
+        this.sampler = new Sampler(feed::probe, latency, true);
+        this.looking = new Trouble(name);
+    }
+
+    IndexWorker start() {
+        loops.start(name + " look", lookNow, AgentReport.INTERVAL, () -> looking.watch(ANY_ORDERS, this::look));
+        loop("apply", looked, AgentReport.INTERVAL, this::apply);
+        loop("fill", looked, AgentReport.INTERVAL, this::fill);
+        loop("tend", new Signal(), TEND_INTERVAL, _ -> tend());
+        loops.start(
+                name + " throttle",
+                new Signal(),
+                Duration.ZERO,
+                () -> sampler.sample(
+                        streams, () -> seen().map(Feed.Seen::replicaLag).orElse(Duration.ZERO)));
+        if (switcher != null) {
+            loop("switch", looked, AgentReport.INTERVAL, _ -> {
+                Route before = switcher.serving();
+                switcher.switchSearches();
+                if (!Objects.equals(before, switcher.serving())) {
+                    lookNow.raise();
+                }
+            });
+            loop("drop", looked, AgentReport.INTERVAL, _ -> switcher.removeLayouts());
+        }
+        return this;
+    }
+
+    void ordersChanged() {
+        seen().flatMap(this::due)
+                .ifPresent(due -> streams.limit(due.throttle(), index.slicing().shards()));
+        looked.raise();
+        lookNow.raise();
+    }
+
+    Optional<IndexReport> report() {
+        Optional<Blocker> blind = looking.under(ANY_ORDERS);
+        Sighting last = sighting;
+        if (last == null && blind.isEmpty()) {
+            return Optional.empty();
+        }
+        IndexOrders orders = index.orders();
+        Optional<Feed.Progress> counted = seen().flatMap(seen -> due(seen)
+                .or(() -> orders.attached().stream().reduce((_, newer) -> newer))
+                .flatMap(layout -> progressOf(seen, layout)));
+        long round = counted.flatMap(progress -> attached(progress.facts().layout()))
+                .map(IndexOrders.Attached::verifyRound)
+                .orElse(0L);
+        Blocker waiting = blind.or(this::refusal)
+                .or(() -> troubles.stream()
+                        .flatMap(trouble -> trouble.under(orders).stream())
+                        .findFirst())
+                .orElse(null);
+        ShardProgress progress = new ShardProgress(
+                counted.map(Feed.Progress::totalRecords).orElse(0L),
+                counted.map(Feed.Progress::copiedRecords).orElse(0L),
+                counted.filter(each -> each.round() == round)
+                        .map(Feed.Progress::verifiedRecords)
+                        .orElse(0L),
+                streams.working() ? rate.perSecond() : 0,
+                sampler.p99Millis(),
+                streams.slowed().orElse(null),
+                waiting);
+        return Optional.of(
+                last == null || blind.isPresent()
+                        ? new IndexReport(orders.name(), shard, 0, orders.epoch(), null, progress)
+                        : new IndexReport(
+                                orders.name(),
+                                shard,
+                                last.seen().number(),
+                                last.ordersEpoch(),
+                                last.facts(),
+                                progress));
+    }
+
+    private void loop(String what, Signal signal, Duration pause, Step step) {
+        Trouble trouble = new Trouble(name);
+        troubles.add(trouble);
+        loops.start(name + " " + what, signal, pause, () -> trouble.watch(index.orders(), () -> step.run(trouble)));
+    }
+
+    private void look() {
+        IndexOrders orders = index.orders();
+        Route serving = switcher == null ? null : switcher.serving();
+        List<LayoutId> removed = switcher == null ? List.of() : switcher.removed(orders);
+        Feed.Seen seen = feed.look();
+        Sighting before = sighting;
+        IndexReport.Facts facts = new IndexReport.Facts(
+                seen.epoch(), seen.layouts().stream().map(Feed.Progress::facts).toList(), serving, removed);
+        sighting = new Sighting(orders.epoch(), seen, facts);
+        rate.observe(seen.layouts().stream()
+                .mapToLong(each -> each.copiedRecords() + each.verifiedRecords())
+                .sum());
+        looked.raise();
+        if (before == null || !before.facts().equals(facts)) {
+            news.raise();
+        }
+    }
+
+    private void apply(Trouble trouble) throws InterruptedException {
+        IndexOrders orders = index.orders();
+        Feed.Seen seen = seen().orElse(null);
+        if (seen == null
+                || !(orders.releasing()
+                        ? seen.epoch().isAfter(Epoch.NONE)
+                        : orders.epoch().isAfter(seen.epoch()) || seen.outdated())) {
+            return;
+        }
+        // The index first, so that a store which cannot be reached stops no write.
+        orders.attached().stream()
+                .filter(layout -> progressOf(seen, layout).isEmpty())
+                .forEach(layout -> index.store().create(layout.layout()));
+        new PatientStep(
+                        feed,
+                        trouble::waitFor,
+                        () -> !loops.closed() && index.orders().epoch().equals(orders.epoch()),
+                        () -> false)
+                .run(attempt -> feed.apply(orders, attempt));
+        awaitFreshLook();
+    }
+
+    private void fill(Trouble trouble) throws InterruptedException {
+        Feed.Seen seen = seen().orElse(null);
+        IndexOrders.Attached due = seen == null ? null : due(seen).orElse(null);
+        if (seen == null || due == null) {
+            return;
+        }
+        LayoutId layout = due.layout().id();
+        BooleanSupplier wanted = () -> !loops.closed()
+                && attached(layout)
+                        .filter(now -> !now.paused() && now.verifyRound() == due.verifyRound())
+                        .isPresent();
+        IndexFill fill = new IndexFill(index, shard, due);
+        streams.limit(due.throttle(), index.slicing().shards());
+        if (!progressOf(seen, due).orElseThrow().facts().copied()) {
+            feed.divide(layout);
+            streams.run(name, Pace.Work.INDEX, trouble.following(fill::copy), wanted);
+        } else {
+            feed.beginRound(layout, due.verifyRound());
+            CompletableFuture<Boolean> scanned =
+                    CompletableFuture.supplyAsync(() -> fill.scanForExtras(wanted), Thread::startVirtualThread);
+            try {
+                streams.run(name, Pace.Work.INDEX, trouble.following(fill::verify), wanted);
+            } finally {
+                scanned.exceptionally(_ -> false).join();
+            }
+            if (resultOf(scanned)) {
+                feed.finishRound(layout, due.verifyRound());
+            }
+        }
+        awaitFreshLook();
+    }
+
+    /** Settles what plain SQL has written, and what a writer or an agent left behind when it crashed. */
+    private void tend() {
+        List<IndexCourier> couriers = index.couriers(shard).toList();
+        couriers.stream()
+                .map(courier -> courier.settle(AgentReport.INTERVAL).handle((_, _) -> true))
+                .toList()
+                .forEach(CompletableFuture::join);
+        couriers.forEach(IndexCourier::compactIfDue);
+    }
+
+    /** The newest layout with work left. Its copy waits until no agent that has not heard of it can acknowledge a write. */
+    private Optional<IndexOrders.Attached> due(Feed.Seen seen) {
+        return index.orders().attached().reversed().stream()
+                .filter(layout -> !layout.paused()
+                        && seen.datasetEpoch().value() >= layout.layout().id().value())
+                .filter(layout -> progressOf(seen, layout)
+                        .filter(progress ->
+                                !progress.facts().copied() || progress.facts().verifiedRound() < layout.verifyRound())
+                        .isPresent())
+                .findFirst();
+    }
+
+    private Optional<Blocker> refusal() {
+        return index.couriers(shard)
+                .flatMap(courier -> courier.trouble().stream())
+                .findFirst()
+                .map(why -> Blocker.of(
+                        LinkWork.MIRROR_UNAVAILABLE,
+                        "no write is acknowledged, because " + why,
+                        "mend the index, or go on without it: rollback --detach for a new layout, or release"));
+    }
+
+    private Optional<IndexOrders.Attached> attached(LayoutId id) {
+        return index.orders().attached().stream()
+                .filter(each -> each.layout().id().equals(id))
+                .findFirst();
+    }
+
+    private static Optional<Feed.Progress> progressOf(Feed.Seen seen, IndexOrders.Attached layout) {
+        return seen.layouts().stream()
+                .filter(each -> each.facts().layout().equals(layout.layout().id()))
+                .findFirst();
+    }
+
+    private static boolean resultOf(CompletableFuture<Boolean> done) {
+        try {
+            return done.join();
+        } catch (CompletionException e) {
+            throw e.getCause() instanceof RuntimeException cause ? cause : e;
+        }
+    }
+
+    private void awaitFreshLook() throws InterruptedException {
+        looked.awaitAfter(lookNow, AgentReport.INTERVAL);
+    }
+
+    private Optional<Feed.Seen> seen() {
+        return Optional.ofNullable(sighting).map(Sighting::seen);
+    }
+
+    @Override
+    public void close() {
+        loops.close();
+        latency.close();
+    }
+}

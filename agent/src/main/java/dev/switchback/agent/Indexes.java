@@ -1,0 +1,147 @@
+package dev.switchback.agent;
+
+import dev.switchback.protocol.ProblemException;
+import dev.switchback.protocol.orders.DatasetOrders;
+import dev.switchback.protocol.orders.Orders;
+import dev.switchback.protocol.search.IndexOrders;
+import dev.switchback.protocol.search.IndexReport;
+import dev.switchback.protocol.search.SearchReply;
+import dev.switchback.protocol.search.SearchRequest;
+import dev.switchback.stores.api.SearchDriver;
+import dev.switchback.stores.api.StoreDriver;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.function.BiFunction;
+
+/** The search indexes that this agent has orders for, and its work on them. */
+final class Indexes implements AutoCloseable {
+
+    private record Held(DatasetOrders dataset, Index index, Searches searches, Map<Integer, IndexWorker> workers) {
+
+        boolean fits(IndexOrders orders, DatasetOrders now) {
+            return index.orders().store().equals(orders.store())
+                    && dataset.name().equals(now.name())
+                    && dataset.shapedAt().equals(now.shapedAt());
+        }
+
+        void close() {
+            workers.values().forEach(IndexWorker::close);
+            IndexOrders last = index.orders();
+            index.obey(new IndexOrders(
+                    last.name(),
+                    last.dataset(),
+                    last.store(),
+                    last.epoch(),
+                    List.of(),
+                    null,
+                    List.of(),
+                    List.of(),
+                    true));
+        }
+    }
+
+    private final String agent;
+    private final StoreDriver tables;
+    private final SearchDriver search;
+    private final Executor threads;
+    private final Admission admission;
+    private final Signal news;
+    private volatile Map<String, Held> indexes = Map.of();
+
+    Indexes(String agent, StoreDriver tables, SearchDriver search, Executor threads, Admission admission, Signal news) {
+        this.agent = agent;
+        this.tables = tables;
+        this.search = search;
+        this.threads = threads;
+        this.admission = admission;
+        this.news = news;
+    }
+
+    /** Must come before any write is served under these orders. */
+    synchronized void obey(Orders orders) {
+        Map<String, Held> before = indexes;
+        Map<String, Held> next = new HashMap<>();
+        for (IndexOrders index : orders.indexes()) {
+            DatasetOrders dataset = datasetOf(orders, index.dataset());
+            Held held = before.get(index.name());
+            if (held == null || !held.fits(index, dataset)) {
+                Index opened = new Index(
+                        index,
+                        dataset.slicing(),
+                        search.open(index.store()),
+                        shard -> tables.openFeed(dataset, shard, index.name()),
+                        threads);
+                held = new Held(dataset, opened, new Searches(opened, threads), new ConcurrentHashMap<>());
+            }
+            held.index().obey(index);
+            next.put(index.name(), held);
+        }
+        indexes = next;
+        before.values().stream()
+                .filter(held ->
+                        next.values().stream().noneMatch(kept -> kept.index().equals(held.index())))
+                .forEach(Held::close);
+    }
+
+    /** {@code latency} gives that of a dataset's writes on one shard. */
+    synchronized void work(Orders orders, BiFunction<String, Integer, WriteLatency> latency) {
+        for (Held held : indexes.values()) {
+            DatasetOrders dataset = datasetOf(orders, held.dataset().name());
+            for (int shard = 0; shard < dataset.shards().size(); shard++) {
+                if (agent.equals(dataset.shards().get(shard).agent())) {
+                    held.workers()
+                            .computeIfAbsent(
+                                    shard,
+                                    own -> new IndexWorker(held.index(), own, latency.apply(dataset.name(), own), news)
+                                            .start())
+                            .ordersChanged();
+                } else {
+                    Optional.ofNullable(held.workers().remove(shard)).ifPresent(IndexWorker::close);
+                }
+            }
+        }
+    }
+
+    List<IndexCourier> couriers(String dataset, int shard) {
+        Map<String, Held> held = indexes;
+        return held.isEmpty()
+                ? List.of()
+                : held.values().stream()
+                        .filter(each -> each.dataset().name().equals(dataset))
+                        .flatMap(each -> each.index().couriers(shard))
+                        .toList();
+    }
+
+    CompletableFuture<SearchReply> search(SearchRequest request) {
+        Held held = indexes.get(request.index());
+        if (held == null) {
+            throw new ProblemException(503, "no_orders", "this agent has no orders for the index " + request.index());
+        }
+        return admission.admitSearch(
+                request.body().length(), () -> held.searches().search(request));
+    }
+
+    List<IndexReport> reports() {
+        return indexes.values().stream()
+                .flatMap(held -> held.workers().values().stream())
+                .flatMap(worker -> worker.report().stream())
+                .toList();
+    }
+
+    private static DatasetOrders datasetOf(Orders orders, String name) {
+        return orders.datasets().stream()
+                .filter(dataset -> dataset.name().equals(name))
+                .findFirst()
+                .orElseThrow();
+    }
+
+    @Override
+    public synchronized void close() {
+        indexes.values().forEach(held -> held.workers().values().forEach(IndexWorker::close));
+    }
+}

@@ -1,0 +1,117 @@
+package dev.switchback.stores.api;
+
+import dev.switchback.protocol.Epoch;
+import dev.switchback.protocol.LayoutId;
+import dev.switchback.protocol.Version;
+import dev.switchback.protocol.orders.MirrorFacts;
+import dev.switchback.protocol.search.IndexOrders;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** One shard's part of a search index: its documents, outbox and progress. Every call may fail with a {@link StoreException}. */
+public interface Feed extends Sessions {
+
+    /**
+     * A record's document at its version.
+     *
+     * @param source absent if the record has none, or does not exist
+     * @param failure why the document could not be made, if so
+     */
+    record Entry(
+            List<String> key,
+            Version version,
+            @Nullable String source,
+            @Nullable String failure) {}
+
+    /** How far one layout has come. */
+    record Progress(MirrorFacts facts, long round, long totalRecords, long copiedRecords, long verifiedRecords) {}
+
+    /**
+     * What the shard holds of the index.
+     *
+     * @param epoch of the orders that it last applied, or 0 if it holds nothing
+     * @param datasetEpoch of the dataset's orders that it last applied
+     * @param outdated {@link #apply} has a table to guard that a migration added
+     */
+    record Seen(
+            long number,
+            Epoch epoch,
+            Epoch datasetEpoch,
+            boolean outdated,
+            List<Progress> layouts,
+            Duration replicaLag) {}
+
+    /**
+     * The search fence.
+     *
+     * @param turn rises with each change
+     * @param serving the layout that it is open on, or last was
+     */
+    record Fence(
+            Epoch epoch, long turn, boolean open, @Nullable LayoutId serving) {}
+
+    /** Some documents as a plan would make them, and an estimate of the dataset's records. */
+    record Sample(long records, List<Entry> entries, double seconds) {}
+
+    Seen look();
+
+    /** Starts and stops feeding layouts, unless the shard has these orders or later ones. */
+    void apply(IndexOrders orders, LockAttempt attempt);
+
+    /** The documents of up to {@code limit} of the keys in the layout's outbox. None if it is not attached here. */
+    List<Entry> take(LayoutId layout, int limit);
+
+    /** Removes the outbox's entries up to these versions. */
+    void clear(LayoutId layout, List<Entry> landed);
+
+    /** Reclaims the space of cleared entries. */
+    void compact();
+
+    List<Entry> documents(LayoutId layout, List<List<String>> keys);
+
+    /** The first {@code size} of the range, in order. */
+    List<Entry> documents(LayoutId layout, Ranges.Range range, int size);
+
+    /** Records those with a failure as misfits, and forgets that the others were. */
+    void noteMisfits(LayoutId layout, List<Entry> entries);
+
+    /** Which of these records are misfits now. */
+    Set<List<String>> misfits(LayoutId layout, List<List<String>> keys);
+
+    /** Gives the record a version above this one, which posts it. False if its slice has not reached that epoch. */
+    boolean leap(List<String> key, Version past);
+
+    /** The positions of the keys that no record has, each with whether it is a key at all. */
+    Map<Integer, Boolean> absent(List<List<String>> keys);
+
+    void divide(LayoutId layout);
+
+    List<Ranges.Range> unfinished(LayoutId layout, Ranges.Pass pass);
+
+    /** False if the range has moved on. */
+    boolean advance(LayoutId layout, Ranges.Pass pass, Ranges.Range range, @Nullable List<String> ends, int records);
+
+    void beginRound(LayoutId layout, long round);
+
+    /** The kind of each, by document id. They stand until a later round ends without them. */
+    void noteDifferences(LayoutId layout, Map<String, String> differences);
+
+    /** Records that this shard's slice of the index has been searched for documents with no record, and gives the verdict. */
+    void finishRound(LayoutId layout, long round);
+
+    /** On shard 0. Closed if it holds nothing of the index. */
+    Fence fence();
+
+    /** Returns the new turn, unless the fence has changed since it was read, or is past the epoch. */
+    OptionalLong close(Fence seen, Epoch epoch);
+
+    /** Does nothing unless the fence is still closed at that turn. */
+    void open(long turn, LayoutId serving);
+
+    /** One small durable write, whose time stands in for that of traffic which the agent cannot see. */
+    void probe();
+}

@@ -1,0 +1,150 @@
+package dev.switchback.stores.postgres;
+
+import dev.switchback.protocol.LayoutId;
+import dev.switchback.protocol.ProblemException;
+import dev.switchback.protocol.search.IndexLayout;
+import dev.switchback.protocol.search.IndexOrders;
+import dev.switchback.protocol.search.IndexPlan;
+import dev.switchback.stores.api.Feed;
+import dev.switchback.stores.api.LockAttempt;
+import dev.switchback.stores.api.StoreException;
+import dev.switchback.stores.postgres.Site.LockMode;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** Starts and stops feeding an index's layouts from one shard. */
+record FeedInstaller(Site site) {
+
+    /** The version of feed.sql's schema. */
+    static final int FORMAT = 1;
+
+    private static final int SAMPLE = 200;
+    private static final LayoutId REHEARSED = new LayoutId(0);
+
+    static boolean exists(Session session, Names names) {
+        return session.isTrue("SELECT to_regnamespace(?) IS NOT NULL", names.feed());
+    }
+
+    void apply(IndexOrders orders, LockAttempt attempt) {
+        Installed installed = site.installed()
+                .orElseThrow(() ->
+                        ProblemException.refused("not_adopted", "it does not hold the dataset", "restore the shard"));
+        String versions = site.names().state() + ".versions";
+        List<String> tables =
+                Stream.concat(installed.tables().stream(), Stream.of(versions)).toList();
+        site.step(tables, LockMode.EVERYONE, session -> {
+            if (!site.beginFrom(installed, session, "READ COMMITTED")) {
+                return;
+            }
+            Scope scope =
+                    prepare(session).with("index", Sql.literal(orders.name())).with("shard", site.index());
+            long applied = session.number(
+                    scope.fill("SELECT coalesce(max(epoch), 0) FROM ${feed}.indexes WHERE name = ?"), orders.name());
+            if (applied > orders.epoch().value()) {
+                return;
+            }
+            List<LayoutId> held = session.query(
+                    scope.fill("SELECT layout FROM ${feed}.layouts WHERE index = ?"),
+                    row -> new LayoutId(row.getLong(1)),
+                    orders.name());
+            List<IndexLayout> wanted =
+                    orders.attached().stream().map(IndexOrders.Attached::layout).toList();
+            List<IndexLayout> added = wanted.stream()
+                    .filter(layout -> !held.contains(layout.id()))
+                    .toList();
+            List<LayoutId> removed = held.stream()
+                    .filter(id ->
+                            wanted.stream().noneMatch(layout -> layout.id().equals(id)))
+                    .toList();
+            added.forEach(layout -> createDocuments(session, scope, layout.id(), layout.plan()));
+            boolean feeding = !wanted.isEmpty()
+                    || session.isTrue(
+                            scope.fill("SELECT EXISTS (SELECT FROM ${feed}.layouts WHERE index <> ?)"), orders.name());
+            List<String> open = session.texts(scope.fill("SELECT name FROM ${feed}.truncatable"));
+            List<String> guarded = installed.tables().stream()
+                    .filter(table -> !open.contains(table))
+                    .toList();
+
+            boolean dropping = !removed.isEmpty();
+            List<String> locked = Stream.concat((feeding ? open : guarded).stream(), Stream.of(versions))
+                    .toList();
+            session.commit(site.lockExisting(session, locked, dropping ? LockMode.EVERYONE : LockMode.WRITERS, attempt)
+                    + Sql.lines(
+                            added, layout -> scope.with("layout", layout.id()).render("feed#attach"))
+                    + Sql.lines(removed, id -> scope.with("layout", id).render("feed#detach"))
+                    + (feeding
+                            ? Sql.lines(
+                                    open, table -> scope.with("table", table).render("feed#guard_table"))
+                            : Sql.lines(
+                                            guarded,
+                                            table -> "DROP TRIGGER IF EXISTS switchbackix_truncate ON " + table + ";")
+                                    + scope.fill("DROP FUNCTION IF EXISTS ${feed}.ticket;"))
+                    + scope.with("epoch", orders.epoch())
+                            .with("released", orders.releasing())
+                            .render("feed#record_orders"));
+            if (dropping) {
+                session.execute(scope.render("feed#sweep"));
+            }
+        });
+    }
+
+    /** Makes some documents with the code that the index would run, in a transaction that is rolled back. */
+    Feed.Sample sample(Session session, IndexPlan plan) {
+        Installed installed = Installed.require(session, site.names());
+        session.begin("");
+        List<Table.Column> fields =
+                Table.require(session, site.names().code() + ".record").columns();
+        Probe probe = Probe.overRecord(session, site.names(), "document", fields, plan.document());
+        probe.uses().stream().map(Probe.Use::table).findFirst().ifPresent(table -> {
+            throw ProblemException.refused(
+                    "bad_document",
+                    "document reads " + table + ", whose changes would not reach the index",
+                    "take each value from record");
+        });
+        Scope scope = prepare(session);
+        createDocuments(session, scope, REHEARSED, plan);
+        long began = System.nanoTime();
+        try {
+            List<Feed.Entry> entries = session.query(
+                    scope.fill("SELECT * FROM ${feed}.documents_" + REHEARSED + "(NULL, NULL, NULL, ?)"),
+                    PostgresFeed::entry,
+                    SAMPLE);
+            return new Feed.Sample(
+                    Table.require(session, installed.tables().getFirst()).rows(),
+                    entries,
+                    (System.nanoTime() - began) / 1e9);
+        } catch (StoreException e) {
+            throw Refusals.ofSql("document", e);
+        }
+    }
+
+    /** Creates the schema if need be, and gives the values for its templates. */
+    private Scope prepare(Session session) {
+        Blueprint.guardSearchPath(session);
+        Keys keys = Keys.installed(session, site.names(), site.slicing());
+        Scope scope = keys.scope()
+                .with("pinned", Blueprint.PINNED)
+                .with("dataErrors", Errors.DATA_ERRORS)
+                .with("reasonOfError", new Scope().render("layout#reason_of_error"));
+        if (exists(session, site.names())) {
+            Installed.requireFormat(session, site.names().feed(), "format", FORMAT);
+        } else {
+            session.execute(scope.with("format", FORMAT)
+                    .with("keyOfNew", Sql.columns("NEW.", keys.parts()))
+                    .with(
+                            "rangesJoinUp",
+                            new Scope()
+                                    .with("ranges", site.names().feed() + ".ranges WHERE layout = _layout")
+                                    .render("verify#ranges_join_up"))
+                    .render("feed#schema"));
+        }
+        return scope;
+    }
+
+    private static void createDocuments(Session session, Scope scope, LayoutId layout, IndexPlan plan) {
+        session.execute(scope.with("layout", layout)
+                .with("document", plan.document())
+                .with("keysAsked", scope.render("feed#keys_asked"))
+                .render("feed#documents"));
+    }
+}

@@ -1,0 +1,289 @@
+-- How a shard feeds search indexes. These functions outlast the generated ones that they call, which a table migration
+-- replaces, so they name those and their types only inside statements, which the server plans again.
+
+-- name: schema
+CREATE SCHEMA ${feed};
+
+CREATE TABLE ${feed}.format AS SELECT ${format} AS format;
+
+-- A row outlives its index, so that late orders cannot attach it again.
+CREATE TABLE ${feed}.indexes (
+  name text PRIMARY KEY,
+  epoch bigint NOT NULL,                 -- of the last orders that were carried out
+  released boolean NOT NULL,
+  -- The search fence, on shard 0. Every change raises the turn, and a search counts only if that stood still while it ran.
+  search_epoch bigint NOT NULL DEFAULT 0,
+  turn bigint NOT NULL DEFAULT 0,
+  open boolean NOT NULL DEFAULT false,
+  serving bigint);
+
+CREATE TABLE ${feed}.layouts (
+  layout bigint PRIMARY KEY,
+  index text NOT NULL,
+  total_records bigint NOT NULL DEFAULT 0,
+  round bigint NOT NULL DEFAULT 0,
+  verified_round bigint NOT NULL DEFAULT 0,
+  void_round bigint NOT NULL DEFAULT 0); -- the last round during or after which one of our triggers was seen disabled
+
+CREATE TABLE ${feed}.outbox (layout bigint NOT NULL, ${keyDefinition}, epoch bigint NOT NULL, counter bigint NOT NULL) WITH (vacuum_truncate = off);
+CREATE INDEX ON ${feed}.outbox (layout, ${keyNames});
+
+-- A row counts only while its record is at that version.
+CREATE TABLE ${feed}.misfits (
+  layout bigint, ${keyDefinition}, epoch bigint NOT NULL, counter bigint NOT NULL, label text NOT NULL, reason text NOT NULL,
+  PRIMARY KEY (layout, ${keyNames}));
+
+CREATE VIEW ${feed}.standing_misfits AS
+  SELECT * FROM ${feed}.misfits k
+  WHERE NOT EXISTS (SELECT FROM ${state}.versions t WHERE ${versionMatches} AND (t.epoch, t.counter) > (k.epoch, k.counter) OFFSET 0);
+
+-- By document id, since one that was added behind our back may be no key.
+CREATE TABLE ${feed}.differences (layout bigint, label text, kind text NOT NULL, round bigint NOT NULL, PRIMARY KEY (layout, label));
+
+CREATE TABLE ${feed}.ranges (
+  layout bigint,
+  id integer,
+  after text[],
+  upto text[],
+  copied_to text[],
+  copied boolean NOT NULL,
+  copied_records bigint NOT NULL DEFAULT 0,
+  verified_to text[],
+  verified boolean NOT NULL DEFAULT false,
+  verified_records bigint NOT NULL DEFAULT 0,
+  PRIMARY KEY (layout, id)) WITH (fillfactor = 50);
+
+CREATE TYPE ${feed}.entry AS (key text[], epoch bigint, counter bigint, source text, failure text);
+
+-- The layout is the trigger's argument and not a row, which a writer with an old snapshot would miss.
+CREATE FUNCTION ${feed}.post() RETURNS trigger LANGUAGE plpgsql AS $switchback$
+BEGIN
+  INSERT INTO ${feed}.outbox VALUES (TG_ARGV[0]::bigint, ${keyOfNew}, NEW.epoch, NEW.counter);
+  RETURN NULL;
+END $switchback$;
+
+CREATE FUNCTION ${feed}.refuse_truncate() RETURNS trigger LANGUAGE plpgsql AS $switchback$
+BEGIN
+  RAISE feature_not_supported USING MESSAGE = format('switchback: %I cannot be truncated while it has a search index', TG_TABLE_NAME), HINT = 'Use DELETE.';
+END $switchback$;
+
+CREATE VIEW ${feed}.truncatable AS
+  SELECT t.name FROM ${state}.state s, unnest(s.tables) t(name)
+  WHERE to_regclass(t.name) IS NOT NULL
+    AND NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = to_regclass(t.name) AND tgname = 'switchbackix_truncate');
+
+CREATE FUNCTION ${feed}.take(_layout bigint, _limit integer) RETURNS SETOF ${feed}.entry LANGUAGE plpgsql STABLE ${pinned} SET lock_timeout = '2s' AS $switchback$
+DECLARE
+  _ignored text := pg_advisory_xact_lock_shared(${structureLock});
+  _parts text[] := ARRAY(SELECT unnest(ARRAY[${keyAsParts}])
+                         FROM (SELECT DISTINCT ${keyNames} FROM ${feed}.outbox WHERE layout = _layout ORDER BY ${keyNames} LIMIT _limit) k);
+BEGIN
+  IF _parts <> '{}' THEN
+    RETURN QUERY EXECUTE format('SELECT * FROM %s.documents_%s($1, NULL, NULL, 0)', ${feedName}, _layout) USING _parts;
+  END IF;
+END $switchback$;
+
+-- Losing this in a crash only has the documents sent again, so it does not wait for the disk.
+CREATE FUNCTION ${feed}.clear(_layout bigint, _parts text[], _epochs bigint[], _counters bigint[]) RETURNS void LANGUAGE plpgsql ${pinned} SET lock_timeout = '2s' AS $switchback$
+BEGIN
+  PERFORM set_config('synchronous_commit', 'off', true), pg_advisory_xact_lock_shared(${structureLock});
+  DELETE FROM ${feed}.outbox WHERE ctid = ANY (ARRAY(
+    SELECT e.ctid FROM unnest(${code}.keys_of(_parts), _epochs, _counters) k(${keyNames}, epoch, counter),
+      LATERAL (SELECT ctid FROM ${feed}.outbox t WHERE layout = _layout AND ${versionMatches} AND (t.epoch, t.counter) <= (k.epoch, k.counter) OFFSET 0) e));
+END $switchback$;
+
+-- A null reason says that the document has landed.
+CREATE FUNCTION ${feed}.note_misfits(_layout bigint, _parts text[], _epochs bigint[], _counters bigint[], _reasons text[])
+RETURNS void LANGUAGE plpgsql ${pinned} SET lock_timeout = '2s' AS $switchback$
+BEGIN
+  PERFORM pg_advisory_xact_lock_shared(${structureLock});
+  DELETE FROM ${feed}.misfits t USING unnest(${code}.keys_of(_parts), _epochs, _counters) k(${keyNames}, epoch, counter)
+  WHERE layout = _layout AND ${versionMatches} AND (t.epoch, t.counter) <= (k.epoch, k.counter);
+  INSERT INTO ${feed}.misfits AS t
+  SELECT _layout, ${keyOfK}, epoch, counter, array_to_string(ARRAY[${keyAsParts}], '/'), reason
+  FROM unnest(${code}.keys_of(_parts), _epochs, _counters, _reasons) k(${keyNames}, epoch, counter, reason)
+  WHERE reason IS NOT NULL AND EXISTS (SELECT FROM ${feed}.layouts WHERE layout = _layout)
+  ON CONFLICT (layout, ${keyNames}) DO UPDATE SET epoch = excluded.epoch, counter = excluded.counter, reason = excluded.reason
+  WHERE (t.epoch, t.counter) < (excluded.epoch, excluded.counter);
+END $switchback$;
+
+CREATE FUNCTION ${feed}.misfits_among(_layout bigint, _parts text[]) RETURNS SETOF text[] LANGUAGE plpgsql STABLE ${pinned} AS $switchback$
+BEGIN
+  RETURN QUERY SELECT ARRAY[${keyAsParts}] FROM unnest(${code}.keys_of(_parts)) k
+               WHERE EXISTS (SELECT FROM ${feed}.standing_misfits t WHERE layout = _layout AND ${versionMatches} OFFSET 0);
+END $switchback$;
+
+-- Gives the record a version above one that an outsider left in the index, if its slice has reached that epoch.
+CREATE FUNCTION ${feed}.leap(_parts text[], _epoch bigint, _counter bigint) RETURNS boolean LANGUAGE plpgsql ${pinned} SET lock_timeout = '200ms' AS $switchback$
+BEGIN
+  PERFORM pg_advisory_xact_lock_shared(${structureLock}), pg_advisory_xact_lock_shared(${fenceLock});
+  IF NOT EXISTS (SELECT FROM unnest(${code}.keys_of(_parts)) k, ${state}.fences WHERE slice = ${sliceOfK} AND epoch >= _epoch) THEN
+    RETURN false;
+  END IF;
+  -- The mark of a table migration's copy stays as it is, since nothing is being mirrored.
+  INSERT INTO ${state}.versions AS v
+  SELECT k.*, (SELECT epoch FROM ${state}.fences WHERE slice = ${sliceOfK}), _counter + 1, 0 FROM unnest(${code}.keys_of(_parts)) k
+  ON CONFLICT (${keyNames}) DO UPDATE SET epoch = greatest(v.epoch, excluded.epoch), counter = greatest(v.counter + 1, excluded.counter);
+  RETURN true;
+END $switchback$;
+
+-- The positions, from 0, of the keys that no record has. One that is not spelled as this server spells it is no key at all.
+CREATE FUNCTION ${feed}.absent(_parts text[]) RETURNS TABLE (place integer, is_key boolean) LANGUAGE plpgsql STABLE ${pinned} SET lock_timeout = '2s' AS $switchback$
+DECLARE
+  _half integer := cardinality(_parts) / ${keyWidth} / 2;
+BEGIN
+  PERFORM pg_advisory_xact_lock_shared(${structureLock});
+  RETURN QUERY
+    SELECT (n - 1)::integer, spelled
+    FROM (SELECT n, present, ARRAY[${keyAsParts}] = _parts[(n - 1) * ${keyWidth} + 1:n * ${keyWidth}] AS spelled
+          FROM unnest(${code}.keys_of(_parts), ${code}.have_roots(${code}.keys_of(_parts))) WITH ORDINALITY k(${keyNames}, present, n)) found
+    WHERE NOT (present AND spelled);
+EXCEPTION WHEN ${dataErrors} THEN
+  IF _half = 0 THEN
+    RETURN QUERY SELECT 0, false;
+  ELSE
+    RETURN QUERY SELECT * FROM ${feed}.absent(_parts[:_half * ${keyWidth}]);
+    RETURN QUERY SELECT a.place + _half, a.is_key FROM ${feed}.absent(_parts[_half * ${keyWidth} + 1:]) a;
+  END IF;
+END $switchback$;
+
+-- Whatever lies past the last key was written since the layout was attached, so that range needs no copy.
+CREATE FUNCTION ${feed}.divide(_layout bigint) RETURNS void LANGUAGE plpgsql ${pinned} SET lock_timeout = '2s' AS $switchback$
+BEGIN
+  PERFORM pg_advisory_xact_lock_shared(${structureLock});
+  PERFORM FROM ${feed}.layouts WHERE layout = _layout FOR UPDATE;
+  IF FOUND AND NOT EXISTS (SELECT FROM ${feed}.ranges WHERE layout = _layout) THEN
+    WITH cut AS (SELECT * FROM ${code}.cut_keys()),
+    counted AS (UPDATE ${feed}.layouts SET total_records = (SELECT _records FROM cut) WHERE layout = _layout)
+    INSERT INTO ${feed}.ranges (layout, id, after, upto, copied)
+    SELECT _layout, i, ${code}.parts_of(_bounds[i - 1]), ${code}.parts_of(_bounds[i]), i > cardinality(_bounds)
+    FROM cut, generate_series(1, cardinality(_bounds) + 1) i;
+  END IF;
+END $switchback$;
+
+CREATE FUNCTION ${feed}.begin_round(_layout bigint, _round bigint) RETURNS void LANGUAGE plpgsql AS $switchback$
+BEGIN
+  UPDATE ${feed}.layouts SET round = _round WHERE layout = _layout AND round < _round;
+  IF FOUND THEN
+    UPDATE ${feed}.ranges SET verified_to = NULL, verified = false, verified_records = 0 WHERE layout = _layout;
+  END IF;
+END $switchback$;
+
+CREATE FUNCTION ${feed}.finish_round(_layout bigint, _round bigint) RETURNS void LANGUAGE plpgsql AS $switchback$
+BEGIN
+  PERFORM FROM ${feed}.layouts WHERE layout = _layout FOR UPDATE;
+  UPDATE ${feed}.layouts SET verified_round = round WHERE layout = _layout AND verified_round < round AND round = _round AND (${rangesJoinUp});
+  IF FOUND THEN
+    DELETE FROM ${feed}.differences WHERE layout = _layout AND round < (SELECT round FROM ${feed}.layouts WHERE layout = _layout);
+  END IF;
+END $switchback$;
+
+-- name: documents
+-- Of the keys in _parts or, with none, of up to _size records in (_from, _upto]. STABLE, so each document is that of its version.
+CREATE FUNCTION ${feed}.documents_${layout}(_parts text[], _from text[], _upto text[], _size integer)
+RETURNS SETOF ${feed}.entry LANGUAGE plpgsql STABLE ${pinned} SET lock_timeout = '2s' AS $switchback$
+#variable_conflict use_column
+DECLARE
+  _ignored text := pg_advisory_xact_lock_shared(${structureLock});
+  _entries ${feed}.entry[];
+  _half integer;
+BEGIN
+  -- Gathered first, because rows that have been returned stay returned when a later one fails.
+  _entries := ARRAY(
+    SELECT ROW(ARRAY[${keyAsParts}], coalesce(_v.epoch, 0), coalesce(_v.counter, 0),
+               CASE WHEN (_w._record).${firstKeyField} IS NOT NULL THEN (WITH record AS (SELECT (_w._record).*) SELECT to_json(_d.*)::text FROM (
+${document}
+) _d) END, NULL)::${feed}.entry
+    FROM (SELECT unnest(_keys) AS _key, unnest(${code}.load_old(_keys)) AS _record FROM (SELECT ${keysAsked} AS _keys OFFSET 0) asked OFFSET 0) _w
+    CROSS JOIN LATERAL (SELECT (_w._key).*) k
+    LEFT JOIN LATERAL (SELECT epoch, counter FROM ${state}.versions t WHERE ${versionMatches} OFFSET 0) _v ON true);
+  RETURN QUERY SELECT * FROM unnest(_entries);
+EXCEPTION WHEN ${dataErrors} THEN
+  _parts := ARRAY(SELECT unnest(ARRAY[${keyAsParts}]) FROM unnest(${keysAsked}) k);
+  _half := cardinality(_parts) / ${keyWidth} / 2 * ${keyWidth};
+  IF _half = 0 THEN
+    RETURN QUERY SELECT _parts, coalesce(v.epoch, 0), coalesce(v.counter, 0), NULL, 'the document query failed: ' || ${reasonOfError}
+      FROM unnest(${code}.keys_of(_parts)) k LEFT JOIN LATERAL (SELECT epoch, counter FROM ${state}.versions t WHERE ${versionMatches} OFFSET 0) v ON true;
+  ELSE
+    RETURN QUERY SELECT * FROM ${feed}.documents_${layout}(_parts[:_half], NULL, NULL, 0);
+    RETURN QUERY SELECT * FROM ${feed}.documents_${layout}(_parts[_half + 1:], NULL, NULL, 0);
+  END IF;
+END $switchback$;
+
+-- name: keys_asked
+CASE WHEN _parts IS NULL THEN ${code}.keys_between((${code}.keys_of(_from))[1], (${code}.keys_of(_upto))[1], _size) ELSE ${code}.keys_of(_parts) END
+
+-- name: attach
+-- Creating a trigger waits for the writers that are past it, so each write is either posted or there for the copy to read.
+CREATE TRIGGER inserted_${layout} AFTER INSERT ON ${state}.versions FOR EACH ROW WHEN (NEW.counter > 0) EXECUTE FUNCTION ${feed}.post(${layout});
+CREATE TRIGGER updated_${layout} AFTER UPDATE ON ${state}.versions FOR EACH ROW WHEN (NEW.counter <> OLD.counter) EXECUTE FUNCTION ${feed}.post(${layout});
+ALTER TABLE ${state}.versions ENABLE ALWAYS TRIGGER inserted_${layout}, ENABLE ALWAYS TRIGGER updated_${layout};
+INSERT INTO ${feed}.layouts (layout, index) VALUES (${layout}, ${index});
+CREATE OR REPLACE FUNCTION ${feed}.ticket() RETURNS text LANGUAGE sql STABLE AS $switchback$
+  SELECT json_build_object('layout', min(authority), 'mark', 0, 'parts', json_build_array(json_build_object('shard', ${shard}, 'epochs', array_agg(epoch ORDER BY slice))))::text
+  FROM ${state}.fences
+$switchback$;
+
+-- name: guard_table
+CREATE OR REPLACE TRIGGER switchbackix_truncate BEFORE TRUNCATE ON ${table} EXECUTE FUNCTION ${feed}.refuse_truncate();
+ALTER TABLE ${table} ENABLE ALWAYS TRIGGER switchbackix_truncate;
+
+-- name: detach
+DROP TRIGGER inserted_${layout} ON ${state}.versions;
+DROP TRIGGER updated_${layout} ON ${state}.versions;
+DROP FUNCTION ${feed}.documents_${layout};
+DELETE FROM ${feed}.layouts WHERE layout = ${layout};
+
+-- name: sweep
+-- After the commit that detached, so that writers do not wait for it.
+DELETE FROM ${feed}.outbox WHERE layout NOT IN (SELECT layout FROM ${feed}.layouts);
+DELETE FROM ${feed}.misfits WHERE layout NOT IN (SELECT layout FROM ${feed}.layouts);
+DELETE FROM ${feed}.differences WHERE layout NOT IN (SELECT layout FROM ${feed}.layouts);
+DELETE FROM ${feed}.ranges WHERE layout NOT IN (SELECT layout FROM ${feed}.layouts);
+
+-- name: forget_past_misfits
+DELETE FROM ${feed}.misfits m
+WHERE NOT EXISTS (SELECT FROM ${feed}.standing_misfits s WHERE (s.layout, s.label) = (m.layout, m.label))
+
+-- name: record_orders
+INSERT INTO ${feed}.indexes (name, epoch, released) VALUES (${index}, ${epoch}, ${released})
+ON CONFLICT (name) DO UPDATE SET epoch = excluded.epoch, released = excluded.released;
+UPDATE ${feed}.indexes SET turn = turn + 1, open = false, serving = NULL WHERE name = ${index} AND released;
+
+-- name: void_if_disarmed
+UPDATE ${feed}.layouts SET void_round = round WHERE void_round < round AND EXISTS (SELECT FROM ${code}.triggers WHERE NOT armed)
+
+-- name: look
+SELECT l.layout, l.round, l.verified_round, l.total_records, l.verified_round > 0 AND l.verified_round <= l.void_round AS verdict_void,
+       r.copied, r.copied_records, r.verified_records, ${misfits} AS misfits, ${differences} AS differences
+FROM ${feed}.layouts l,
+     LATERAL (SELECT bool_and(copied) AS copied, sum(copied_records) AS copied_records, sum(verified_records) AS verified_records
+              FROM ${feed}.ranges WHERE layout = l.layout) r
+WHERE l.index = ? ORDER BY l.layout
+
+-- name: unfinished
+SELECT r.id, coalesce(r.${progress}_to, r.after) AS "from", r.upto, r.${progress}_records AS done, l.round, 0 AS readmit
+FROM ${feed}.ranges r JOIN ${feed}.layouts l USING (layout)
+WHERE layout = ? AND NOT r.${progress} ORDER BY r.id
+
+-- name: advance
+-- Losing this in a crash only has the chunk run again, so it does not wait for the disk.
+UPDATE ${feed}.ranges r
+SET ${progress}_to = c.ends, ${progress} = c.ends IS NOT DISTINCT FROM upto, ${progress}_records = ${progress}_records + c.records
+FROM (SELECT ?::bigint AS layout, ?::integer AS id, ?::bigint AS round, ?::text[] AS began, ?::text[] AS ends, ?::integer AS records) c
+WHERE r.layout = c.layout AND r.id = c.id AND NOT ${progress} AND coalesce(${progress}_to, after) IS NOT DISTINCT FROM c.began
+  AND EXISTS (SELECT FROM ${feed}.layouts l WHERE l.layout = c.layout AND l.round = c.round FOR SHARE)
+RETURNING set_config('synchronous_commit', 'off', true)
+
+-- name: note_differences
+INSERT INTO ${feed}.differences SELECT l.layout, label, kind, l.round FROM ${feed}.layouts l, unnest(?::text[], ?::text[]) d(label, kind) WHERE l.layout = ?
+ON CONFLICT (layout, label) DO UPDATE SET kind = excluded.kind, round = excluded.round RETURNING 1
+
+-- name: fence
+SELECT search_epoch AS epoch, turn, open, serving FROM ${feed}.indexes WHERE name = ?
+
+-- name: close_fence
+UPDATE ${feed}.indexes SET search_epoch = ?, turn = turn + 1, open = false WHERE name = ? AND turn = ? AND search_epoch <= ? AND NOT released RETURNING turn
+
+-- name: open_fence
+UPDATE ${feed}.indexes SET turn = turn + 1, open = true, serving = ? WHERE name = ? AND turn = ? RETURNING turn
