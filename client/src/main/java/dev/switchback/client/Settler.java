@@ -45,7 +45,7 @@ final class Settler {
             if (!Background.await(probe.failure(), PROBE_WAIT.minusNanos(System.nanoTime() - probe.startNanos()))) {
                 throw SqlFailures.runAgain("writes are not reaching both stores", null);
             }
-            Optional<SwitchbackException> failure = probe.failure().join();
+            Optional<SwitchbackException> failure = probe.failure().join().filter(answer -> !isVerdict(answer));
             if (failure.isPresent()) {
                 throw SqlFailures.runAgain(failure.get().getMessage(), failure.get());
             }
@@ -88,10 +88,17 @@ final class Settler {
             failingLinks.remove(part.shard());
             return Optional.empty();
         } catch (SwitchbackException failure) {
-            if (!failure.code().equals("misfit")) {
+            if (isVerdict(failure)) {
+                failingLinks.remove(part.shard());
+            } else {
                 failingLinks.add(part.shard());
             }
             return Optional.of(failure);
         }
+    }
+
+    /** Such an answer is about one transaction, and shows that its link settles. */
+    private static boolean isVerdict(SwitchbackException failure) {
+        return failure.code().equals("misfit") || failure.code().equals("stale_read");
     }
 }
