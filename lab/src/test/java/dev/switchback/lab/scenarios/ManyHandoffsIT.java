@@ -1,0 +1,57 @@
+package dev.switchback.lab.scenarios;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.switchback.protocol.operator.MigrationStatus;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** The authority goes back and forth between two stores while wrapped SQL inserts without a pause. */
+class ManyHandoffsIT extends Scenario {
+    private static final int HANDOFFS = 200;
+    private static final List<String> ROUND = List.of(
+            "cutover",
+            "rollback",
+            "cutover --percent 30",
+            "rollback",
+            "cutover --percent 10",
+            "cutover --percent 60",
+            "cutover",
+            "rollback");
+
+    @Test
+    @Timeout(value = 20, unit = TimeUnit.MINUTES)
+    void everyAcknowledgedIdIsInBothStoresAndNoneIsGivenOutTwice() {
+        Bookings bookings = closedAtTheEnd(new Bookings(this));
+        bookings.startInserts();
+        bookings.awaitInserts(50);
+        bookings.startMove(migration);
+
+        for (int handoff = 0; handoff < HANDOFFS; handoff++) {
+            String[] words = (ROUND.get(handoff % ROUND.size()) + " --no-wait").split(" ", -1);
+            run(words[0], Arrays.copyOfRange(words, 1, words.length));
+            // A command's own wait ends with fresh looks at the stores, which take longer than the handoff.
+            await(
+                    "the handoff is reported",
+                    () -> cluster.status().migrations().stream().noneMatch(MigrationStatus::busy));
+            bookings.awaitInserts(10);
+        }
+        assertThat(status().epoch().value()).isGreaterThan(HANDOFFS);
+        assertThat(operator.run("history", migration).output().lines())
+                .filteredOn(line -> line.contains("cutover_reported") || line.contains("rollback_reported"))
+                .hasSize(HANDOFFS);
+        run("cutover");
+        bookings.awaitInserts(10);
+        verifyAndApprove();
+        awaitContractAllowed();
+        run("contract", "--yes");
+        bookings.awaitInserts(50);
+
+        bookings.expectEveryInsertOnceIn(Side.NEW);
+        assertThat(bookings.failures()).isEmpty();
+        assertThat(bookings.rowsIn(Side.NEW)).hasSize(bookings.acknowledgedInserts());
+    }
+}
