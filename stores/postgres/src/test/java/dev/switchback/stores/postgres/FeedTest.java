@@ -1,0 +1,227 @@
+package dev.switchback.stores.postgres;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.switchback.protocol.Epoch;
+import dev.switchback.protocol.LayoutId;
+import dev.switchback.protocol.Version;
+import dev.switchback.protocol.orders.MirrorFacts;
+import dev.switchback.protocol.orders.Throttle;
+import dev.switchback.protocol.search.IndexDesign;
+import dev.switchback.protocol.search.IndexLayout;
+import dev.switchback.protocol.search.IndexOrders;
+import dev.switchback.protocol.search.IndexPlan;
+import dev.switchback.stores.api.Feed;
+import dev.switchback.stores.api.Ranges;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class FeedTest {
+    private static final String DOCUMENT = "SELECT note, 10 / (id - 3) AS share FROM record WHERE note <> 'hidden'";
+    private static final LayoutId LAYOUT = new LayoutId(1);
+
+    private Rig rig;
+    private Feed feed;
+    private List<String> schemaAsFound;
+
+    @BeforeEach
+    void adopt() throws SQLException {
+        rig = Rig.ofCase("serial-to-bigint");
+        schemaAsFound = rig.database.schema();
+        feed = new PostgresFeed(rig.adopt().site(), "notes");
+    }
+
+    @AfterEach
+    void close() throws SQLException {
+        rig.close();
+    }
+
+    @Test
+    void everyKindOfWriteIsPostedUntilItIsCleared() throws SQLException {
+        assertThat(feed.take(LAYOUT, 10)).isEmpty();
+        attach(1);
+        rig.patch("1", "{\"note\": \"routed\"}");
+        rig.database.write("UPDATE orders SET note = 'hidden' WHERE id = 2; DELETE FROM orders WHERE id = 4");
+
+        List<Feed.Entry> taken = feed.take(LAYOUT, 10);
+        assertThat(taken)
+                .extracting(Feed.Entry::source)
+                .containsExactly("{\"note\":\"routed\",\"share\":-5}", null, null);
+
+        rig.patch("1", "{\"note\": \"later\"}");
+        feed.clear(LAYOUT, taken);
+        feed.compact();
+        assertThat(keysOf(feed.take(LAYOUT, 10))).containsExactly("1");
+    }
+
+    @Test
+    void aWriterWithAnOlderSnapshotIsPostedToo() throws SQLException {
+        try (Connection writer = rig.database.connectApplication()) {
+            Database.execute(writer, "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1");
+            attach(1);
+            Database.execute(writer, "UPDATE orders SET note = 'late' WHERE id = 5; COMMIT");
+        }
+        assertThat(keysOf(feed.take(LAYOUT, 10))).containsExactly("5");
+    }
+
+    @Test
+    void aFailingDocumentIsAMisfitUntilItsRecordIsWrittenAgain() {
+        attach(1);
+        feed.divide(LAYOUT);
+        Ranges.Range range = feed.unfinished(LAYOUT, Ranges.Pass.COPY).getFirst();
+        List<Feed.Entry> entries = feed.documents(LAYOUT, range, 100);
+        assertThat(keysOf(entries)).containsExactly("1", "2", "3", "4", "5");
+        assertThat(entries.get(2).failure()).contains("division by zero");
+
+        feed.noteMisfits(LAYOUT, entries);
+        assertThat(facts().faults().getFirst().keys()).containsExactly("3");
+        assertThat(feed.misfits(LAYOUT, List.of(List.of("2"), List.of("3")))).containsExactly(List.of("3"));
+
+        rig.patch("3", "{\"note\": \"hidden\"}");
+        assertThat(facts().faults()).isEmpty();
+    }
+
+    @Test
+    void aVerdictNeedsEveryRangeAndKeepsOnlyItsOwnDifferences() {
+        attach(1);
+        feed.divide(LAYOUT);
+        pass(Ranges.Pass.COPY);
+        feed.beginRound(LAYOUT, 1);
+        feed.noteDifferences(LAYOUT, Map.of("2", "changed"));
+        feed.finishRound(LAYOUT, 1);
+        assertThat(facts().verifiedRound()).isZero();
+
+        pass(Ranges.Pass.VERIFY);
+        feed.finishRound(LAYOUT, 1);
+        feed.beginRound(LAYOUT, 2);
+        assertThat(facts().verifiedRound()).isOne();
+        assertThat(facts().faults().getFirst().keys()).containsExactly("2");
+
+        pass(Ranges.Pass.VERIFY);
+        feed.finishRound(LAYOUT, 2);
+        assertThat(facts().faults()).isEmpty();
+    }
+
+    @Test
+    void tellsAbsentKeysFromIdsThatAreNoKeys() {
+        attach(1);
+        assertThat(feed.absent(
+                        Stream.of("1", "99", "x", "01", "2").map(List::of).toList()))
+                .isEqualTo(Map.of(1, true, 2, false, 3, false));
+    }
+
+    @Test
+    void leapsOverAnOutsidersVersionOnlyWithinItsOwnEpoch() {
+        attach(1);
+        assertThat(feed.leap(List.of("1"), Version.parse("9.0"))).isFalse();
+        assertThat(feed.leap(List.of("1"), Version.parse("1.40"))).isTrue();
+        assertThat(feed.take(LAYOUT, 10).getFirst().version()).hasToString("1.41");
+    }
+
+    @Test
+    void outlastsAMigrationThatReplacesTheRootTable() throws SQLException {
+        attach(1);
+        rig.patch("1", "{\"note\": \"before\"}");
+        feed.clear(LAYOUT, feed.take(LAYOUT, 10));
+
+        rig.migrate(Fixtures.plan(
+                        Fixtures.yaml("cases/serial-to-bigint/plan.yaml").get("to")))
+                .contract();
+        assertThat(feed.take(LAYOUT, 10)).as("the copy is no write").isEmpty();
+        assertThat(feed.look().outdated()).isTrue();
+        attach(1);
+
+        rig.database.alter("UPDATE purchases SET note = 'after' WHERE id = 1");
+        assertThat(feed.take(LAYOUT, 10).getFirst().source()).contains("after");
+        assertThatThrownBy(() -> rig.database.alter("TRUNCATE purchases")).hasMessageContaining("search index");
+    }
+
+    @Test
+    void theSearchFenceChangesOnlyFromTheTurnThatWasSeen() {
+        attach(1);
+        Feed.Fence first = feed.fence();
+        long turn = feed.close(first, new Epoch(5)).orElseThrow();
+        assertThat(feed.close(first, new Epoch(6))).isEmpty();
+        assertThat(feed.close(feed.fence(), new Epoch(4))).isEmpty();
+        long overtaking = feed.close(feed.fence(), new Epoch(6)).orElseThrow();
+
+        feed.open(turn, new LayoutId(7));
+        assertThat(feed.fence().open()).isFalse();
+        feed.open(overtaking, LAYOUT);
+        assertThat(feed.fence()).isEqualTo(new Feed.Fence(new Epoch(6), overtaking + 1, true, LAYOUT));
+    }
+
+    @Test
+    void lateOrdersCannotUndoARelease() throws SQLException {
+        attach(1);
+        feed.apply(orders(2, List.of()), Rig.PATIENT);
+        attach(1);
+        rig.patch("1", "{\"note\": \"after\"}");
+        assertThat(feed.take(LAYOUT, 10)).isEmpty();
+        assertThat(feed.look().epoch()).isEqualTo(Epoch.NONE);
+
+        rig.release();
+        assertThat(rig.database.schema()).isEqualTo(schemaAsFound);
+    }
+
+    @Test
+    void aDocumentMayReadNoTable() {
+        assertThat(sample(DOCUMENT).entries()).hasSize(5);
+        assertThatThrownBy(() -> sample("SELECT (SELECT count(*) FROM customers) FROM record"))
+                .hasMessageContaining("reads public.customers");
+        assertThatThrownBy(() -> sample("SELECT nothing FROM record")).hasMessageContaining("does not exist");
+    }
+
+    private Feed.Sample sample(String document) {
+        try (Session session = rig.site().server().background()) {
+            return new FeedInstaller(rig.site()).sample(session, plan(document));
+        }
+    }
+
+    private void pass(Ranges.Pass pass) {
+        feed.unfinished(LAYOUT, pass)
+                .forEach(range -> assertThat(feed.advance(LAYOUT, pass, range, range.upto(), 1))
+                        .isTrue());
+    }
+
+    private MirrorFacts facts() {
+        return feed.look().layouts().getFirst().facts();
+    }
+
+    private void attach(long epoch) {
+        IndexLayout layout = new IndexLayout(LAYOUT, plan(DOCUMENT), new IndexDesign(null, 0));
+        feed.apply(
+                orders(epoch, List.of(new IndexOrders.Attached(layout, false, Throttle.DEFAULT, 1, false))),
+                Rig.PATIENT);
+    }
+
+    private static IndexOrders orders(long epoch, List<IndexOrders.Attached> attached) {
+        return new IndexOrders(
+                "notes",
+                Fixtures.DATASET,
+                null,
+                new Epoch(epoch),
+                attached,
+                null,
+                List.of(),
+                List.of(),
+                attached.isEmpty());
+    }
+
+    private static IndexPlan plan(String document) {
+        return new IndexPlan(
+                "first", Fixtures.DATASET, Duration.ZERO, "notes", "notes", "search", null, "{}", "{}", document);
+    }
+
+    private static List<String> keysOf(List<Feed.Entry> entries) {
+        return entries.stream().map(entry -> entry.key().getFirst()).toList();
+    }
+}
