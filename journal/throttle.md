@@ -44,9 +44,32 @@ Rule 7 was fitted on runs of under 10 s, and holds there. It does not hold in lo
 commits were waiting for the disk. In the paced runs the copy was far below what the throttle allowed, so slowing it when the p99 rises
 comes too late.
 
-My guess, untested, is that the kernel writes back the new table's pages in bursts once they are 30 s old, and that checkpoints add to it at
-the larger size. The next step is to log `Dirty` and `Writeback` from `/proc/meminfo` beside the latency of `bin/bench split --ratio`, and
-to see whether the peer has the same windows.
+My guess was that the kernel wrote the new table's pages back in bursts once they were 30 s old. It was wrong: that machine keeps them for
+10 minutes, and `Writeback` stayed at 0. A timeline of latency beside the disk's and the processors' counters, in steps of 200 ms, showed
+three other causes.
+
+1. **A burst when the cap was lifted.** Under a cap the share grows to 8 without being tried. Verification then began with 32 streams,
+   every processor was busy for 0.4 s, and the median write took 14 ms. A change of cap now resets the share.
+2. **New WAL files.** Each shard stalled for 45 to 55 ms about every 1.2 s, with no slow read, in just the steps in which 16 MB more were
+   written. A young server has no files to recycle, and fills each new one with zeros while it holds the WAL lock.
+3. **The load generator's own heap.** Reads and writes stalled together for 50 to 130 ms while system time tripled. The machine is virtual
+   and gives free pages back to its host, so the first touch of a page is slow. That also explains why the WAL files cost 10 ms in some runs
+   and 50 in others.
+
+One run each of `split --ratio`; the last column is a further round of verification, straight after:
+
+| WAL file | Generator's heap | Write p99 | Worst window | Read p99 | Read p99, verifying |
+|---|---|---|---|---|---|
+| 16 MB | grows | 13.5 | 34.1 | 6.1 | 53.2 |
+| 2 MB | grows | 12.4 | 64.8 | 8.8 | 34.2 |
+| 16 MB | touched first | 31.0 | 40.0 | 2.8 | 8.4 |
+| 16 MB | touched first, and the nodes' heaps too | 31.2 | 38.0 | 3.0 | 11.7 |
+| 4 MB | touched first, and the nodes' heaps too | 12.1 | 15.5 | 2.8 | 11.2 |
+
+Each fix alone looked like a failure, and touching the heap first made writes worse, I suppose because it left the page cache only cold
+pages. The local fleet now has 2 MB files, and the benchmark touches its heap first; the peer gets both. Neither is a change to the product.
+On a user's server with 16 MB files, the copy's WAL will cause the same stalls until a checkpoint has left files to recycle, and the
+throttle cannot prevent them.
 
 ## What is left
 The constants were fitted on one machine and one workload. Routers could send the latency that they see along with their requests, which
