@@ -38,6 +38,10 @@ BEGIN
   IF (SELECT generation FROM ${state}.state) IS DISTINCT FROM ${generation} THEN
     RAISE SQLSTATE 'SB421' USING MESSAGE = 'switchback: the layouts have just changed', HINT = 'Retry the transaction.';
   END IF;
+  -- Its disk may be from before a move began, and then nothing on it tells of the other store.
+  IF NOT EXISTS (SELECT FROM ${state}.boot WHERE admitted AND started_at = pg_postmaster_start_time()) THEN
+    RAISE SQLSTATE 'SB421' USING MESSAGE = 'switchback: the server has restarted, and waits for the controllers to readmit it';
+  END IF;
   IF to_regproc(${feedName} || '.ticket') IS NOT NULL THEN
     RETURN ${feed}.ticket();
   END IF;
