@@ -40,14 +40,17 @@ final class Controllers {
     CommandReply send(Command command, boolean dryRun) {
         CommandRequest request =
                 new CommandRequest(UUID.randomUUID().toString(), System.getProperty("user.name"), dryRun, command);
-        Duration timeout =
-                command instanceof Command.Adopt || command instanceof Command.Start ? forInspection() : REPLY_TIMEOUT;
+        Duration timeout = command instanceof Command.Adopt
+                        || command instanceof Command.Start
+                        || command instanceof Command.StartIndex
+                ? forInspection()
+                : REPLY_TIMEOUT;
         return persist(!dryRun, () -> api.post(CommandRequest.PATH, request, CommandReply.class, timeout));
     }
 
-    PlanPreview preview(PlanPreview.Request plan) {
+    PlanPreview preview(String path, Object request) {
         Duration timeout = forInspection();
-        return persist(false, () -> api.post(PlanPreview.PATH, plan, PlanPreview.class, timeout));
+        return persist(false, () -> api.post(path, request, PlanPreview.class, timeout));
     }
 
     ClusterStatus status() {

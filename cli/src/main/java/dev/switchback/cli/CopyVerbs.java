@@ -1,5 +1,7 @@
 package dev.switchback.cli;
 
+import dev.switchback.cli.files.AnyPlanFile;
+import dev.switchback.cli.files.IndexPlanFile;
 import dev.switchback.cli.files.PlanFile;
 import dev.switchback.protocol.operator.Command;
 import dev.switchback.protocol.operator.MigrationStatus;
@@ -32,9 +34,12 @@ final class CopyVerbs {
         @Override
         Command command() {
             Throttle limits = throttle.overDefault();
-            PlanFile read = PlanFile.read(file);
-            migration = read.plan().migration();
-            return new Command.Start(read.plan(), limits, paused, toSend(read.store()));
+            AnyPlanFile read = AnyPlanFile.read(file);
+            migration = read.migration();
+            return switch (read) {
+                case PlanFile tables -> new Command.Start(tables.plan(), limits, paused, toSend(tables.store()));
+                case IndexPlanFile index -> new Command.StartIndex(index.plan(), limits, paused, toSend(index.store()));
+            };
         }
 
         @Override

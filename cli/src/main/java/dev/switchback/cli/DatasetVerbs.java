@@ -4,11 +4,14 @@ import dev.switchback.cli.files.DatasetFile;
 import dev.switchback.protocol.ProblemException;
 import dev.switchback.protocol.operator.ClusterStatus.DatasetStatus;
 import dev.switchback.protocol.operator.Command;
+import dev.switchback.protocol.operator.MigrationStatus;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Function;
 import picocli.CommandLine;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** The verbs that take a dataset on, and let it go. */
@@ -61,25 +64,58 @@ final class DatasetVerbs {
         }
     }
 
-    @CommandLine.Command(name = "release", description = "Leave a dataset's tables with no trace of Switchback.")
+    @CommandLine.Command(
+            name = "release",
+            description = "Leave a dataset's tables, or an index, with no trace of Switchback.")
     static final class Release extends DatasetVerb {
-        @Parameters(paramLabel = "DATASET", description = "The dataset's name.")
-        private String dataset;
+        @Parameters(paramLabel = "NAME", description = "The dataset or the search index.")
+        private String name;
+
+        @Option(names = "--index", description = "NAME is an index, also if a dataset has that name.")
+        private boolean index;
+
+        @Option(names = "--detach", description = "Release an index without its store, which is left as it is.")
+        private boolean detach;
 
         @Override
         Command command() {
-            return new Command.Release(dataset);
+            return index || detach ? new Command.ReleaseIndex(name, detach) : new Command.Release(name);
         }
 
         @Override
         ExitCode follow(Receipt receipt) {
-            Optional<DatasetStatus> left = watch(receipt, dataset);
+            boolean ofDataset = !index
+                    && !detach
+                    && controllers().status().indexes().stream()
+                            .noneMatch(status -> status.name().equals(name));
+            return ofDataset ? followDataset(receipt) : followIndex(receipt);
+        }
+
+        private ExitCode followIndex(Receipt receipt) {
+            Optional<MigrationStatus> left = watch(receipt, () -> {
+                Optional<MigrationStatus> now = controllers().status().indexes().stream()
+                        .filter(status -> status.name().equals(name))
+                        .findFirst();
+                return new Sighting<>(
+                        now,
+                        now.filter(MigrationStatus::busy).isPresent(),
+                        name,
+                        now.map(StatusText::line).orElse(""));
+            });
+            return report(receipt, left, StatusText::migration);
+        }
+
+        private ExitCode followDataset(Receipt receipt) {
+            return report(receipt, watch(receipt, name), StatusText::dataset);
+        }
+
+        private <T> ExitCode report(Receipt receipt, Optional<T> left, Function<T, String> text) {
             left.ifPresentOrElse(
-                    status -> output().result(() -> StatusText.dataset(status), receipt, status),
+                    status -> output().result(() -> text.apply(status), receipt, status),
                     () -> output().result(
-                                    () -> dataset + "  released",
+                                    () -> name + "  released",
                                     receipt,
-                                    Map.of("name", dataset, "stage", "released", "blockers", List.of())));
+                                    Map.of("name", name, "stage", "released", "blockers", List.of())));
             return MigrationVerb.doneIf(left.isEmpty());
         }
     }

@@ -1,5 +1,6 @@
 package dev.switchback.cli;
 
+import dev.switchback.cli.files.SearchStoreDefinition;
 import dev.switchback.cli.files.ServiceFile;
 import dev.switchback.cli.files.StoreDefinition;
 import dev.switchback.protocol.operator.Command;
@@ -24,7 +25,10 @@ final class DefiningVerbs {
                 description = "The store's name or, with no URL, a store file.")
         private String nameOrFile;
 
-        @Parameters(index = "1..*", paramLabel = "URL", description = "Each shard's libpq URL, in order.")
+        @Parameters(
+                index = "1..*",
+                paramLabel = "URL",
+                description = "Each shard's libpq URL, in order, or the http(s) URLs of an OpenSearch cluster.")
         private List<String> urls = List.of();
 
         @Override
@@ -32,16 +36,31 @@ final class DefiningVerbs {
             if (nameOrFile.contains("://")) {
                 throw misuse("give the store's name before its URLs");
             }
-            return new Command.DefineStore(Objects.requireNonNull(
-                    toSend(urls.isEmpty() ? StoreDefinition.read(Path.of(nameOrFile)) : typed())));
+            return urls.isEmpty() ? fromFile(Path.of(nameOrFile)) : typed();
         }
 
-        private StoreDefinition typed() {
+        private Command fromFile(Path file) {
+            return SearchStoreDefinition.read(file)
+                    .map(this::define)
+                    .orElseGet(() -> define(StoreDefinition.read(file)));
+        }
+
+        private Command typed() {
             try {
-                return StoreDefinition.of(nameOrFile, urls);
+                return SearchStoreDefinition.isUrl(urls.getFirst())
+                        ? define(SearchStoreDefinition.of(nameOrFile, urls))
+                        : define(StoreDefinition.of(nameOrFile, urls));
             } catch (IllegalArgumentException refused) {
                 throw misuse(String.valueOf(refused.getMessage()));
             }
+        }
+
+        private Command define(StoreDefinition store) {
+            return new Command.DefineStore(Objects.requireNonNull(toSend(store)));
+        }
+
+        private Command define(SearchStoreDefinition store) {
+            return new Command.DefineSearchStore(Objects.requireNonNull(toSend(store)));
         }
     }
 

@@ -55,7 +55,7 @@ final class HandoffVerbs {
         @Option(names = "--cancel-blockers", description = "End the sessions whose transactions hold it up.")
         private boolean cancelBlockers;
 
-        @Option(names = "--detach", description = "Go on without a move's new store. Writes then have one copy.")
+        @Option(names = "--detach", description = "Go on without a move's new store, or an index's new layout.")
         private boolean detach;
 
         @Option(
@@ -103,7 +103,7 @@ final class HandoffVerbs {
         @Option(
                 names = "--leave-old-store",
                 description =
-                        "Once a move's contract is clearing the old store: give up on that, because the store is gone.")
+                        "Once contract is clearing the old store or index: give up on that, because the store is gone.")
         private boolean leaveOldStore;
 
         @Override

@@ -14,7 +14,7 @@ abstract class MigrationVerb extends ChangingVerb {
 
     /** One that takes the migration's name as its argument. */
     abstract static class Named extends MigrationVerb {
-        @Parameters(paramLabel = "NAME", description = "The migration.")
+        @Parameters(paramLabel = "NAME", description = "The migration or, from pause to repair, a search index.")
         String name;
 
         @Override

@@ -2,6 +2,7 @@ package dev.switchback.cli;
 
 import dev.switchback.cli.files.Durations;
 import dev.switchback.protocol.operator.PlanPreview;
+import dev.switchback.protocol.search.IndexPlan;
 import dev.switchback.protocol.spec.Plan;
 import java.time.Duration;
 
@@ -10,8 +11,32 @@ final class PlanText {
     private PlanText() {}
 
     static String of(Plan plan, PlanPreview preview) {
-        StringBuilder text = new StringBuilder(preview.migration() + ", a migration of " + plan.dataset()
-                + ", with the new layout in store " + plan.store() + "\n");
+        String detach = plan.detachAfter() == null
+                ? ""
+                : "detach   unasked, once store " + plan.store() + " has been out of reach for "
+                        + Durations.brief(plan.detachAfter()) + "; writes then have one copy\n";
+        return of(
+                "a migration of " + plan.dataset() + ", with the new layout in store " + plan.store(),
+                preview,
+                window(plan.reversibleFor()) + detach);
+    }
+
+    static String of(IndexPlan plan, boolean rebuild, PlanPreview preview) {
+        return of(
+                (rebuild ? "a rebuild" : "the first layout") + " of index " + plan.index() + " of " + plan.dataset()
+                        + ", in store " + plan.store(),
+                preview,
+                rebuild
+                        ? window(plan.reversibleFor())
+                        : "window   none: a first layout serves by itself once it is verified\n");
+    }
+
+    private static String window(Duration length) {
+        return "window   " + Durations.brief(length) + " from cutover until contract is allowed\n";
+    }
+
+    private static String of(String what, PlanPreview preview, String terms) {
+        StringBuilder text = new StringBuilder(preview.migration() + ", " + what + "\n");
         int number = 1;
         for (PlanPreview.Step step : preview.steps()) {
             text.append("\n" + number++ + ". " + step.name() + (step.reversible() ? "" : " (cannot be undone)") + "\n");
@@ -26,11 +51,7 @@ final class PlanText {
         text.append("disk     about " + Figures.bytes(preview.estimatedBytes()) + " more\n");
         text.append("time     about " + Durations.brief(Duration.ofSeconds(Math.max(1, preview.estimatedSeconds())))
                 + " until verified\n");
-        text.append("window   " + Durations.brief(plan.reversibleFor()) + " from cutover until contract is allowed\n");
-        if (plan.detachAfter() != null) {
-            text.append("detach   unasked, once store " + plan.store() + " has been out of reach for "
-                    + Durations.brief(plan.detachAfter()) + "; writes then have one copy\n");
-        }
+        text.append(terms);
         if (!preview.notes().isEmpty() || !preview.warnings().isEmpty()) {
             text.append('\n');
         }

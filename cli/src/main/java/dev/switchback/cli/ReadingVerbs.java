@@ -1,5 +1,7 @@
 package dev.switchback.cli;
 
+import dev.switchback.cli.files.AnyPlanFile;
+import dev.switchback.cli.files.IndexPlanFile;
 import dev.switchback.cli.files.PlanFile;
 import dev.switchback.protocol.ProblemException;
 import dev.switchback.protocol.operator.ClusterStatus;
@@ -24,16 +26,30 @@ final class ReadingVerbs {
 
         @Override
         ExitCode run() {
-            PlanFile read = PlanFile.read(file);
-            PlanPreview preview = controllers().preview(new PlanPreview.Request(read.plan(), toSend(read.store())));
-            output().result(() -> PlanText.of(read.plan(), preview) + "\nnext: switchback start " + file, preview);
+            String next = "\nnext: switchback start " + file;
+            switch (AnyPlanFile.read(file)) {
+                case PlanFile read -> {
+                    PlanPreview preview = controllers()
+                            .preview(PlanPreview.PATH, new PlanPreview.Request(read.plan(), toSend(read.store())));
+                    output().result(() -> PlanText.of(read.plan(), preview) + next, preview);
+                }
+                case IndexPlanFile read -> {
+                    PlanPreview preview = controllers()
+                            .preview(
+                                    PlanPreview.IndexRequest.PATH,
+                                    new PlanPreview.IndexRequest(read.plan(), toSend(read.store())));
+                    boolean rebuild = controllers().status().indexes().stream()
+                            .anyMatch(index -> index.name().equals(read.plan().index()));
+                    output().result(() -> PlanText.of(read.plan(), rebuild, preview) + next, preview);
+                }
+            }
             return ExitCode.DONE;
         }
     }
 
-    @CommandLine.Command(name = "status", description = "Show the cluster, or one migration or dataset.")
+    @CommandLine.Command(name = "status", description = "Show the cluster, or one migration, index or dataset.")
     static final class Status extends Verb {
-        @Parameters(paramLabel = "NAME", arity = "0..1", description = "A migration or a dataset.")
+        @Parameters(paramLabel = "NAME", arity = "0..1", description = "A migration, an index or a dataset.")
         private @Nullable String name;
 
         @Override
@@ -66,7 +82,10 @@ final class ReadingVerbs {
 
     @CommandLine.Command(name = "history", description = "Show the audit log, oldest first.")
     static final class AuditLog extends Verb {
-        @Parameters(paramLabel = "NAME", arity = "0..1", description = "Only this migration, dataset, store or router.")
+        @Parameters(
+                paramLabel = "NAME",
+                arity = "0..1",
+                description = "Only this migration, index, dataset, store or router.")
         private @Nullable String name;
 
         @Override

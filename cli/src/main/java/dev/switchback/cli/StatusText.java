@@ -48,12 +48,26 @@ final class StatusText {
     }
 
     static String migration(MigrationStatus status) {
+        return migration(status, true);
+    }
+
+    /** The cluster's status says once, under the index, what all of its migrations share. */
+    private static String withoutItsIndex(MigrationStatus status) {
+        return migration(status, status.index() == null);
+    }
+
+    private static String migration(MigrationStatus status, boolean whole) {
         StringBuilder text = new StringBuilder(line(status)).append('\n');
         status.waiting().stream().skip(1).limit(NAMES_SHOWN).forEach(reason -> text.append("  " + reason + "\n"));
+        if (whole && status.index() != null) {
+            text.append(layouts(status.index()));
+        }
         if (status.windowEndsAt() != null) {
             text.append("window ends " + status.windowEndsAt().truncatedTo(ChronoUnit.SECONDS) + "\n");
         }
-        status.notes().forEach(note -> text.append("note: " + note + "\n"));
+        if (whole) {
+            status.notes().forEach(note -> text.append("note: " + note + "\n"));
+        }
         text.append(blockers("blocker", status.blockers()));
         if (status.next() != null) {
             text.append("next: " + status.next() + "\n");
@@ -90,7 +104,8 @@ final class StatusText {
         }
         return nodes
                 + section("datasets", cluster.datasets().stream().map(StatusText::dataset))
-                + section("migrations", cluster.migrations().stream().map(StatusText::migration))
+                + section("indexes", cluster.indexes().stream().map(StatusText::migration))
+                + section("migrations", cluster.migrations().stream().map(StatusText::withoutItsIndex))
                 + section("services", cluster.services().stream().map(StatusText::service));
     }
 
@@ -137,6 +152,14 @@ final class StatusText {
                 + "\n";
     }
 
+    private static String layouts(MigrationStatus.IndexSummary index) {
+        return "index " + index.name() + "  store " + index.store() + "  alias " + index.alias() + "\n"
+                + index.layouts().stream()
+                        .map(layout -> "  layout " + layout.name() + " (" + layout.concreteIndex() + ")"
+                                + (layout.serving() ? " serves searches" : "") + "\n")
+                        .collect(Collectors.joining());
+    }
+
     private static String phase(MigrationStatus status) {
         String verifying = Figures.percentSoFar(status.verifiedRecords(), status.totalRecords());
         return word(status.phase())
@@ -149,11 +172,14 @@ final class StatusText {
                     case CANARY, WINDOW ->
                         " " + slices(status)
                                 + (status.busy() && status.recordsPerSecond() > 0 ? "  verify " + verifying : "");
-                    case EXPAND, DETACHED, CONTRACT, CONTRACTED, ROLLED_BACK -> "";
+                    case EXPAND, DETACHED, CONTRACT, CONTRACTED, ROLLED_BACK, SERVING, RELEASING -> "";
                 };
     }
 
     private static String slices(MigrationStatus status) {
+        if (status.index() != null) {
+            return status.slicesCutOver() > 0 ? "(the new layout serves)" : "(the new layout does not serve yet)";
+        }
         return status.slicesCutOver() + "/" + status.slices() + " slices cut over";
     }
 

@@ -40,6 +40,7 @@ import picocli.CommandLine.Spec;
             CopyVerbs.SetThrottle.class,
             CopyVerbs.Verify.class,
             CopyVerbs.Repair.class,
+            Compare.class,
             HandoffVerbs.Cutover.class,
             HandoffVerbs.Rollback.class,
             HandoffVerbs.Approve.class,

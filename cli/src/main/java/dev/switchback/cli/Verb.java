@@ -1,6 +1,8 @@
 package dev.switchback.cli;
 
+import dev.switchback.cli.files.SearchStoreDefinition;
 import dev.switchback.cli.files.StoreDefinition;
+import dev.switchback.protocol.search.SearchStoreSpec;
 import dev.switchback.protocol.spec.StoreSpec;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -42,6 +44,14 @@ abstract class Verb implements Callable<Integer> {
         if (store != null && store.hadPasswords()) {
             output().note("note: the passwords of store " + store.spec().name()
                     + " are not sent; agents read theirs from their pgpass file (PGPASSFILE or ~/.pgpass)");
+        }
+        return store == null ? null : store.spec();
+    }
+
+    final @Nullable SearchStoreSpec toSend(@Nullable SearchStoreDefinition store) {
+        if (store != null && store.hadPasswords()) {
+            output().note("note: the password of store " + store.spec().name()
+                    + " is not sent; each agent needs it in its own configuration");
         }
         return store == null ? null : store.spec();
     }

@@ -115,6 +115,7 @@ abstract class CliFixture {
                 busy ? List.of("slowed: main-12 p99 24 ms") : List.of(),
                 busy ? null : "switchback cutover split",
                 List.of(),
-                List.of());
+                List.of(),
+                null);
     }
 }

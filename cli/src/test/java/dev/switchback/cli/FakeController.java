@@ -42,7 +42,7 @@ final class FakeController implements AutoCloseable {
         on(CommandRequest.PATH, new CommandReply(true, "committed", new Epoch(7)));
         on(
                 ClusterStatus.PATH,
-                new ClusterStatus("controller-0", List.of(), List.of(), List.of(), List.of(), List.of()));
+                new ClusterStatus("controller-0", List.of(), List.of(), List.of(), List.of(), List.of(), List.of()));
     }
 
     void on(String path, Object... script) {

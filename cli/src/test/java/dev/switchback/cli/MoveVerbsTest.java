@@ -70,7 +70,8 @@ class MoveVerbsTest extends CliFixture {
                         List.of(busy(MigrationStatus.Phase.BACKFILL)),
                         List.of(),
                         List.of(),
-                        List.of(service)));
+                        List.of(service),
+                        List.of()));
 
         run("route service.yaml");
         assertThat(sent()).isEqualTo(new Command.DefineService(service));

@@ -153,7 +153,7 @@ class WaitingTest extends CliFixture {
         controller.on(
                 ClusterStatus.PATH,
                 cluster(true),
-                new ClusterStatus(null, List.of(), List.of(), List.of(), List.of(), List.of()));
+                new ClusterStatus(null, List.of(), List.of(), List.of(), List.of(), List.of(), List.of()));
         assertThat(run("release orders")).extracting(Run::exitCode, Run::out).containsExactly(0, "orders  released\n");
     }
 
@@ -209,6 +209,7 @@ class WaitingTest extends CliFixture {
     private static ClusterStatus cluster(boolean busy, Blocker... blockers) {
         ClusterStatus.DatasetStatus orders = new ClusterStatus.DatasetStatus(
                 "orders", "main", DatasetOrders.Stage.ACTIVE, "original", new Epoch(1), 2, busy, List.of(blockers));
-        return new ClusterStatus("controller-0", List.of(orders), List.of(), List.of(), List.of(), List.of());
+        return new ClusterStatus(
+                "controller-0", List.of(orders), List.of(), List.of(), List.of(), List.of(), List.of());
     }
 }

@@ -12,17 +12,25 @@ final class Gauges {
 
     static void register(MeterRegistry metrics, RaftMember raft, Replica replica) {
         Map<String, Supplier<Number>> gauges = Map.of(
-                "leader", () -> raft.leads() ? 1 : 0,
-                "revision", () -> replica.state().revision(),
-                "routers", () -> replica.state().routers().size(),
+                "leader",
+                () -> raft.leads() ? 1 : 0,
+                "revision",
+                () -> replica.state().revision(),
+                "routers",
+                () -> replica.state().routers().size(),
                 "live.agents",
-                        () -> replica.state().agents().values().stream()
-                                .filter(Agent::live)
-                                .count(),
+                () -> replica.state().agents().values().stream()
+                        .filter(Agent::live)
+                        .count(),
                 "migrations",
-                        () -> replica.state().datasets().values().stream()
+                () -> replica.state().datasets().values().stream()
                                 .filter(dataset -> dataset.migration() != null)
-                                .count());
+                                .count()
+                        + replica.state().search().indexes().values().stream()
+                                .filter(index -> index.migration() != null)
+                                .count(),
+                "indexes",
+                () -> replica.state().search().indexes().size());
         gauges.forEach((name, value) ->
                 Gauge.builder("switchback.controller." + name, value).register(metrics));
     }

@@ -22,11 +22,12 @@ import org.jspecify.annotations.Nullable;
  * is here that a late look loses to a newer one that did not.
  */
 final class Inbox implements Progress {
-    private static final Duration RECENT = Duration.ofSeconds(2);
+    static final Duration RECENT = Duration.ofSeconds(2);
     /** The first look to arrive after a request may have ended before it; the second was still to end. */
-    private static final int FRESH_LOOKS = 2;
+    static final int FRESH_LOOKS = 2;
 
     private final LongSupplier clockNanos;
+    private final IndexInbox indexes;
     private final Map<String, Long> agentHeardNanos = new HashMap<>();
     private final Map<Key, Slot> slots = new HashMap<>();
 
@@ -50,6 +51,11 @@ final class Inbox implements Progress {
 
     Inbox(LongSupplier clockNanos) {
         this.clockNanos = clockNanos;
+        this.indexes = new IndexInbox(clockNanos);
+    }
+
+    IndexInbox indexes() {
+        return indexes;
     }
 
     long nanos() {
@@ -60,7 +66,7 @@ final class Inbox implements Progress {
     synchronized boolean take(AgentReport report) {
         long now = nanos();
         agentHeardNanos.put(report.agent(), now);
-        boolean news = false;
+        boolean news = indexes.take(report.indexes());
         for (ShardReport shard : report.shards()) {
             Key key = new Key(shard.dataset(), shard.shard());
             Slot slot = slots.getOrDefault(key, new Slot(shard, now, now, null, now, 0));
@@ -158,6 +164,11 @@ final class Inbox implements Progress {
                         isRecent(slot.heardNanos()),
                         Reach.of(slot.last()),
                         Duration.ofNanos(slot.heardNanos() - slot.sinceNanos())));
+    }
+
+    @Override
+    public Optional<Heard> ofIndex(String index, int shard) {
+        return indexes.of(index, shard);
     }
 
     private long looksAt(Key key) {

@@ -7,6 +7,7 @@ import dev.switchback.protocol.ApiClient;
 import dev.switchback.protocol.ProblemException;
 import dev.switchback.protocol.operator.PlanPreview;
 import dev.switchback.protocol.orders.Inspection;
+import dev.switchback.protocol.search.IndexInspection;
 import dev.switchback.protocol.spec.Slicing;
 import java.net.URI;
 import java.time.Duration;
@@ -32,20 +33,26 @@ final class Inspector {
         try {
             return switch (question) {
                 case Outcome.InspectDataset(Inspection.OfDataset dataset) ->
-                    new Findings(question, ask(Inspection.OfDataset.PATH, dataset, Slicing.class), null, null);
+                    new Findings(question, ask(Inspection.OfDataset.PATH, dataset, Slicing.class), null, null, null);
                 case Outcome.InspectPlan(Inspection.OfPlan plan) ->
-                    new Findings(question, null, preview(plan).design(), null);
+                    new Findings(question, null, preview(plan).design(), null, null);
+                case Outcome.InspectIndex(IndexInspection plan) ->
+                    new Findings(question, null, null, inspect(plan).design(), null);
             };
         } catch (ProblemException failure) {
             if (failure.problem().status() >= 500) {
                 throw failure;
             }
-            return new Findings(question, null, null, failure.problem());
+            return new Findings(question, null, null, null, failure.problem());
         }
     }
 
     PlanPreview preview(Inspection.OfPlan plan) {
         return ask(Inspection.OfPlan.PATH, plan, PlanPreview.class);
+    }
+
+    IndexInspection.Answer inspect(IndexInspection plan) {
+        return ask(IndexInspection.PATH, plan, IndexInspection.Answer.class);
     }
 
     private <T> T ask(String path, Object question, Class<T> answer) {

@@ -35,6 +35,8 @@ final class OperatorApi {
                 .handler(server.blocking(context -> command(Bodies.read(context, CommandRequest.class))));
         router.post(PlanPreview.PATH)
                 .handler(server.blocking(context -> preview(Bodies.read(context, PlanPreview.Request.class))));
+        router.post(PlanPreview.IndexRequest.PATH)
+                .handler(server.blocking(context -> preview(Bodies.read(context, PlanPreview.IndexRequest.class))));
         router.get(ClusterStatus.PATH)
                 .handler(server.blocking(_ -> statuses(null).cluster(quorum.leader())));
         router.get(ClusterStatus.PATH + "/:name")
@@ -67,6 +69,11 @@ final class OperatorApi {
     private PlanPreview preview(PlanPreview.Request request) {
         Outcome question = quorum.decide(new Input.Preview(request.plan(), request.target()), null);
         return inspector.preview(((Outcome.InspectPlan) question).inspection()).withoutDesign();
+    }
+
+    private PlanPreview preview(PlanPreview.IndexRequest request) {
+        Outcome question = quorum.decide(new Input.PreviewIndex(request.plan(), request.store()), null);
+        return inspector.inspect(((Outcome.InspectIndex) question).inspection()).preview();
     }
 
     /** A busy status will be asked for again. One that ends a wait is worth a fresh look at the stores. */

@@ -6,6 +6,7 @@ import dev.switchback.core.Input;
 import dev.switchback.core.Rules;
 import dev.switchback.core.state.Dataset;
 import dev.switchback.core.state.Event;
+import dev.switchback.core.state.Index;
 import dev.switchback.core.state.State;
 import dev.switchback.protocol.ProblemException;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -63,6 +64,12 @@ final class Sequencer {
             if (dataset.isPresent()) {
                 inbox.awaitLooks(dataset.get().name(), dataset.get().shards().size(), LOOK_WAIT);
             }
+            Optional<Index> index = Optional.ofNullable(proposal.lookAt())
+                    .flatMap(replica.state().search()::named);
+            if (index.isPresent()) {
+                inbox.indexes()
+                        .awaitLooks(index.get().name(), index.get().seen().size(), LOOK_WAIT);
+            }
             Pending pending = new Pending(proposal.input(), new CompletableFuture<>());
             if (!waiting.offer(pending)) {
                 throw new ProblemException(503, "overloaded", "the leader has " + MAX_WAITING + " requests waiting");
@@ -106,11 +113,13 @@ final class Sequencer {
     private void commit(List<Pending> batch) throws InterruptedException {
         State base = replica.state();
         inbox.keepOnly(base.datasets().keySet());
+        inbox.indexes().keepOnly(base.search().indexes().keySet());
         if (!raft.leads()) {
             throw noLeader();
         }
         List<Pending> all = new ArrayList<>(batch);
         Detaches.due(base, inbox).forEach(detach -> all.add(new Pending(detach, new CompletableFuture<>())));
+        all.addFirst(new Pending(new Input.ObserveIndexes(inbox.indexes().looks()), new CompletableFuture<>()));
         all.addFirst(new Pending(
                 new Input.Observe(inbox.looks(), liveness.of(base.agents().keySet())), new CompletableFuture<>()));
         State state = base;

@@ -2,6 +2,7 @@ package dev.switchback.core;
 
 import dev.switchback.protocol.ProblemException;
 import dev.switchback.protocol.orders.Throttle;
+import dev.switchback.protocol.search.IndexPlan;
 import dev.switchback.protocol.search.SearchStoreSpec;
 import dev.switchback.protocol.spec.Plan;
 import dev.switchback.protocol.spec.StoreSpec;
@@ -18,6 +19,7 @@ final class Checks {
     private static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9_.-]{0,127}");
     private static final Pattern PASSWORD = Pattern.compile("://[^/@?:]*:[^/@?]*@|[?&](ssl)?password=");
     private static final Pattern SEARCH_URL = Pattern.compile("https?://([^/@:?#\\s]+@)?[^/@?#\\s]+(/[^?#\\s]*)?");
+    private static final Pattern IN_SEARCH_STORE = Pattern.compile("(?![_+-]|\\.\\.?$)[^\\\\/*?\"<>|,#:\\s]{1,200}");
     private static final int MAX_SEARCH_URLS = 64;
     private static final int TEXT_CHARS = 256;
     private static final int MAX_SHARDS = 4096;
@@ -25,12 +27,12 @@ final class Checks {
 
     private Checks() {}
 
-    static void datasetName(String name) {
+    static void plainName(String kind, String name) {
         require(
                 DATASET.matcher(name).matches(),
                 "bad_name",
-                "'" + name
-                        + "' cannot name a dataset: use up to 40 lower-case letters, digits, '_' and '-', with a letter first");
+                "'" + name + "' cannot name " + kind
+                        + ": use up to 40 lower-case letters, digits, '_' and '-', with a letter first");
     }
 
     static void name(String kind, String name) {
@@ -79,16 +81,43 @@ final class Checks {
 
     static void plan(Plan plan) {
         name("a migration", plan.migration());
-        require(
-                !plan.reversibleFor().isNegative() && plan.reversibleFor().compareTo(LONGEST_WINDOW) <= 0,
-                "bad_value",
-                "reversible_for must be between 0 and " + LONGEST_WINDOW.toDays() + " days");
+        window(plan.reversibleFor());
         Duration patience = plan.detachAfter();
         require(
                 patience == null || (patience.isPositive() && patience.compareTo(LONGEST_WINDOW) <= 0),
                 "bad_value",
                 "detach_after must be above 0 and at most " + LONGEST_WINDOW.toDays()
                         + " days; leave it out to never detach unasked");
+    }
+
+    static void plan(IndexPlan plan) {
+        name("a migration", plan.migration());
+        window(plan.reversibleFor());
+        plainName("an index", plan.index());
+        nameInSearchStore("an alias", plan.alias());
+        require(!plan.document().isBlank(), "bad_value", "an index plan needs a document query");
+        if (plan.existing() != null) {
+            nameInSearchStore("an existing index", plan.existing());
+            require(
+                    plan.settings() == null && plan.mappings() == null,
+                    "bad_value",
+                    "an existing index keeps its own settings and mappings");
+        }
+    }
+
+    private static void nameInSearchStore(String kind, String name) {
+        require(
+                IN_SEARCH_STORE.matcher(name).matches(),
+                "bad_name",
+                "'" + name + "' cannot name " + kind
+                        + ": use up to 200 characters, with no space, wildcard or any of \\ / \" < > | , # : and no _, - or + first");
+    }
+
+    private static void window(Duration window) {
+        require(
+                !window.isNegative() && window.compareTo(LONGEST_WINDOW) <= 0,
+                "bad_value",
+                "reversible_for must be between 0 and " + LONGEST_WINDOW.toDays() + " days");
     }
 
     static void throttle(Throttle throttle) {

@@ -55,10 +55,11 @@ final class Commands {
             if (reply.changed()) {
                 draft.audit(request.actor(), label.action(), label.subject(), reply.epoch(), reply.message());
                 Moves.advance(draft);
+                IndexSteps.advance(draft);
             }
             draft.emit(new Event.Answered(new Receipt(request.id(), reply, null)));
         } else if (outcome instanceof Outcome.Refused(Problem problem)) {
-            Epoch epoch = state.migrating(label.subject()).map(Dataset::epoch).orElse(Epoch.NONE);
+            Epoch epoch = state.datasetOf(label.subject()).map(Dataset::epoch).orElse(Epoch.NONE);
             draft.auditRoutine(request.actor(), label.action() + "_refused", label.subject(), epoch, codesOf(problem));
             draft.emit(new Event.Answered(new Receipt(request.id(), null, shortened(problem))));
         }
@@ -86,7 +87,21 @@ final class Commands {
     }
 
     private static Outcome run(Draft draft, Command command, @Nullable Findings findings) {
+        boolean ofSearch = Names.isOfSearch(draft.state(), label(command).subject());
         return switch (command) {
+            case Command.StartIndex start -> IndexStarts.start(draft, start, findings);
+            case Command.ReleaseIndex release -> Indexes.release(draft, release.index(), release.detach());
+            case Command.Pause pause when ofSearch -> Indexes.pause(draft, pause.migration(), true);
+            case Command.Resume resume when ofSearch -> Indexes.pause(draft, resume.migration(), false);
+            case Command.SetThrottle throttle when ofSearch -> Indexes.throttle(draft, throttle);
+            case Command.Verify verify when ofSearch -> Indexes.verify(draft, verify.migration(), null);
+            case Command.Repair repair when ofSearch -> Indexes.verify(draft, repair.migration(), repair.from());
+            case Command.Cutover cutover when ofSearch -> Rebuilds.cutover(draft, cutover);
+            case Command.Rollback rollback when ofSearch -> Rebuilds.rollback(draft, rollback);
+            case Command.Approve approve when ofSearch -> Rebuilds.approve(draft, approve.migration());
+            case Command.Contract contract when ofSearch -> Rebuilds.contract(draft, contract.migration());
+            case Command.LeaveOldStore leave when ofSearch -> Rebuilds.leaveOldStore(draft, leave.migration());
+
             case Command.DefineStore define -> Stores.define(draft, define.store());
             case Command.DefineSearchStore define -> Stores.define(draft, define.store());
             case Command.Adopt adopt -> Datasets.adopt(draft, adopt, findings);
@@ -117,6 +132,8 @@ final class Commands {
             case Command.Adopt adopt -> new Label("adopt", adopt.dataset().name());
             case Command.Release release -> new Label("release", release.dataset());
             case Command.Start start -> new Label("start", start.plan().migration());
+            case Command.StartIndex start -> new Label("start", start.plan().migration());
+            case Command.ReleaseIndex release -> new Label("release_index", release.index());
             case Command.Pause pause -> new Label("pause", pause.migration());
             case Command.Resume resume -> new Label("resume", resume.migration());
             case Command.SetThrottle throttle -> new Label("throttle", throttle.migration());

@@ -37,7 +37,7 @@ final class Datasets {
 
     static Outcome adopt(Draft draft, Command.Adopt adopt, @Nullable Findings findings) {
         DatasetSpec spec = adopt.dataset();
-        Checks.datasetName(spec.name());
+        Checks.plainName("a dataset", spec.name());
         if (adopt.store() != null) {
             Stores.define(draft, adopt.store());
         }
@@ -84,6 +84,10 @@ final class Datasets {
         Dataset dataset = draft.state().datasets().get(name);
         if (dataset == null) {
             Epoch last = draft.state().releasedEpochs().get(name);
+            if (draft.state().search().indexes().containsKey(name)
+                    || (last == null && Indexes.wasReleased(draft.state(), name))) {
+                return Indexes.release(draft, name, false);
+            }
             if (last == null) {
                 throw Checks.unknown("dataset", name);
             }
@@ -93,6 +97,7 @@ final class Datasets {
             return Commands.alreadySo(name + " is already being released", dataset.epoch());
         }
         refuseIfMigrating(dataset);
+        Indexes.refuseIfIndexed(draft.state(), dataset, "which needs its versions");
         Gates.require(Services.againstRelease(draft.state(), dataset));
         draft.emit(new Event.StageEntered(name, DatasetOrders.Stage.RELEASING));
         return Commands.changed("releasing " + name, draft.raiseAll(name));

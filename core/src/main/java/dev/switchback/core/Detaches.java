@@ -114,7 +114,7 @@ public final class Detaches {
     static Outcome reattach(Draft draft, Dataset dataset, Command.Start start) {
         List<Blocker> blockers = Gates.health(dataset);
         blockers.addAll(gate(dataset));
-        blockers.addAll(Gates.unreported(dataset, link -> !isHeld(dataset, link)));
+        blockers.addAll(Gates.unreported(Subject.of(dataset), link -> !isHeld(dataset, link)));
         Gates.require(blockers);
         Epoch epoch = Migrations.begin(
                 draft, start, dataset.running().withDrainFirst(false).move());

@@ -67,6 +67,15 @@ final class Draft {
         return raise(name, _ -> true, (shard, epoch) -> shard.intent().raised(epoch));
     }
 
+    /** Gives out the dataset's next epoch for an index's intent. No shard of the tables has to report it. */
+    Epoch nextEpoch(String name) {
+        Epoch epoch = raise(name, _ -> false, (shard, _) -> shard.intent());
+        if (state.dataset(name).shards().stream().allMatch(Shard::reported)) {
+            emit(new Event.EpochReported(name, epoch));
+        }
+        return epoch;
+    }
+
     void audit(String actor, String action, String subject, Epoch epoch, String detail) {
         emit(new Event.Audited(entry(actor, action, subject, epoch, detail), false));
     }

@@ -1,6 +1,7 @@
 package dev.switchback.core;
 
 import dev.switchback.protocol.Problem;
+import dev.switchback.protocol.search.IndexDesign;
 import dev.switchback.protocol.spec.MoveDesign;
 import dev.switchback.protocol.spec.Slicing;
 import org.jspecify.annotations.Nullable;
@@ -10,10 +11,12 @@ import org.jspecify.annotations.Nullable;
  *
  * @param slicing what it found for a dataset
  * @param design what it found for a move
+ * @param indexDesign what it found for an index plan
  * @param refusal why the dataset or plan will not do
  */
 public record Findings(
         Outcome.Question question,
         @Nullable Slicing slicing,
         @Nullable MoveDesign design,
+        @Nullable IndexDesign indexDesign,
         @Nullable Problem refusal) {}

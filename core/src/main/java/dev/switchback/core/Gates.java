@@ -1,7 +1,7 @@
 package dev.switchback.core;
 
 import dev.switchback.core.state.Dataset;
-import dev.switchback.core.state.Migration;
+import dev.switchback.core.state.Reversible;
 import dev.switchback.core.state.Shard;
 import dev.switchback.core.state.State;
 import dev.switchback.protocol.Blocker;
@@ -50,8 +50,7 @@ final class Gates {
     }
 
     static List<Blocker> cutover(State state, Dataset dataset, Predicate<Shard> concerned) {
-        List<Blocker> blockers = verified(dataset, concerned);
-        blockers.addAll(newStoreLost(dataset, concerned));
+        List<Blocker> blockers = cutover(Subject.of(dataset), concerned);
         blockers.addAll(ShardBlockers.of(
                 dataset,
                 concerned.and(shard -> !shard.unwrappedWriters().isEmpty()),
@@ -63,15 +62,22 @@ final class Gates {
         return blockers;
     }
 
+    /** The part of cutover's gate that tables and indexes share. */
+    static List<Blocker> cutover(Subject subject, Predicate<Shard> concerned) {
+        List<Blocker> blockers = verified(subject, concerned);
+        blockers.addAll(newStoreLost(subject, concerned));
+        return blockers;
+    }
+
     /** The part of cutover's gate that is about the copy. */
-    static List<Blocker> verified(Dataset dataset, Predicate<Shard> concerned) {
-        Migration migration = dataset.running();
-        String next = migration.orders().paused() ? "run: switchback resume " + migration.name() : WAIT;
-        List<Blocker> blockers = health(dataset);
-        blockers.addAll(faults(dataset, concerned));
-        blockers.addAll(unreported(dataset, concerned));
-        blockers.addAll(ShardBlockers.of(dataset, concerned, shard -> {
-            MirrorFacts mirror = shard.mirror(migration.layoutId());
+    static List<Blocker> verified(Subject subject, Predicate<Shard> concerned) {
+        Reversible migration = subject.migration();
+        String next = migration.paused() ? "run: switchback resume " + migration.name() : WAIT;
+        List<Blocker> blockers = subject.health();
+        blockers.addAll(faults(subject, concerned));
+        blockers.addAll(unreported(subject, concerned));
+        blockers.addAll(ShardBlockers.of(subject.dataset(), concerned, shard -> {
+            MirrorFacts mirror = subject.mirror(shard);
             if (!mirror.copied()) {
                 return List.of(Blocker.of("not_copied", "the copy has not finished", next));
             }
@@ -85,25 +91,21 @@ final class Gates {
         return blockers;
     }
 
-    static List<Blocker> approve(Dataset dataset) {
-        Migration migration = dataset.running();
-        List<Blocker> blockers = health(dataset);
-        blockers.addAll(faults(dataset, _ -> true));
-        int cutOver = dataset.slicesIntendedFor(migration.layoutId());
-        if (cutOver < dataset.slices()) {
-            blockers.add(Blocker.of(
-                    "not_cut_over",
-                    cutOver + " of " + dataset.slices() + " slices are cut over",
-                    "run: switchback cutover " + migration.name()));
+    static List<Blocker> approve(Subject subject) {
+        Reversible migration = subject.migration();
+        List<Blocker> blockers = subject.health();
+        blockers.addAll(faults(subject, _ -> true));
+        if (subject.slicesCutOver() < subject.slices()) {
+            blockers.add(Blocker.of("not_cut_over", subject.share(), "run: switchback cutover " + migration.name()));
         }
-        blockers.addAll(unreported(dataset, _ -> true));
-        blockers.addAll(newStoreLost(dataset, _ -> true));
-        long round = migration.orders().verifyRound();
+        blockers.addAll(unreported(subject, _ -> true));
+        blockers.addAll(newStoreLost(subject, _ -> true));
+        long round = migration.verifyRound();
         if (migration.roundFollowsCutover()) {
-            String next = migration.orders().paused() ? "run: switchback resume " + migration.name() : WAIT;
+            String next = migration.paused() ? "run: switchback resume " + migration.name() : WAIT;
             blockers.addAll(ShardBlockers.where(
-                    dataset,
-                    shard -> shard.mirror(migration.layoutId()).verifiedRound() < round,
+                    subject.dataset(),
+                    shard -> subject.mirror(shard).verifiedRound() < round,
                     Blocker.of("not_verified_since_cutover", "verify round " + round + " has not finished", next)));
         } else {
             blockers.add(Blocker.of(
@@ -114,15 +116,15 @@ final class Gates {
         return blockers;
     }
 
-    static List<Blocker> contract(State state, Dataset dataset, Instant now) {
-        Migration migration = dataset.running();
-        List<Blocker> blockers = approve(dataset);
+    static List<Blocker> contract(State state, Subject subject, Instant now) {
+        Reversible migration = subject.migration();
+        List<Blocker> blockers = approve(subject);
         state.routers().forEach((name, router) -> {
-            Epoch confirmed = router.confirmedOf(dataset.name());
-            if (dataset.epoch().isAfter(confirmed)) {
+            Epoch confirmed = router.confirmedOf(subject.dataset().name());
+            if (subject.toConfirm().isAfter(confirmed)) {
                 blockers.add(Blocker.of(
                         "router_unconfirmed",
-                        name + " confirmed epoch " + confirmed + ", contract needs " + dataset.epoch(),
+                        name + " confirmed epoch " + confirmed + ", contract needs " + subject.toConfirm(),
                         "restart it or retire it"));
             }
         });
@@ -143,43 +145,41 @@ final class Gates {
                             : "a cutover, rollback or verification came after the approval",
                     "run: switchback approve " + migration.name()));
         }
-        blockers.addAll(oldLayoutInUse(dataset));
+        blockers.addAll(oldLayoutInUse(subject));
         return blockers;
     }
 
-    static List<Blocker> faults(Dataset dataset, Predicate<Shard> shards) {
+    static List<Blocker> faults(Subject subject, Predicate<Shard> shards) {
         return ShardBlockers.of(
-                dataset,
-                shards,
-                shard -> shard.mirror(dataset.running().layoutId()).faults());
+                subject.dataset(), shards, shard -> subject.mirror(shard).faults());
     }
 
-    static List<Blocker> oldLayoutInUse(Dataset dataset) {
+    static List<Blocker> oldLayoutInUse(Subject subject) {
         return ShardBlockers.of(
-                dataset,
-                _ -> true,
-                shard -> shard.mirror(dataset.running().layoutId()).contractBlockers());
+                subject.dataset(), _ -> true, shard -> subject.mirror(shard).contractBlockers());
     }
 
     /** A link's facts are those of its last look at both servers, so they alone would let a dead store pass. */
-    private static List<Blocker> newStoreLost(Dataset dataset, Predicate<Shard> shards) {
+    private static List<Blocker> newStoreLost(Subject subject, Predicate<Shard> shards) {
         return ShardBlockers.where(
-                dataset,
-                shards.and(shard -> dataset.moving() && shard.servers().newIsLost()),
+                subject.dataset(),
+                shards.and(subject::storeIsLost),
                 Blocker.of(
                         Detaches.MIRROR_UNAVAILABLE,
                         "the new store is out of reach",
                         "bring it back, or run: switchback rollback --detach "
-                                + dataset.running().name()));
+                                + subject.migration().name()));
     }
 
-    static List<Blocker> unreported(Dataset dataset, Predicate<Shard> shards) {
+    static List<Blocker> unreported(Subject subject, Predicate<Shard> shards) {
         return ShardBlockers.of(
-                dataset,
-                shards.and(shard -> !shard.reported()),
-                shard -> List.of(Blocker.of(
-                        "intent_unreported",
-                        "the store has not yet reported epoch " + shard.intent().epoch(),
-                        WAIT)));
+                subject.dataset(),
+                shards,
+                shard -> subject
+                        .unreported(shard)
+                        .map(epoch ->
+                                Blocker.of("intent_unreported", "the store has not yet reported epoch " + epoch, WAIT))
+                        .stream()
+                        .toList());
     }
 }

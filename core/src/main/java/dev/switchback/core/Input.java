@@ -5,6 +5,9 @@ import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.LayoutId;
 import dev.switchback.protocol.operator.CommandRequest;
 import dev.switchback.protocol.orders.ShardReport;
+import dev.switchback.protocol.search.IndexPlan;
+import dev.switchback.protocol.search.IndexReport;
+import dev.switchback.protocol.search.SearchStoreSpec;
 import dev.switchback.protocol.spec.Plan;
 import dev.switchback.protocol.spec.StoreSpec;
 import java.util.List;
@@ -20,11 +23,17 @@ public sealed interface Input {
     /** Asks what must be inspected to preview this plan. */
     record Preview(Plan plan, @Nullable StoreSpec store) implements Input {}
 
+    /** The same for an index plan. */
+    record PreviewIndex(IndexPlan plan, @Nullable SearchStoreSpec store) implements Input {}
+
     /** This layout's store has been out of reach for as long as its plan allows. */
     record Detach(String dataset, LayoutId layout) implements Input {}
 
     /** What agents saw, in any order, and the agents that have fallen silent or spoken again. */
     record Observe(List<ShardReport> reports, Map<String, Boolean> live) implements Input {}
+
+    /** What agents saw of indexes, in any order. */
+    record ObserveIndexes(List<IndexReport> reports) implements Input {}
 
     record EnrolAgent(String name, String url, List<String> near) implements Input {}
 

@@ -4,6 +4,7 @@ import dev.switchback.core.state.Dataset;
 import dev.switchback.core.state.EndedMigration;
 import dev.switchback.core.state.Event;
 import dev.switchback.core.state.Migration;
+import dev.switchback.core.state.Reversible;
 import dev.switchback.core.state.State;
 import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.LayoutId;
@@ -33,10 +34,7 @@ final class Migrations {
         defineStore(draft, plan, preview.store());
         State state = draft.state();
         if (alreadyStarted(state, plan).isPresent()) {
-            throw ProblemException.refused(
-                    "already_started",
-                    plan.migration() + " has already been started with this plan",
-                    "run: switchback status " + plan.migration());
+            throw startedBefore(plan.migration());
         }
         return question(state, plan);
     }
@@ -99,32 +97,46 @@ final class Migrations {
         Dataset dataset = running(draft.state(), name);
         Migration migration = dataset.running();
         return set(
-                draft,
-                dataset,
-                migration.withPace(paused, migration.orders().throttle()),
-                name + (paused ? " is paused" : " is running"));
+                draft, dataset, migration.withPace(paused, migration.orders().throttle()), paceInWords(name, paused));
     }
 
     static Outcome throttle(Draft draft, Command.SetThrottle command) {
         Dataset dataset = running(draft.state(), command.migration());
-        MigrationOrders orders = dataset.running().orders();
+        Migration migration = dataset.running();
+        Throttle throttle = changed(migration.throttle(), command);
+        return set(
+                draft,
+                dataset,
+                migration.withPace(migration.paused(), throttle),
+                throttleInWords(command.migration(), throttle));
+    }
+
+    static Throttle changed(Throttle old, Command.SetThrottle command) {
         Throttle throttle = new Throttle(
-                Objects.requireNonNullElse(
-                        command.targetP99Millis(), orders.throttle().targetP99Millis()),
-                Objects.requireNonNullElse(
-                        command.maxRecordsPerSecond(), orders.throttle().maxRecordsPerSecond()));
+                Objects.requireNonNullElse(command.targetP99Millis(), old.targetP99Millis()),
+                Objects.requireNonNullElse(command.maxRecordsPerSecond(), old.maxRecordsPerSecond()));
         Checks.throttle(throttle);
+        return throttle;
+    }
+
+    static String paceInWords(String name, boolean paused) {
+        return name + (paused ? " is paused" : " is running");
+    }
+
+    static String throttleInWords(String name, Throttle throttle) {
         String target = throttle.targetP99Millis() == 0
                 ? "no p99 target"
                 : "a p99 target of " + throttle.targetP99Millis() + " ms";
         String cap = throttle.maxRecordsPerSecond() == 0
                 ? "no cap"
                 : "a cap of " + throttle.maxRecordsPerSecond() + " records/s";
-        return set(
-                draft,
-                dataset,
-                dataset.running().withPace(orders.paused(), throttle),
-                command.migration() + " has " + target + " and " + cap);
+        return name + " has " + target + " and " + cap;
+    }
+
+    static String approvalInWords(Reversible migration) {
+        Migration.Approval approval = migration.approvalNeeded();
+        return migration.name() + " is approved for contract: the plan of epoch " + approval.layout()
+                + ", the cutover of epoch " + approval.cutover() + ", verify round " + approval.verifyRound();
     }
 
     /** Allowed while contracting too, because a store drops nothing if its verdict has just gone void. */
@@ -142,21 +154,14 @@ final class Migrations {
 
     static Outcome approve(Draft draft, String name) {
         return beforeContract(draft.state(), name, dataset -> {
-            Gates.require(Gates.approve(dataset));
-            Migration.Approval approval = dataset.running().approvalNeeded();
-            return set(
-                    draft,
-                    dataset,
-                    dataset.running().withApproval(),
-                    name + " is approved for contract: the plan of epoch " + approval.layout()
-                            + ", the cutover of epoch " + approval.cutover() + ", verify round "
-                            + approval.verifyRound());
+            Gates.require(Gates.approve(Subject.of(dataset)));
+            return set(draft, dataset, dataset.running().withApproval(), approvalInWords(dataset.running()));
         });
     }
 
     static Outcome contract(Draft draft, String name) {
         return beforeContract(draft.state(), name, dataset -> {
-            Gates.require(Gates.contract(draft.state(), dataset, draft.now()));
+            Gates.require(Gates.contract(draft.state(), Subject.of(dataset), draft.now()));
             draft.emit(new Event.MigrationSet(dataset.running().withStage(MigrationOrders.Stage.CONTRACTING)));
             return Commands.changed(
                     "contracting " + name + "; it can no longer be rolled back", draft.raiseAll(dataset.name()));
@@ -194,12 +199,18 @@ final class Migrations {
     static Dataset running(State state, String name) {
         EndedMigration ended = state.ended().get(name);
         if (ended != null) {
-            throw ended.contracted()
-                    ? contracted(name)
-                    : ProblemException.refused(
-                            "rolled_back", name + " has been rolled back and removed", "start it again");
+            throw ended.contracted() ? contracted(name) : rolledBack(name);
         }
         return state.migrating(name).orElseThrow(() -> Checks.unknown("migration", name));
+    }
+
+    static ProblemException startedBefore(String name) {
+        return ProblemException.refused(
+                "already_started", name + " has already been started with this plan", "run: switchback status " + name);
+    }
+
+    static ProblemException rolledBack(String name) {
+        return ProblemException.refused("rolled_back", name + " has been rolled back and removed", "start it again");
     }
 
     static ProblemException contracted(String name) {
@@ -220,20 +231,20 @@ final class Migrations {
     }
 
     private static Dataset attached(Dataset dataset) {
-        if (notDiscarding(dataset).isIn(MigrationOrders.Stage.DETACHED)) {
+        refuseIfDiscarding(dataset);
+        if (dataset.isIn(MigrationOrders.Stage.DETACHED)) {
             Gates.require(List.of(Detaches.blocker(dataset)));
         }
         return dataset;
     }
 
-    private static Dataset notDiscarding(Dataset dataset) {
+    private static void refuseIfDiscarding(Dataset dataset) {
         if (dataset.running().removing()) {
             throw ProblemException.refused(
                     "rolling_back",
                     dataset.running().name() + " is being rolled back and removed",
                     "start it again once that has finished");
         }
-        return dataset;
     }
 
     private static Outcome set(Draft draft, Dataset dataset, Migration next, String message) {
@@ -247,22 +258,11 @@ final class Migrations {
     /** The dataset that has this very plan, running or contracted. Another plan under the name is refused. */
     private static Optional<Dataset> alreadyStarted(State state, Plan plan) {
         Checks.plan(plan);
-        Optional<Plan> holder = state.migrating(plan.migration())
-                .map(dataset -> notDiscarding(dataset).running().plan());
-        EndedMigration ended = state.ended().get(plan.migration());
-        if (ended != null && ended.contracted()) {
-            Dataset dataset = state.datasets().get(ended.plan().dataset());
-            // A release frees the names of the dataset's migrations.
-            if (dataset != null && ended.epoch().isAfter(dataset.adoptedAt())) {
-                holder = Optional.of(ended.plan());
-            }
-        }
+        Names.refuseIfOfSearch(state, plan.migration());
+        state.migrating(plan.migration()).ifPresent(Migrations::refuseIfDiscarding);
+        Optional<Plan> holder = Names.tablePlan(state, plan.migration());
         if (holder.isPresent() && !holder.get().equals(plan)) {
-            throw ProblemException.refused(
-                    "plan_differs",
-                    plan.migration() + " was started with another plan",
-                    "use another name, or first remove a running one with: switchback rollback --all "
-                            + plan.migration());
+            throw Names.planDiffers(plan.migration());
         }
         return holder.map(same -> state.dataset(same.dataset()));
     }

@@ -46,7 +46,7 @@ final class Milestones {
         }
         switch (migration.orders().stage()) {
             case MIRRORING -> {
-                noteProgress(draft, before, dataset);
+                noteProgress(draft, Subject.of(before), Subject.of(dataset), migration.name(), migration.verifyRound());
                 if (reported) {
                     finishHandoff(draft, dataset);
                     stopCancelling(draft, draft.state().dataset(dataset.name()).running());
@@ -84,28 +84,31 @@ final class Milestones {
         }
     }
 
-    private static void noteProgress(Draft draft, Dataset before, Dataset dataset) {
-        Migration migration = dataset.running();
-        long round = migration.orders().verifyRound();
-        Predicate<MirrorFacts> verified = mirror -> mirror.verifiedRound() >= round;
-        if (everywhere(dataset, MirrorFacts::copied) && !everywhere(before, MirrorFacts::copied)) {
-            note(draft, dataset, "copied", migration.name(), "every shard is copied");
+    static void noteProgress(Draft draft, Subject before, Subject now, String name, long round) {
+        Predicate<Predicate<MirrorFacts>> reached =
+                mark -> now.mirrors().allMatch(mark) && !before.mirrors().allMatch(mark);
+        if (reached.test(MirrorFacts::copied)) {
+            note(draft, now.dataset(), "copied", name, "every shard is copied");
         }
-        if (everywhere(dataset, verified) && !everywhere(before, verified)) {
+        if (reached.test(mirror -> mirror.verifiedRound() >= round)) {
             List<String> faults =
-                    Gates.faults(dataset, _ -> true).stream().map(Blocker::code).toList();
+                    Gates.faults(now, _ -> true).stream().map(Blocker::code).toList();
             note(
                     draft,
-                    dataset,
+                    now.dataset(),
                     faults.isEmpty() ? "verified" : "verify_failed",
-                    migration.name(),
+                    name,
                     "round " + round + (faults.isEmpty() ? " passed" : " found " + String.join(", ", faults)));
         }
     }
 
-    private static boolean everywhere(Dataset dataset, Predicate<MirrorFacts> holds) {
-        return dataset.shards().stream()
-                .allMatch(shard -> holds.test(shard.mirror(dataset.running().layoutId())));
+    static void noteHandoff(Draft draft, Subject subject, Migration.Handoff handoff) {
+        note(
+                draft,
+                subject.dataset(),
+                handoff.cutover() ? "cutover_reported" : "rollback_reported",
+                subject.migration().name(),
+                subject.share());
     }
 
     private static void finishHandoff(Draft draft, Dataset dataset) {
@@ -114,13 +117,7 @@ final class Milestones {
         if (handoff != null && handoff.reportedAt() == null) {
             draft.emit(new Event.MigrationSet(migration.withHandoff(
                     handoff.reported(draft.now(), migration.orders().verifyRound()))));
-            note(
-                    draft,
-                    dataset,
-                    handoff.cutover() ? "cutover_reported" : "rollback_reported",
-                    migration.name(),
-                    dataset.slicesIntendedFor(migration.layoutId()) + " of " + dataset.slices()
-                            + " slices are cut over");
+            noteHandoff(draft, Subject.of(dataset), handoff);
         }
     }
 

@@ -50,6 +50,7 @@ final class Moves {
             }
             return null;
         }
+        Indexes.refuseIfIndexed(state, dataset, "which cannot follow it to another store");
         StoreSpec target = state.stores().get(plan.store());
         if (target == null) {
             throw ProblemException.refused(
@@ -62,7 +63,7 @@ final class Moves {
                 state,
                 target.name(),
                 dataset.layout().successor(dataset.layout().id(), plan).tables());
-        Gates.require(Gates.unreported(dataset, _ -> true));
+        Gates.require(Gates.unreported(Subject.of(dataset), _ -> true));
         // The design will have this rule and size, so too many links are refused before any server is inspected.
         Slicing old = dataset.slicing();
         Placement.Rule rule =

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.switchback.protocol.Problem;
 import dev.switchback.protocol.operator.CommandReply;
 import dev.switchback.protocol.orders.Inspection;
+import dev.switchback.protocol.search.IndexInspection;
 
 /** What the sender of an {@link Input} is told. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "outcome")
@@ -21,4 +22,6 @@ public sealed interface Outcome {
     record InspectDataset(Inspection.OfDataset inspection) implements Question {}
 
     record InspectPlan(Inspection.OfPlan inspection) implements Question {}
+
+    record InspectIndex(IndexInspection inspection) implements Question {}
 }

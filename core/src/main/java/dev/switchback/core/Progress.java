@@ -10,6 +10,8 @@ import java.util.Optional;
 public interface Progress {
     Optional<Heard> of(String dataset, int shard);
 
+    Optional<Heard> ofIndex(String index, int shard);
+
     /**
      * The latest word about one shard.
      *

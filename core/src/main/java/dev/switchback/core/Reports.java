@@ -116,6 +116,7 @@ final class Reports {
                     dataset.name(),
                     epoch,
                     ShardBlockers.names(names) + (attaching ? " built" : " restarted"));
+            IndexSteps.afterReadmit(draft, dataset, epoch);
         }
     }
 

@@ -19,10 +19,16 @@ public final class Rules {
                     return Commands.decide(state, operate, now);
                 }
                 case Input.Preview preview -> outcome = Migrations.preview(new Draft(state, now), preview);
+                case Input.PreviewIndex preview -> outcome = IndexStarts.preview(new Draft(state, now), preview);
                 case Input.Detach due -> Detaches.unasked(draft, due);
                 case Input.Observe observe -> {
                     Agents.mark(draft, observe.live());
                     Reports.take(draft, observe.reports());
+                    IndexSteps.advance(draft);
+                }
+                case Input.ObserveIndexes observe -> {
+                    IndexReports.take(draft, observe.reports());
+                    IndexSteps.advance(draft);
                 }
                 case Input.EnrolAgent enrol -> Agents.enrol(draft, enrol);
                 case Input.Join join -> Roll.join(draft, join);

@@ -13,7 +13,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Where a running migration stands, by committed facts alone. */
@@ -21,54 +20,41 @@ final class Standing {
     private final Dataset dataset;
     private final Migration migration;
     private final MigrationOrders orders;
-    private final int cutOver;
+    private final Subject subject;
+    private final Ladder ladder;
 
     Standing(Dataset dataset) {
         this.dataset = dataset;
         this.migration = dataset.running();
         this.orders = migration.orders();
-        this.cutOver = dataset.slicesIntendedFor(migration.layoutId());
+        this.subject = Subject.of(dataset);
+        this.ladder = new Ladder(subject);
     }
 
     Phase phase() {
-        Migration.Handoff handoff = migration.handoff();
         if (isDetached() && Detaches.isDetached(dataset)) {
             return Phase.DETACHED;
         }
         if (orders.stage() != MigrationOrders.Stage.MIRRORING) {
             return orders.stage() == MigrationOrders.Stage.CONTRACTING ? Phase.CONTRACT : Phase.ROLLBACK;
         }
-        if (handoff != null && handoff.reportedAt() == null) {
-            return handoff.cutover() ? Phase.CUTOVER : Phase.ROLLBACK;
-        }
-        if (cutOver > 0) {
-            return cutOver == dataset.slices() ? Phase.WINDOW : Phase.CANARY;
-        }
-        if (dataset.shards().stream()
-                .anyMatch(shard -> !shard.mirror(migration.layoutId()).equals(mirrorHeld(shard)))) {
-            return Phase.EXPAND;
-        }
-        if (mirrors().anyMatch(mirror -> !mirror.copied() || !mirror.built())) {
-            return Phase.BACKFILL;
-        }
-        return mirrors().noneMatch(this::verifying)
-                        && Gates.verified(dataset, _ -> true).isEmpty()
-                ? Phase.VERIFIED
-                : Phase.VERIFY;
+        return ladder.phase();
     }
 
     /** Whether some store has work left that needs no operator. */
     boolean storesAtWork() {
-        return dataset.shards().stream().anyMatch(shard -> {
-            MirrorFacts mirror = shard.mirror(migration.layoutId());
-            return switch (orders.stage()) {
-                case MIRRORING -> !shard.reported() || (!orders.paused() && (!mirror.built() || verifying(mirror)));
-                case CONTRACTING ->
-                    !(dataset.moving() ? shard.alone() : shard.holdsOnly(migration.layoutId()))
-                            && (mirror.faults().isEmpty() || (!orders.paused() && verifying(mirror)));
-                case DISCARDING, DETACHED -> migration.removing() || !shard.reported();
-            };
-        });
+        return switch (orders.stage()) {
+            case MIRRORING -> ladder.storesAtWork();
+            case CONTRACTING -> dataset.shards().stream().anyMatch(this::stillContracting);
+            case DISCARDING, DETACHED ->
+                migration.removing() || !dataset.shards().stream().allMatch(Shard::reported);
+        };
+    }
+
+    private boolean stillContracting(Shard shard) {
+        MirrorFacts mirror = subject.mirror(shard);
+        return !(dataset.moving() ? shard.alone() : shard.holdsOnly(migration.layoutId()))
+                && (mirror.faults().isEmpty() || (!orders.paused() && ladder.verifying(mirror)));
     }
 
     /** What refuses the next step: cutover until every slice is cut over, and then contract. */
@@ -79,7 +65,7 @@ final class Standing {
         if (isDetached()) {
             return phase() == Phase.DETACHED ? List.of(Detaches.blocker(dataset)) : List.of();
         }
-        List<Blocker> blockers = new ArrayList<>(Gates.faults(dataset, _ -> true));
+        List<Blocker> blockers = new ArrayList<>(Gates.faults(subject, _ -> true));
         Migration.Handoff handoff = migration.handoff();
         if (handoff != null && !handoff.declinedBy().isEmpty()) {
             blockers.add(Blocker.of(
@@ -89,11 +75,11 @@ final class Standing {
                     "clear what it reports, then run: switchback cutover " + migration.name()));
         }
         if (orders.stage() == MigrationOrders.Stage.CONTRACTING) {
-            blockers.addAll(Gates.oldLayoutInUse(dataset));
+            blockers.addAll(Gates.oldLayoutInUse(subject));
         } else {
             Set<String> listed = blockers.stream().map(Blocker::code).collect(Collectors.toSet());
-            List<Blocker> gate = cutOver == dataset.slices()
-                    ? Gates.contract(state, dataset, now)
+            List<Blocker> gate = ladder.isCutOver()
+                    ? Gates.contract(state, subject, now)
                     : Gates.cutover(
                             state,
                             dataset,
@@ -135,39 +121,10 @@ final class Standing {
     }
 
     private @Nullable String nextVerb() {
-        if (orders.paused() && mirrors().anyMatch(mirror -> !mirror.built() || verifying(mirror))) {
-            return "resume";
-        }
-        Set<String> faults =
-                Gates.faults(dataset, _ -> true).stream().map(Blocker::code).collect(Collectors.toSet());
-        if (!faults.isEmpty()) {
-            return faults.contains("misfits") || faults.contains("differences") ? "repair" : "verify";
-        }
-        if (orders.stage() != MigrationOrders.Stage.MIRRORING) {
-            return null;
-        }
-        if (cutOver < dataset.slices()) {
-            return "cutover";
-        }
-        if (!migration.roundFollowsCutover()) {
-            return "verify";
-        }
-        return migration.approved() ? "contract" : "approve";
+        return ladder.remedy().orElse(orders.stage() == MigrationOrders.Stage.MIRRORING ? ladder.stepUp() : null);
     }
 
     private boolean isDetached() {
         return migration.detach() != null && !migration.removing();
-    }
-
-    private boolean verifying(MirrorFacts mirror) {
-        return mirror.verifiedRound() < orders.verifyRound();
-    }
-
-    private Stream<MirrorFacts> mirrors() {
-        return dataset.shards().stream().map(shard -> shard.mirror(migration.layoutId()));
-    }
-
-    private static @Nullable MirrorFacts mirrorHeld(Shard shard) {
-        return shard.seen().facts() == null ? null : shard.seen().facts().mirror();
     }
 }

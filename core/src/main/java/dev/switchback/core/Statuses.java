@@ -1,12 +1,17 @@
 package dev.switchback.core;
 
 import dev.switchback.core.state.Dataset;
+import dev.switchback.core.state.EndedIndexMigration;
 import dev.switchback.core.state.EndedMigration;
+import dev.switchback.core.state.Index;
+import dev.switchback.core.state.Leaving;
 import dev.switchback.core.state.Migration;
 import dev.switchback.core.state.RollEntry;
+import dev.switchback.core.state.Search;
 import dev.switchback.core.state.Shard;
 import dev.switchback.core.state.State;
 import dev.switchback.protocol.Blocker;
+import dev.switchback.protocol.Route;
 import dev.switchback.protocol.operator.ClusterStatus;
 import dev.switchback.protocol.operator.MigrationStatus;
 import dev.switchback.protocol.operator.MigrationStatus.Phase;
@@ -19,6 +24,7 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -48,21 +54,34 @@ public final class Statuses {
         return new ClusterStatus(
                 leader,
                 state.datasets().values().stream().map(this::dataset).toList(),
-                Stream.concat(
+                Stream.of(
                                 state.datasets().values().stream()
                                         .filter(dataset -> dataset.migration() != null)
                                         .map(this::running),
-                                state.ended().values().stream().map(this::ended))
+                                state.search().indexes().values().stream()
+                                        .filter(index -> index.migration() != null)
+                                        .map(this::running),
+                                state.ended().values().stream().map(this::ended),
+                                state.search().ended().values().stream().map(this::ended))
+                        .flatMap(statuses -> statuses)
                         .toList(),
                 state.routers().entrySet().stream()
                         .map(entry -> router(entry.getKey(), entry.getValue()))
                         .toList(),
                 agents(),
-                List.copyOf(state.services().values()));
+                List.copyOf(state.services().values()),
+                state.search().indexes().values().stream().map(this::index).toList());
     }
 
-    /** Fails with a 404 for an unknown name. */
+    /** Of a migration or an index. Fails with a 404 for an unknown name. */
     public MigrationStatus migration(String name) {
+        Search search = state.search();
+        if (Names.isOfSearch(state, name)) {
+            return search.migrating(name)
+                    .map(this::running)
+                    .or(() -> search.named(name).map(this::index))
+                    .orElseGet(() -> ended(Objects.requireNonNull(search.ended().get(name))));
+        }
         EndedMigration ended = state.ended().get(name);
         return ended != null ? ended(ended) : running(Migrations.running(state, name));
     }
@@ -123,7 +142,8 @@ public final class Statuses {
                 work.waiting(),
                 next,
                 standing.unwrappedWriters(),
-                standing.notes());
+                standing.notes(),
+                null);
     }
 
     /** A move that has ended stays in its last phase until its shards have finished with the other store. */
@@ -162,15 +182,110 @@ public final class Statuses {
                 ending.map(Work::waiting).orElse(List.of()),
                 stall.map(Work.Stall::next).orElse(null),
                 List.of(),
-                List.of());
+                List.of(),
+                null);
+    }
+
+    private MigrationStatus running(Index index) {
+        return status(index.running().name(), index, new IndexStatuses(state, index).ofMigration(now));
+    }
+
+    private MigrationStatus index(Index index) {
+        return status(index.name(), index, new IndexStatuses(state, index).ofIndex(now));
+    }
+
+    /** It stays in its last phase until the layout that it sent out is no longer written, and is removed if that is awaited. */
+    private MigrationStatus ended(EndedIndexMigration ended) {
+        String name = ended.plan().migration();
+        Index index = state.search().indexes().get(ended.plan().index());
+        if (index != null && !index.leavingFor(name).isEmpty()) {
+            MigrationStatus status = status(name, index, new IndexStatuses(state, index).ofEnding(ended));
+            // A detach does not wait for a switch that a dead store holds up.
+            if (status.busy()
+                    || index.switched()
+                    || index.leavingFor(name).stream().anyMatch(Leaving::awaited)) {
+                return status;
+            }
+        }
+        Dataset dataset = index == null ? null : state.dataset(index.dataset());
+        IndexStatuses facts = index == null ? null : new IndexStatuses(state, index);
+        return new MigrationStatus(
+                name,
+                ended.plan().dataset(),
+                ended.contracted() ? Phase.CONTRACTED : Phase.ROLLED_BACK,
+                ended.epoch(),
+                dataset != null && awaitsRouters(dataset),
+                false,
+                0,
+                0,
+                0,
+                0,
+                null,
+                1,
+                ended.contracted() ? 1 : 0,
+                state.routers().size(),
+                dataset == null ? state.routers().size() : Roll.confirming(state, dataset),
+                ended.throttle(),
+                null,
+                List.of(),
+                List.of(),
+                null,
+                List.of(),
+                facts == null ? List.of() : facts.notes(),
+                facts == null ? null : facts.summary());
+    }
+
+    private MigrationStatus status(String name, Index index, IndexStatuses.Position position) {
+        IndexStatuses facts = new IndexStatuses(state, index);
+        Dataset dataset = position.subject().dataset();
+        Work work = new Work(position.subject(), progress);
+        Optional<Work.Stall> stall = justChanged(name) ? Optional.empty() : work.outage(OUTAGE_WAIT, position.wayOut());
+        List<Blocker> blockers = work.halts();
+        stall.ifPresent(found -> blockers.addAll(found.blockers()));
+        boolean busy = blockers.isEmpty() && (position.atWork() || awaitsRouters(dataset));
+        String next = blockers.isEmpty() && !busy
+                ? position.next()
+                : stall.map(Work.Stall::next).orElse(null);
+        List<String> halts = blockers.stream().map(Blocker::code).toList();
+        position.blockers().stream()
+                .filter(blocker -> !halts.contains(blocker.code()))
+                .forEach(blockers::add);
+        Route served = index.served();
+        return new MigrationStatus(
+                name,
+                dataset.name(),
+                position.phase(),
+                dataset.epoch(),
+                busy,
+                position.paused(),
+                work.sum(ShardProgress::totalRecords),
+                work.sum(ShardProgress::copiedRecords),
+                work.sum(ShardProgress::verifiedRecords),
+                work.recordsPerSecond(),
+                work.etaSeconds(),
+                1,
+                served != null && served.authority().equals(position.subject().layoutId()) ? 1 : 0,
+                state.routers().size(),
+                Roll.confirming(state, dataset),
+                position.throttle(),
+                position.windowEnd(),
+                List.copyOf(blockers),
+                work.waiting(),
+                next,
+                List.of(),
+                facts.notes(),
+                facts.summary());
+    }
+
+    private Optional<Work.Stall> stall(String migration, Work work) {
+        return work.heldDetach().or(() -> justChanged(migration) ? Optional.empty() : work.outage(OUTAGE_WAIT));
     }
 
     /** A store may have come back just before a command, and the agents must have the time to notice. */
-    private Optional<Work.Stall> stall(String migration, Work work) {
-        boolean justChanged = state.audit().changes().reversed().stream()
+    private boolean justChanged(String subject) {
+        return state.audit().changes().reversed().stream()
                 .takeWhile(entry -> now.isBefore(entry.at().plus(COMMAND_WAIT)))
-                .anyMatch(entry -> entry.subject().equals(migration));
-        return work.heldDetach().or(() -> justChanged ? Optional.empty() : work.outage(OUTAGE_WAIT));
+                .anyMatch(entry -> entry.subject().equals(subject));
     }
 
     private boolean awaitsRouters(Dataset dataset) {

@@ -2,17 +2,25 @@ package dev.switchback.core;
 
 import dev.switchback.core.state.Agent;
 import dev.switchback.core.state.Dataset;
+import dev.switchback.core.state.Index;
 import dev.switchback.core.state.Intent;
+import dev.switchback.core.state.Leaving;
+import dev.switchback.core.state.Shard;
 import dev.switchback.core.state.State;
 import dev.switchback.protocol.orders.DatasetOrders;
 import dev.switchback.protocol.orders.Orders;
 import dev.switchback.protocol.orders.ShardOrders;
+import dev.switchback.protocol.orders.Throttle;
 import dev.switchback.protocol.routing.DatasetRoutes;
 import dev.switchback.protocol.routing.RoutingTable;
+import dev.switchback.protocol.search.IndexLayout;
+import dev.switchback.protocol.search.IndexOrders;
+import dev.switchback.protocol.search.IndexRoutes;
 import dev.switchback.protocol.spec.Layout;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** What agents and routers are told. */
@@ -28,13 +36,25 @@ public final class Views {
                 state.datasets().values().stream()
                         .map(dataset -> orders(state, dataset))
                         .toList(),
-                List.of());
+                state.search().indexes().values().stream()
+                        .map(index -> orders(state, index))
+                        .toList());
     }
 
     public static RoutingTable routing(State state) {
         Map<String, DatasetRoutes> datasets = new TreeMap<>();
         routed(state).forEach(dataset -> datasets.put(dataset.name(), routes(state, dataset)));
-        return new RoutingTable(state.revisions().routing(), datasets, state.services(), Map.of());
+        Map<String, IndexRoutes> indexes = new TreeMap<>();
+        for (Index index : state.search().indexes().values()) {
+            Dataset dataset = state.dataset(index.dataset());
+            if (!index.releasing()) {
+                indexes.put(
+                        index.name(),
+                        new IndexRoutes(
+                                agentsOf(state, dataset, dataset.shards().getFirst())));
+            }
+        }
+        return new RoutingTable(state.revisions().routing(), datasets, state.services(), indexes);
     }
 
     static Stream<Dataset> routed(State state) {
@@ -72,6 +92,32 @@ public final class Views {
                 dataset.ending() == null ? null : dataset.ending().leftovers());
     }
 
+    private static IndexOrders orders(State state, Index index) {
+        // A layout on its way out is still written, and no longer copied or verified.
+        Stream<IndexOrders.Attached> stillWritten = index.leavingAt(Leaving.Step.ATTACHED).stream()
+                .map(leaving -> new IndexOrders.Attached(leaving.layout(), true, Throttle.DEFAULT, 1, false));
+        Map<Boolean, List<IndexLayout>> removable = index.leavingAt(Leaving.Step.REMOVABLE).stream()
+                .collect(
+                        Collectors.groupingBy(Leaving::kept, Collectors.mapping(Leaving::layout, Collectors.toList())));
+        return new IndexOrders(
+                index.name(),
+                index.dataset(),
+                state.search().storeOf(index),
+                index.epoch(),
+                Stream.concat(index.staying().stream(), stillWritten).toList(),
+                index.serving(),
+                removable.getOrDefault(false, List.of()),
+                removable.getOrDefault(true, List.of()),
+                index.releasing());
+    }
+
+    private static List<String> agentsOf(State state, Dataset dataset, Shard shard) {
+        return Agents.ranked(state, dataset, shard).stream()
+                .limit(AGENTS_PER_SHARD)
+                .map(Agent::url)
+                .toList();
+    }
+
     private static DatasetRoutes routes(State state, Dataset dataset) {
         return new DatasetRoutes(
                 dataset.reported().epoch(),
@@ -81,11 +127,7 @@ public final class Views {
                         .toList(),
                 dataset.shards().stream()
                         .map(shard -> new DatasetRoutes.ShardRoutes(
-                                Agents.ranked(state, dataset, shard).stream()
-                                        .limit(AGENTS_PER_SHARD)
-                                        .map(Agent::url)
-                                        .toList(),
-                                shard.seen().routes()))
+                                agentsOf(state, dataset, shard), shard.seen().routes()))
                         .toList(),
                 dataset.shapedAt());
     }

@@ -14,10 +14,11 @@ import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** What the agents' latest figures say about the work on one dataset. */
+/** What the agents' latest figures say about the work on one dataset or index. */
 final class Work {
     private static final String STEP_FAILED = "step_failed";
 
+    private final Subject subject;
     private final Dataset dataset;
     private final Progress progress;
 
@@ -25,19 +26,24 @@ final class Work {
     record Stall(List<Blocker> blockers, @Nullable String next) {}
 
     Work(Dataset dataset, Progress progress) {
-        this.dataset = dataset;
+        this(Subject.of(dataset), progress);
+    }
+
+    Work(Subject subject, Progress progress) {
+        this.subject = subject;
+        this.dataset = subject.dataset();
         this.progress = progress;
     }
 
     /** What has stopped the work until an operator acts. */
     List<Blocker> halts() {
-        List<Blocker> halts = Gates.health(dataset);
+        List<Blocker> halts = subject.health();
         halts.addAll(ShardBlockers.of(
                 dataset,
                 _ -> true,
                 shard -> heard(shard)
                         .filter(heard ->
-                                heard.recent() && !shard.intent().epoch().isAfter(heard.ordersEpoch()))
+                                heard.recent() && !subject.intent(shard).isAfter(heard.ordersEpoch()))
                         .map(heard -> heard.figures().waiting())
                         .filter(blocker -> blocker.code().equals(STEP_FAILED))
                         .stream()
@@ -58,6 +64,11 @@ final class Work {
         if (Detaches.policy(dataset).isPresent() && newStoreLostFor(Duration.ZERO)) {
             return Optional.empty();
         }
+        return outage(limit, commandWithoutOtherStore());
+    }
+
+    /** The other store has been unavailable for this long, and {@code next} does without it. */
+    Optional<Stall> outage(Duration limit, @Nullable String next) {
         List<Blocker> found = ShardBlockers.of(
                 dataset,
                 _ -> true,
@@ -66,7 +77,7 @@ final class Work {
         if (found.isEmpty()) {
             return Optional.empty();
         }
-        String next = commandWithoutOtherStore();
+
         String advice = "bring that store back" + (next == null ? "" : ", or do without it: " + next);
         return Optional.of(new Stall(
                 found.stream()
@@ -103,14 +114,11 @@ final class Work {
     /** Until the slowest shard ends its copy or, once it has, its verify round, at its present rate. */
     @Nullable
     Long etaSeconds() {
-        Migration migration = dataset.running();
         return dataset.shards().stream()
                 .filter(shard -> rate(shard) > 0)
                 .map(shard -> {
                     ShardProgress figures = ofMigration(shard).orElseThrow().figures();
-                    long done = shard.mirror(migration.layoutId()).copied()
-                            ? figures.verifiedRecords()
-                            : figures.copiedRecords();
+                    long done = subject.mirror(shard).copied() ? figures.verifiedRecords() : figures.copiedRecords();
                     return Math.ceilDiv(Math.max(0, figures.totalRecords() - done), rate(shard));
                 })
                 .max(Comparator.naturalOrder())
@@ -127,7 +135,7 @@ final class Work {
                     // A shard that answers, and yet cannot reach a store, is speaking of the one that it is to clear.
                     return waiting != null
                             && (waiting.code().equals(Detaches.MIRROR_UNAVAILABLE)
-                                    || (dataset.ending() != null
+                                    || (subject.waitsOnOtherStore()
                                             && heard.reach() == Progress.Reach.ALL
                                             && waiting.code().equals("store_unreachable")));
                 });
@@ -175,12 +183,12 @@ final class Work {
     /** Leaves out figures from before this migration began. */
     private Optional<Progress.Heard> ofMigration(Shard shard) {
         return heard(shard)
-                .filter(heard -> heard.ordersEpoch().value()
-                        >= dataset.running().layoutId().value());
+                .filter(heard ->
+                        heard.ordersEpoch().value() >= subject.layoutId().value());
     }
 
     private Optional<Progress.Heard> heard(Shard shard) {
-        return progress.of(dataset.name(), shard.number())
+        return subject.heard(progress, shard)
                 .filter(heard -> !dataset.shapedAt().isAfter(heard.ordersEpoch()));
     }
 }

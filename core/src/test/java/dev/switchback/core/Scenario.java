@@ -16,6 +16,8 @@ import dev.switchback.protocol.orders.MigrationOrders;
 import dev.switchback.protocol.orders.ShardReport;
 import dev.switchback.protocol.orders.Throttle;
 import dev.switchback.protocol.routing.DatasetRoutes;
+import dev.switchback.protocol.search.IndexDesign;
+import dev.switchback.protocol.search.IndexInspection;
 import dev.switchback.protocol.spec.DatasetSpec;
 import dev.switchback.protocol.spec.MoveDesign;
 import dev.switchback.protocol.spec.Placement;
@@ -52,6 +54,7 @@ final class Scenario {
     final List<ModelShard> shards = List.of(new ModelShard(0), new ModelShard(1), new ModelShard(2));
     final List<Event> log = new ArrayList<>();
     final Map<Integer, Progress.Heard> heard = new HashMap<>();
+    final Map<Integer, Progress.Heard> heardOfIndex = new HashMap<>();
     State state = State.EMPTY;
     Instant now = Instant.parse("2030-01-01T00:00:00Z");
     private int commands;
@@ -123,6 +126,12 @@ final class Scenario {
                 : null;
     }
 
+    private static IndexDesign indexDesign(Outcome.Question question) {
+        return question instanceof Outcome.InspectIndex(IndexInspection index)
+                ? new IndexDesign(index.plan().existing(), 0)
+                : null;
+    }
+
     private static Slicing slicing(StoreSpec store) {
         return new Slicing(
                 List.of("id"),
@@ -138,7 +147,8 @@ final class Scenario {
     Outcome send(CommandRequest request) {
         Outcome outcome = input(new Input.Operate(request, null));
         return outcome instanceof Outcome.Question question
-                ? input(new Input.Operate(request, new Findings(question, slicing(STORE), design(question), null)))
+                ? input(new Input.Operate(
+                        request, new Findings(question, slicing(STORE), design(question), indexDesign(question), null)))
                 : outcome;
     }
 
@@ -233,7 +243,17 @@ final class Scenario {
     }
 
     Progress progress() {
-        return (_, shard) -> Optional.ofNullable(heard.get(shard));
+        return new Progress() {
+            @Override
+            public Optional<Heard> of(String dataset, int shard) {
+                return Optional.ofNullable(heard.get(shard));
+            }
+
+            @Override
+            public Optional<Heard> ofIndex(String index, int shard) {
+                return Optional.ofNullable(heardOfIndex.get(shard));
+            }
+        };
     }
 
     Statuses statuses() {

@@ -2,28 +2,30 @@ package dev.switchback.cli.files;
 
 import dev.switchback.protocol.spec.Plan;
 import dev.switchback.protocol.spec.TableSpec;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A plan file.
+ * A plan file for tables.
  *
  * @param store present where the file defines the store that it moves to, and does not just name it
  */
-public record PlanFile(Plan plan, @Nullable StoreDefinition store) {
+public record PlanFile(Plan plan, @Nullable StoreDefinition store) implements AnyPlanFile {
     private static final Duration DEFAULT_WINDOW = Duration.ofDays(14);
 
-    /** Fails with an {@link InvalidFileException}. */
-    public static PlanFile read(Path path) {
-        YamlValue document = YamlFile.read(path);
+    @Override
+    public String migration() {
+        return plan.migration();
+    }
+
+    static PlanFile parse(YamlValue document) {
         if (!document.has("migration") && document.has("tables") && !document.has("to")) {
             throw document.error("this is a dataset, not a plan; give it to 'switchback adopt'");
         }
-        Fields file =
-                document.fields("migration", "dataset", "reversible_for", "to", "normalize", "from", "detach_after");
+        Fields file = document.fields(
+                "migration", "dataset", "reversible_for", "to", "normalize", "from", "detach_after", "index");
         Fields to = file.required("to")
                 .fields(
                         "store",
@@ -40,9 +42,7 @@ public record PlanFile(Plan plan, @Nullable StoreDefinition store) {
         Plan plan = new Plan(
                 file.required("migration").text(),
                 file.required("dataset").text(),
-                file.optional("reversible_for")
-                        .map(window -> window.parsed(Durations::parse))
-                        .orElse(DEFAULT_WINDOW),
+                window(file),
                 definition == null ? store.text() : definition.spec().name(),
                 to.optional("keep").map(YamlValue::names).orElse(List.of()),
                 to.optional("drop_at_contract").map(YamlValue::names).orElse(List.of()),
@@ -58,6 +58,12 @@ public record PlanFile(Plan plan, @Nullable StoreDefinition store) {
                         .map(limit -> limit.parsed(Durations::parse))
                         .orElse(null));
         return new PlanFile(plan, definition);
+    }
+
+    static Duration window(Fields file) {
+        return file.optional("reversible_for")
+                .map(window -> window.parsed(Durations::parse))
+                .orElse(DEFAULT_WINDOW);
     }
 
     private static Optional<YamlValue> inEither(Fields file, Fields to, String field) {

@@ -18,8 +18,12 @@ public record StoreDefinition(StoreSpec spec, boolean hadPasswords) {
 
     /** A store file is a definition, alone or under {@code store}. Fails with an {@link InvalidFileException}. */
     public static StoreDefinition read(Path path) {
+        return parse(definitionIn(path));
+    }
+
+    static YamlValue definitionIn(Path path) {
         YamlValue document = YamlFile.read(path);
-        return parse(document.has("store") ? document.fields("store").required("store") : document);
+        return document.has("store") ? document.fields("store").required("store") : document;
     }
 
     /** Explains a refusal in an {@link IllegalArgumentException}. */

@@ -26,7 +26,7 @@ import org.snakeyaml.engine.v2.nodes.Node;
 /** One YAML file's text, and the way from it to a tree whose nodes know their place. */
 final class YamlFile {
     static final int MAX_BYTES = 1 << 20;
-    static final int MAX_DEPTH = 16;
+    static final int MAX_DEPTH = 64;
     static final int MAX_ALIASES = 50;
 
     private static final int LOOK_AHEAD = 80;
@@ -45,7 +45,11 @@ final class YamlFile {
 
     /** The file's one document. */
     static YamlValue read(Path path) {
-        YamlFile file = new YamlFile(path, contents(path));
+        return parse(path, contents(path));
+    }
+
+    static YamlValue parse(Path path, String text) {
+        YamlFile file = new YamlFile(path, text);
         try {
             return file.document();
         } catch (MarkedYamlEngineException malformed) {
@@ -81,7 +85,7 @@ final class YamlFile {
         return mark.orElseThrow().getIndex();
     }
 
-    private static String contents(Path path) {
+    static String contents(Path path) {
         try (InputStream file = Files.newInputStream(path)) {
             byte[] bytes = file.readNBytes(MAX_BYTES + 1);
             if (bytes.length > MAX_BYTES) {

@@ -137,7 +137,7 @@ class DatasetFileTest {
     @Test
     void refusesAFilePastItsLimits() {
         assertThatThrownBy(() -> read(ORDERS + "#".repeat(YamlFile.MAX_BYTES))).hasMessageContaining("limit of 1 MiB");
-        assertThatThrownBy(() -> read("[".repeat(YamlFile.MAX_BYTES))).hasMessageContaining("limit of 16 levels");
+        assertThatThrownBy(() -> read("[".repeat(YamlFile.MAX_BYTES))).hasMessageContaining("limit of 64 levels");
         assertThatThrownBy(() -> read("[&a x" + ", *a".repeat(YamlFile.MAX_ALIASES + 1) + "]"))
                 .hasMessageContaining("limit of 50 aliases");
     }

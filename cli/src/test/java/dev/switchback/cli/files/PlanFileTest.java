@@ -158,6 +158,6 @@ class PlanFileTest {
     }
 
     private Plan read(String text) throws IOException {
-        return PlanFile.read(Files.writeString(dir.resolve("plan.yaml"), text)).plan();
+        return ((PlanFile) AnyPlanFile.read(Files.writeString(dir.resolve("plan.yaml"), text))).plan();
     }
 }

@@ -13,4 +13,8 @@ import java.util.List;
 public record IndexSighting(Epoch ordersEpoch, long look, IndexReport.Facts facts, boolean storeIsLost) {
     public static final IndexSighting NONE =
             new IndexSighting(Epoch.NONE, 0, new IndexReport.Facts(Epoch.NONE, List.of(), null, List.of()), false);
+
+    public boolean tellsTheSameAs(IndexSighting other) {
+        return equals(new IndexSighting(other.ordersEpoch, look, other.facts, other.storeIsLost));
+    }
 }

@@ -26,11 +26,11 @@ public record Leaving(IndexLayout layout, @Nullable String migration, boolean ke
         return new Leaving(layout, migration, kept, awaited, next);
     }
 
-    public Leaving keptInStore() {
-        return new Leaving(layout, migration, true, awaited, step);
+    public Leaving withAwaited(boolean next) {
+        return new Leaving(layout, migration, kept, next, step);
     }
 
     public Leaving unawaited() {
-        return new Leaving(layout, migration, kept, false, step);
+        return withAwaited(false);
     }
 }

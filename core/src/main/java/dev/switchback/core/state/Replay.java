@@ -95,8 +95,16 @@ final class Replay {
             case Event.IndexMigrationEnded end ->
                 search = search.withEnded(
                         with(search.ended(), Map.of(end.migration().plan().migration(), end.migration())));
-            case Event.IndexReleased released ->
-                search = search.withIndexes(without(search.indexes(), released.index()));
+            case Event.IndexReleased released -> {
+                // A release frees the names of the index's migrations.
+                Map<String, EndedIndexMigration> others = new TreeMap<>(search.ended());
+                others.values()
+                        .removeIf(end -> end.contracted() && end.plan().index().equals(released.index()));
+                search = new Search(
+                        search.stores(),
+                        without(search.indexes(), released.index()),
+                        Collections.unmodifiableMap(others));
+            }
             case Event.RoutersSet set -> routers = with(routers, set.routers());
             case Event.RouterRemoved removed -> routers = without(routers, removed.router());
             case Event.AgentSet set -> agents = with(agents, Map.of(set.agent().name(), set.agent()));

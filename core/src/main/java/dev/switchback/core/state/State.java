@@ -76,6 +76,11 @@ public record State(
                 .findFirst();
     }
 
+    /** The dataset of this running migration of either kind, or of this index. */
+    public Optional<Dataset> datasetOf(String name) {
+        return migrating(name).or(() -> search.named(name).map(index -> dataset(index.dataset())));
+    }
+
     /** The dataset on which this move has ended, for as long as its shards have yet to finish that. */
     public Optional<Dataset> ending(String migration) {
         return datasets.values().stream()

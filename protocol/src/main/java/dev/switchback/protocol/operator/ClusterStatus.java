@@ -16,12 +16,14 @@ public record ClusterStatus(
         List<MigrationStatus> migrations,
         List<RouterStatus> routers,
         List<AgentStatus> agents,
-        List<ServiceSpec> services) {
+        List<ServiceSpec> services,
+        List<MigrationStatus> indexes) {
     public static final String PATH = "/v1/status";
 
-    /** An earlier release sends no services. */
+    /** An earlier release sends no services and no indexes. */
     public ClusterStatus {
         services = Objects.requireNonNullElse(services, List.of());
+        indexes = Objects.requireNonNullElse(indexes, List.of());
     }
 
     /**

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.switchback.protocol.orders.MigrationOrders;
 import dev.switchback.protocol.orders.Throttle;
+import dev.switchback.protocol.search.IndexPlan;
 import dev.switchback.protocol.search.SearchStoreSpec;
 import dev.switchback.protocol.spec.DatasetSpec;
 import dev.switchback.protocol.spec.Plan;
@@ -19,6 +20,8 @@ import org.jspecify.annotations.Nullable;
     @JsonSubTypes.Type(value = Command.Adopt.class, name = "adopt"),
     @JsonSubTypes.Type(value = Command.Release.class, name = "release"),
     @JsonSubTypes.Type(value = Command.Start.class, name = "start"),
+    @JsonSubTypes.Type(value = Command.StartIndex.class, name = "start_index"),
+    @JsonSubTypes.Type(value = Command.ReleaseIndex.class, name = "release_index"),
     @JsonSubTypes.Type(value = Command.Pause.class, name = "pause"),
     @JsonSubTypes.Type(value = Command.Resume.class, name = "resume"),
     @JsonSubTypes.Type(value = Command.SetThrottle.class, name = "throttle"),
@@ -50,6 +53,16 @@ public sealed interface Command {
             Throttle throttle,
             boolean paused,
             @Nullable StoreSpec store) implements Command {}
+
+    /** {@code store} is present where the plan file defines its store. */
+    record StartIndex(
+            IndexPlan plan,
+            Throttle throttle,
+            boolean paused,
+            @Nullable SearchStoreSpec store) implements Command {}
+
+    /** Stops keeping an index. With {@code detach} it ends without the store, and leaves that as it is. */
+    record ReleaseIndex(String index, boolean detach) implements Command {}
 
     record Pause(String migration) implements Command {}
 

@@ -9,7 +9,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One migration, read through the log by {@code GET} on {@code /v1/status/NAME}.
+ * One migration or one index, read through the log by {@code GET} on {@code /v1/status/NAME}.
  *
  * @param busy work is under way that will change this status unaided; {@code --wait} ends when it is false
  * @param blockers what stops the next step
@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param next the command to run next, if any
  * @param unwrappedWriters in a move, who has just written the old store by SQL that bypasses the routers and the wrapper
  * @param notes which writes are, for now, acknowledged before both stores have them
+ * @param index present for an index, and for a migration of one. Searches switch as a whole, so there is one slice.
  */
 public record MigrationStatus(
         String name,
@@ -40,12 +41,29 @@ public record MigrationStatus(
         List<String> waiting,
         @Nullable String next,
         List<String> unwrappedWriters,
-        List<String> notes) {
+        List<String> notes,
+        @Nullable IndexSummary index) {
 
     /** An earlier release sends neither list. */
     public MigrationStatus {
         unwrappedWriters = Objects.requireNonNullElse(unwrappedWriters, List.of());
         notes = Objects.requireNonNullElse(notes, List.of());
+    }
+
+    /**
+     * An index as it is now.
+     *
+     * @param migration the one that is running on it
+     * @param layouts those that are written and are not on their way out, the old one first
+     */
+    public record IndexSummary(
+            String name,
+            String store,
+            String alias,
+            @Nullable String migration,
+            List<Layout> layouts) {
+        /** {@code name} is that of the migration which added it. */
+        public record Layout(String name, String concreteIndex, boolean serving) {}
     }
 
     /** Where a migration stands. */
@@ -69,6 +87,10 @@ public record MigrationStatus(
         CONTRACT,
         CONTRACTED,
         /** {@code rollback --all} has finished. The name can be started again. */
-        ROLLED_BACK
+        ROLLED_BACK,
+        /** Of an index itself: it answers searches, and no verification is under way. */
+        SERVING,
+        /** Of an index itself. */
+        RELEASING
     }
 }

@@ -2,6 +2,8 @@ package dev.switchback.protocol.operator;
 
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import dev.switchback.protocol.Blocker;
+import dev.switchback.protocol.search.IndexPlan;
+import dev.switchback.protocol.search.SearchStoreSpec;
 import dev.switchback.protocol.spec.MoveDesign;
 import dev.switchback.protocol.spec.Plan;
 import dev.switchback.protocol.spec.StoreSpec;
@@ -31,6 +33,11 @@ public record PlanPreview(
     /** A plan's own fields and, where its file defines the store that it moves to, that store. */
     public record Request(
             @JsonUnwrapped Plan plan, @Nullable StoreSpec target) {}
+
+    /** The same for an index plan, which has a path of its own. */
+    public record IndexRequest(IndexPlan plan, @Nullable SearchStoreSpec store) {
+        public static final String PATH = "/v1/plans/index";
+    }
 
     public PlanPreview withoutDesign() {
         return new PlanPreview(

@@ -3,6 +3,7 @@ package dev.switchback.protocol.orders;
 import dev.switchback.protocol.search.IndexReport;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 
 /**
  * What an agent sees on the shards that it works on. It goes to every controller each {@link #INTERVAL}, also when
@@ -11,4 +12,9 @@ import java.util.List;
 public record AgentReport(String agent, List<ShardReport> shards, List<IndexReport> indexes) {
     public static final String PATH = "/v1/agents/report";
     public static final Duration INTERVAL = Duration.ofMillis(200);
+
+    /** An earlier release sends no indexes. */
+    public AgentReport {
+        indexes = Objects.requireNonNullElse(indexes, List.of());
+    }
 }

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * The desired state of one index. Each shard's part is done by that shard's agent, and the agent of shard 0 also switches
  * searches and drops layouts.
  *
- * @param epoch of the last change to {@code attached}; a shard applies orders only if this is past what it last applied
+ * @param epoch of the last change to {@code attached}, or of a later readmit; a shard applies orders only if this is past what it last applied
  * @param attached the layouts that every write is settled into. Adding one raises every slice of the dataset to its id,
  *     so that no agent which has not heard of it can serve. One leaves only after searches have been reported off it.
  * @param serving the layout that searches should use, and the epoch of that intent; absent until the first is verified.

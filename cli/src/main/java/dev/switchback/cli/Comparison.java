@@ -1,0 +1,127 @@
+package dev.switchback.cli;
+
+import com.fasterxml.jackson.annotation.JsonProperty;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * How two layouts answer one query.
+ *
+ * @param onlyOld among the top hits of the old layout, and not of the new
+ * @param moved among the top hits of both, at different ranks
+ */
+record Comparison(
+        String name,
+        Answer old,
+        @JsonProperty("new") Answer rebuilt,
+        List<Hit> onlyOld,
+        List<Hit> onlyNew,
+        List<Move> moved,
+        Verdict verdict) {
+
+    enum Verdict {
+        SAME,
+        /** The same totals and top hits, in another order. */
+        RANKS_DIFFER,
+        HITS_DIFFER,
+        FAILED
+    }
+
+    /**
+     * One of the top hits. Hits that tie share a rank, because their order is an accident of how the index was written.
+     *
+     * @param tiedAtCut it ties with the last hit shown, and more follow, so another may as well have taken its place
+     */
+    record Hit(String id, int rank, boolean tiedAtCut) {}
+
+    record Move(String id, int oldRank, int newRank) {}
+
+    /** One layout's answer, or its error. */
+    record Answer(long total, List<Hit> hits, @Nullable String error) {
+
+        static Answer failed(String error) {
+            return new Answer(0, List.of(), error);
+        }
+
+        /** From OpenSearch's reply. */
+        static Answer of(JsonNode reply) {
+            long total = reply.path("hits").path("total").path("value").asLong(0);
+            List<JsonNode> found = reply.path("hits").path("hits").valueStream().toList();
+            List<Hit> hits = new ArrayList<>();
+            for (int i = 0; i < found.size(); i++) {
+                JsonNode hit = found.get(i);
+                int rank = i > 0 && ties(hit, found.get(i - 1)) ? hits.getLast().rank() : i + 1;
+                hits.add(new Hit(
+                        hit.path("_id").asString(""), rank, total > found.size() && ties(hit, found.getLast())));
+            }
+            return new Answer(total, hits, null);
+        }
+
+        private static boolean ties(JsonNode hit, JsonNode other) {
+            String order = hit.has("sort") ? "sort" : "_score";
+            return hit.path(order).equals(other.path(order));
+        }
+
+        private Map<String, Integer> ranks() {
+            return hits.stream().collect(Collectors.toMap(Hit::id, Hit::rank, Math::min));
+        }
+
+        private List<Hit> notIn(Answer other) {
+            Set<String> ids = other.ranks().keySet();
+            return hits.stream().filter(hit -> !ids.contains(hit.id())).toList();
+        }
+    }
+
+    static Comparison of(String name, Answer old, Answer rebuilt) {
+        if (old.error() != null || rebuilt.error() != null) {
+            return new Comparison(name, old, rebuilt, List.of(), List.of(), List.of(), Verdict.FAILED);
+        }
+        Map<String, Integer> oldRanks = old.ranks();
+        List<Move> moved = rebuilt.hits().stream()
+                .map(hit -> new Move(hit.id(), oldRanks.getOrDefault(hit.id(), hit.rank()), hit.rank()))
+                .filter(move -> move.oldRank() != move.newRank())
+                .toList();
+        List<Hit> onlyOld = old.notIn(rebuilt);
+        List<Hit> onlyNew = rebuilt.notIn(old);
+        Verdict ranks = moved.isEmpty() ? Verdict.SAME : Verdict.RANKS_DIFFER;
+        boolean sameHits = old.total() == rebuilt.total() && onlyOld.isEmpty() && onlyNew.isEmpty();
+        return new Comparison(name, old, rebuilt, onlyOld, onlyNew, moved, sameHits ? ranks : Verdict.HITS_DIFFER);
+    }
+
+    /** For people. */
+    String text() {
+        if (verdict == Verdict.FAILED) {
+            return name + ": failed\n" + outcome("old", old) + outcome("new", rebuilt);
+        }
+        if (verdict == Verdict.SAME) {
+            return name + ": same, " + Figures.counted(old.total(), "hit") + "\n";
+        }
+        return name + ": " + Figures.counted(old.total(), "hit") + " in old, " + Figures.count(rebuilt.total())
+                + " in new\n"
+                + row("only in old", onlyOld.stream().map(Comparison::text))
+                + row("only in new", onlyNew.stream().map(Comparison::text))
+                + row(
+                        "moved",
+                        moved.stream().map(move -> move.id() + " (#" + move.oldRank() + " → #" + move.newRank() + ")"));
+    }
+
+    private static String text(Hit hit) {
+        return hit.id() + " (#" + hit.rank() + (hit.tiedAtCut() ? ", at the cut" : "") + ")";
+    }
+
+    private static String outcome(String side, Answer answer) {
+        return row(side, Stream.of(Objects.requireNonNullElse(answer.error(), Figures.counted(answer.total(), "hit"))));
+    }
+
+    private static String row(String label, Stream<String> items) {
+        String joined = items.collect(Collectors.joining(", "));
+        return joined.isEmpty() ? "" : "  %-12s %s\n".formatted(label, joined);
+    }
+}

@@ -1,0 +1,174 @@
+package dev.switchback.core;
+
+import dev.switchback.core.state.EndedIndexMigration;
+import dev.switchback.core.state.Index;
+import dev.switchback.core.state.IndexMigration;
+import dev.switchback.core.state.Leaving;
+import dev.switchback.core.state.State;
+import dev.switchback.protocol.Blocker;
+import dev.switchback.protocol.LayoutId;
+import dev.switchback.protocol.Route;
+import dev.switchback.protocol.operator.MigrationStatus;
+import dev.switchback.protocol.operator.MigrationStatus.Phase;
+import dev.switchback.protocol.orders.Throttle;
+import dev.switchback.protocol.search.IndexOrders;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Where an index, or a migration of one, stands. {@link Statuses} adds the figures. */
+final class IndexStatuses {
+    private static final String PLAIN_SQL = "plain SQL is acknowledged just before the index has the write";
+
+    private final State state;
+    private final Index index;
+
+    /**
+     * The part of a status that follows from committed facts.
+     *
+     * @param atWork the stores have work left that needs no operator
+     * @param next the command to run once they have not
+     * @param wayOut the command that does without the store
+     */
+    record Position(
+            Subject subject,
+            Phase phase,
+            boolean atWork,
+            boolean paused,
+            Throttle throttle,
+            @Nullable Instant windowEnd,
+            List<Blocker> blockers,
+            @Nullable String next,
+            String wayOut) {}
+
+    IndexStatuses(State state, Index index) {
+        this.state = state;
+        this.index = index;
+    }
+
+    Position ofMigration(Instant now) {
+        IndexMigration migration = index.running();
+        Subject subject = Subject.of(state, index);
+        String name = migration.name();
+        if (migration.detached()) {
+            boolean done = index.leavingFor(name).isEmpty();
+            return new Position(
+                    subject,
+                    done ? Phase.DETACHED : Phase.ROLLBACK,
+                    !done,
+                    migration.paused(),
+                    migration.throttle(),
+                    null,
+                    done ? List.of(Indexes.detached(index)) : List.of(),
+                    "switchback start FILE",
+                    withoutStore(name));
+        }
+        Ladder ladder = new Ladder(subject);
+        boolean first = index.own() == null;
+        List<Blocker> gate =
+                ladder.isCutOver() && !first ? Gates.contract(state, subject, now) : Gates.cutover(subject, _ -> true);
+        Optional<String> verb = ladder.remedy().or(() -> first ? Optional.empty() : Optional.of(ladder.stepUp()));
+        return new Position(
+                subject,
+                ladder.phase(),
+                ladder.storesAtWork(),
+                migration.paused(),
+                migration.throttle(),
+                index.cutOver() ? migration.windowEnd() : null,
+                gate,
+                verb.map(next -> "switchback " + next + " " + name).orElse(null),
+                first ? withoutStore(name) : "switchback rollback --detach " + name);
+    }
+
+    /** Of a migration that has ended, while a layout that it sent out is still written or awaited. */
+    Position ofEnding(EndedIndexMigration ended) {
+        String name = ended.plan().migration();
+        Subject subject = Subject.of(
+                state, index, index.leavingFor(name).getFirst().layout().id());
+        return new Position(
+                subject,
+                ended.contracted() ? Phase.CONTRACT : Phase.ROLLBACK,
+                true,
+                false,
+                ended.throttle(),
+                null,
+                List.of(),
+                null,
+                ended.contracted() ? "switchback contract --leave-old-store " + name : withoutStore(name));
+    }
+
+    Position ofIndex(Instant now) {
+        IndexOrders.Attached own = index.own();
+        String wayOut = Indexes.commandToRelease(index, true);
+        if (index.releasing()) {
+            Subject none = Subject.of(state, index, LayoutId.addedAt(index.epoch()));
+            return new Position(none, Phase.RELEASING, true, false, Throttle.DEFAULT, null, List.of(), null, wayOut);
+        }
+        if (own == null) {
+            return ofMigration(now);
+        }
+        Subject subject = Subject.of(state, index, own.layout().id());
+        List<Blocker> faults = new ArrayList<>();
+        List<IndexOrders.Attached> unfinished = new ArrayList<>();
+        for (IndexOrders.Attached work : Indexes.complete(state, index)) {
+            Subject layout = Subject.of(state, index, work.layout().id());
+            String which =
+                    index.staying().size() > 1 ? "layout " + work.layout().name() + " on " : "";
+            Gates.faults(layout, _ -> true)
+                    .forEach(fault ->
+                            faults.add(new Blocker(fault.code(), which + fault.message(), fault.keys(), fault.next())));
+            if (layout.mirrors().anyMatch(mirror -> mirror.verifiedRound() < work.verifyRound())) {
+                unfinished.add(work);
+            }
+        }
+        boolean paused = own.paused() || unfinished.stream().anyMatch(IndexOrders.Attached::paused);
+        boolean atWork = !Gates.unreported(subject, _ -> true).isEmpty()
+                || unfinished.stream().anyMatch(work -> !work.paused());
+        Optional<String> verb = paused ? Optional.of("resume") : Ladder.remedy(faults);
+        return new Position(
+                subject,
+                unfinished.isEmpty() ? Phase.SERVING : Phase.VERIFY,
+                atWork,
+                paused,
+                own.throttle(),
+                null,
+                faults,
+                verb.map(next -> "switchback " + next + " " + index.name()).orElse(null),
+                index.migration() == null ? wayOut : ofMigration(now).wayOut());
+    }
+
+    MigrationStatus.IndexSummary summary() {
+        Route served = index.served();
+        return new MigrationStatus.IndexSummary(
+                index.name(),
+                index.store(),
+                index.alias(),
+                index.migration() == null ? null : index.running().name(),
+                index.staying().stream()
+                        .map(IndexOrders.Attached::layout)
+                        .map(layout -> new MigrationStatus.IndexSummary.Layout(
+                                layout.name(),
+                                layout.concreteIndex(),
+                                served != null && served.authority().equals(layout.id())))
+                        .toList());
+    }
+
+    List<String> notes() {
+        Stream<String> leftovers = index.leaving().stream()
+                .filter(layout -> !layout.awaited() && !index.releasing())
+                .map(layout -> layout.layout().concreteIndex()
+                        + (layout.step() == Leaving.Step.ATTACHED
+                                ? " is written until searches have switched off it, and"
+                                : "")
+                        + " is cleared once store " + index.store() + " answers");
+        return Stream.concat(index.releasing() ? Stream.empty() : Stream.of(PLAIN_SQL), leftovers)
+                .toList();
+    }
+
+    private static String withoutStore(String migration) {
+        return "switchback rollback --all --detach " + migration;
+    }
+}

@@ -1,0 +1,169 @@
+package dev.switchback.core;
+
+import dev.switchback.core.state.EndedIndexMigration;
+import dev.switchback.core.state.Index;
+import dev.switchback.core.state.IndexMigration;
+import dev.switchback.core.state.Leaving;
+import dev.switchback.core.state.State;
+import dev.switchback.protocol.Epoch;
+import dev.switchback.protocol.ProblemException;
+import dev.switchback.protocol.operator.Command;
+import dev.switchback.protocol.search.IndexLayout;
+import dev.switchback.protocol.search.IndexOrders;
+import java.util.Objects;
+import java.util.function.Function;
+
+/** Cutover, rollback, approval and contract of an index's migration, behind the gates that tables have. */
+final class Rebuilds {
+    private Rebuilds() {}
+
+    static Outcome cutover(Draft draft, Command.Cutover command) {
+        Checks.percent(command.percent());
+        return beforeContract(draft.state(), command.migration(), index -> {
+            if (command.percent() < 100) {
+                throw ProblemException.refused(
+                        "no_canary",
+                        "the searches of an index switch all at once",
+                        "judge the new layout with: switchback compare " + command.migration()
+                                + " FILE; then leave --percent out");
+            }
+            if (index.cutOver()) {
+                return Indexes.set(draft, index, "searches of " + index.name() + " are already cut over");
+            }
+            Gates.require(Gates.cutover(Subject.of(draft.state(), index), _ -> true));
+            return Commands.changed(
+                    "switching searches of " + index.name() + " to layout " + command.migration(),
+                    IndexSteps.switchTo(draft, index, index.running().layoutId()));
+        });
+    }
+
+    static Outcome approve(Draft draft, String name) {
+        return beforeContract(draft.state(), name, index -> {
+            Gates.require(Gates.approve(Subject.of(draft.state(), index)));
+            return Indexes.set(
+                    draft,
+                    index.withMigration(index.running().withApproval()),
+                    Migrations.approvalInWords(index.running()));
+        });
+    }
+
+    static Outcome contract(Draft draft, String name) {
+        return beforeContract(draft.state(), name, index -> {
+            Gates.require(Gates.contract(draft.state(), Subject.of(draft.state(), index), draft.now()));
+            Index next = IndexSteps.end(draft, index, true)
+                    .sendingOut(leaving(Objects.requireNonNull(index.own()).layout(), name, true));
+            return Commands.changed(
+                    "contracting " + name + "; it can no longer be rolled back", IndexSteps.unattach(draft, next));
+        });
+    }
+
+    static Outcome leaveOldStore(Draft draft, String name) {
+        EndedIndexMigration ended = draft.state().search().ended().get(name);
+        if (ended == null || !ended.contracted()) {
+            throw ProblemException.refused(
+                    "not_clearing",
+                    name + " is not dropping the old layout of index "
+                            + Indexes.running(draft.state(), name).name() + ", which it does last in its contract",
+                    "run: switchback status " + name);
+        }
+        return stopAwaiting(draft, ended);
+    }
+
+    static Outcome rollback(Draft draft, Command.Rollback command) {
+        String name = command.migration();
+        EndedIndexMigration ended = draft.state().search().ended().get(name);
+        if (ended != null && !ended.contracted()) {
+            return command.detach() ? stopAwaiting(draft, ended) : alreadyEnded(ended);
+        }
+        Index index = Indexes.running(draft.state(), name);
+        IndexOrders.Attached own = index.own();
+        if (own == null) {
+            return removeFirst(draft, index, command);
+        }
+        String back =
+                "searches of " + index.name() + " go to layout " + own.layout().name();
+        boolean switching = index.cutOver();
+        if (switching) {
+            Epoch epoch = IndexSteps.switchTo(draft, index, own.layout().id());
+            if (!command.all() && !command.detach()) {
+                return Commands.changed("rolling back; " + back, epoch);
+            }
+            index = draft.state().search().index(index.name());
+        }
+        IndexMigration migration = index.running();
+        if (!command.all() && (!command.detach() || migration.detached())) {
+            return Indexes.set(draft, index, back + (migration.detached() ? ", and " + name + " is detached" : ""));
+        }
+        boolean awaited = command.all() && !command.detach();
+        Index next = migration.detached()
+                ? index.withLeaving(index.leaving().stream()
+                        .map(layout -> name.equals(layout.migration()) ? layout.withAwaited(awaited) : layout))
+                : index.sendingOut(leaving(migration.work().layout(), name, awaited));
+        return command.all()
+                ? Indexes.set(
+                        draft, IndexSteps.end(draft, next, false), "rolling back " + name + ", and removing its layout")
+                : Indexes.set(
+                        draft,
+                        next.withMigration(new IndexMigration(migration.work(), true, null, null)),
+                        "detaching the layout of " + name + "; " + back);
+    }
+
+    /** With no layout to go back to, the index goes too. A detach is then a removal that does not wait for the store. */
+    private static Outcome removeFirst(Draft draft, Index index, Command.Rollback command) {
+        String name = command.migration();
+        if (!command.all() && !command.detach()) {
+            throw firstLayout(index, "to remove it, run: switchback rollback --all " + name);
+        }
+        Index next = IndexSteps.end(draft, index, false)
+                .sendingOut(leaving(index.running().work().layout(), name, !command.detach()));
+        return Commands.changed(
+                "rolling back " + name + ", and removing index " + index.name() + ", which has no other layout"
+                        + (command.detach() ? "; what it has in store " + index.store() + " is left as it is" : ""),
+                IndexSteps.unattach(draft, next));
+    }
+
+    private static Outcome stopAwaiting(Draft draft, EndedIndexMigration ended) {
+        String name = ended.plan().migration();
+        return draft.state()
+                .search()
+                .clearing(name)
+                .map(index -> Indexes.set(
+                        draft,
+                        index.withLeaving(index.leaving().stream()
+                                .map(layout -> name.equals(layout.migration()) ? layout.unawaited() : layout)),
+                        name + " no longer waits for store " + index.store() + " to remove a layout"))
+                .orElseGet(() -> alreadyEnded(ended));
+    }
+
+    private static Outcome alreadyEnded(EndedIndexMigration ended) {
+        return Commands.alreadySo(
+                ended.plan().migration() + " is already " + (ended.contracted() ? "contracted" : "rolled back"),
+                ended.epoch());
+    }
+
+    /** Switchback drops no index that it did not create. */
+    private static Leaving leaving(IndexLayout layout, String migration, boolean awaited) {
+        return new Leaving(layout, migration, layout.design().adopted() != null, awaited, Leaving.Step.ATTACHED);
+    }
+
+    private static Outcome beforeContract(State state, String name, Function<Index, Outcome> step) {
+        EndedIndexMigration ended = state.search().ended().get(name);
+        if (ended != null && ended.contracted()) {
+            return alreadyEnded(ended);
+        }
+        Index index = Indexes.running(state, name);
+        if (index.own() == null) {
+            throw firstLayout(index, "run: switchback status " + name);
+        }
+        Indexes.refuseIfDetached(index);
+        return step.apply(index);
+    }
+
+    private static ProblemException firstLayout(Index index, String next) {
+        return ProblemException.refused(
+                "first_layout",
+                index.running().name() + " adds the first layout of index " + index.name()
+                        + ", which serves by itself once it is verified",
+                next);
+    }
+}
