@@ -2,11 +2,14 @@ package dev.switchback.agent;
 
 import dev.switchback.stores.api.Outbox;
 import dev.switchback.stores.api.Parcel;
+import dev.switchback.stores.api.StoreException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Carries one store's outbox to the other, in rounds. Whoever waits is answered by a round that began after they came,
@@ -18,8 +21,16 @@ final class Courier {
     private final Outbox receiver;
     private final Rounds<Outbox.Taken> rounds;
     private final AtomicLong cleared = new AtomicLong();
+    private final boolean mayBeUndone;
+    private volatile boolean backlog;
+    private volatile @Nullable String notUndone;
 
-    Courier(Outbox sender, Outbox receiver, String receiverName, Executor threads) {
+    /**
+     * Where the receiver may reject records, {@code mayBeUndone} has nobody answered until the entries are cleared. An
+     * entry that is still there was then never acknowledged, which lets a readmit undo it.
+     */
+    Courier(Outbox sender, Outbox receiver, String receiverName, boolean mayBeUndone, Executor threads) {
+        this.mayBeUndone = mayBeUndone;
         this.sender = sender;
         this.receiver = receiver;
         this.rounds = new Rounds<>(receiverName, threads, this::carry);
@@ -30,6 +41,11 @@ final class Courier {
         return rounds.next(patience);
     }
 
+    /** The same for these records alone, which may then go ahead of a backlog. */
+    CompletableFuture<Outbox.Taken> settle(List<List<String>> keys, Duration patience) {
+        return rounds.next(keys, patience);
+    }
+
     /** Returns once the outbox holds nothing of what it holds now. */
     Outbox.Taken drain() throws InterruptedException {
         return rounds.awaitWhole();
@@ -37,7 +53,7 @@ final class Courier {
 
     /** Why the mirror is not taking records, if it is not. */
     Optional<String> trouble() {
-        return rounds.trouble();
+        return rounds.trouble().or(() -> Optional.ofNullable(notUndone));
     }
 
     /** Reclaims the outbox's space once this many entries have passed through it. */
@@ -53,24 +69,39 @@ final class Courier {
     }
 
     private void carry(Rounds<Outbox.Taken>.Round round) {
-        Outbox.Taken taken = sender.take();
+        List<List<String>> first = backlog ? round.keys() : List.of();
+        Outbox.Taken taken = sender.take(first);
+        backlog = taken.more();
         Parcel parcel = taken.parcel();
         if (parcel.size() > 0) {
             Optional<Outbox.Rejection> rejection = round.deliver(() -> receiver.land(parcel));
             if (rejection.isPresent()) {
-                sender.undo(parcel, rejection.get());
+                undo(parcel, rejection.get());
                 return;
             }
         }
-        if (!taken.more()) {
+        notUndone = null;
+        if (!first.isEmpty() && !mayBeUndone) {
+            round.answerForKeys(taken);
+        }
+        if (!taken.more() && !mayBeUndone) {
             round.answerEarly(taken);
         }
-        if (parcel.size() > 0) {
-            sender.clear(parcel);
-            cleared.addAndGet(parcel.size());
-        }
-        if (!taken.more()) {
+        boolean gone = parcel.size() == 0 || sender.clear(parcel);
+        cleared.addAndGet(parcel.size());
+        if (!taken.more() && gone) {
             round.answer(taken);
+        }
+    }
+
+    private void undo(Parcel sent, Outbox.Rejection rejection) {
+        try {
+            sender.undo(sent, rejection);
+        } catch (StoreException e) {
+            if (e.kind() == StoreException.Kind.REJECTED) {
+                notUndone = "the old store has rejected a write that cannot be undone: " + Trouble.withoutValues(e);
+            }
+            throw e;
         }
     }
 }

@@ -17,9 +17,10 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the records behind a chunk whose digests differ. The stores are read at different moments, so only records at
- * equal versions are compared. One that is in flight must arrive, and is read back as it lands.
+ * equal versions are compared. One that is in flight must arrive, and is read back as it lands. The chunk's misfits
+ * are tried again first, since one may only have arrived before the record that made room for it.
  *
- * @param repair present if it is to mend what it finds, and try the misfits again
+ * @param repair present if it is to mend what it finds
  */
 record Drill(Ends ends, MigrationOrders.@Nullable RepairSource repair) {
 
@@ -27,6 +28,10 @@ record Drill(Ends ends, MigrationOrders.@Nullable RepairSource repair) {
     private static final String BEHIND = "one store lacks a write";
 
     Map<List<String>, String> differences(@Nullable List<String> from, @Nullable List<String> upto) {
+        ends.next().ranges().misfits(from, upto).stream()
+                .gather(Gatherers.windowFixed(RECORDS_AT_ONCE))
+                .forEach(keys ->
+                        ends.next().side().outbox().land(ends.old().ranges().pack(keys)));
         Map<List<String>, Optional<Long>> inOld = ends.old().ranges().hashes(from, upto);
         Map<List<String>, Optional<Long>> inNew = ends.next().ranges().hashes(from, upto);
         List<List<String>> suspects = Stream.concat(inOld.keySet().stream(), inNew.keySet().stream())
@@ -34,9 +39,6 @@ record Drill(Ends ends, MigrationOrders.@Nullable RepairSource repair) {
                 .filter(key -> inOld.getOrDefault(key, Optional.empty()).isEmpty()
                         || !Objects.equals(inOld.get(key), inNew.get(key)))
                 .toList();
-        if (repair != null) {
-            ends.old().ranges().resend(ends.next().ranges().misfits(from, upto));
-        }
         Map<List<String>, String> differences = new LinkedHashMap<>();
         suspects.stream()
                 .gather(Gatherers.windowFixed(RECORDS_AT_ONCE))

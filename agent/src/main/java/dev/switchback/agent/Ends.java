@@ -32,14 +32,14 @@ record Ends(int link, End old, End next) {
                         old,
                         old.fences(),
                         old.ranges(),
-                        new Courier(old.outbox(), next.outbox(), newName, threads)),
+                        new Courier(old.outbox(), next.outbox(), newName, false, threads)),
                 new End(
                         newName,
                         migration.layout().id(),
                         next,
                         next.fences(),
                         next.ranges(),
-                        new Courier(next.outbox(), old.outbox(), oldName, threads)));
+                        new Courier(next.outbox(), old.outbox(), oldName, true, threads)));
     }
 
     List<End> both() {

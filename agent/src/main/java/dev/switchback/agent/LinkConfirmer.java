@@ -54,8 +54,13 @@ final class LinkConfirmer implements Confirmer {
         Answers.Mirrored mirrored = answers.mirrored();
         Supplier<DataReply> stale = once(this::stale);
         Supplier<List<Epoch>> vouched = once(this::vouchedEpochs);
-        Supplier<CompletableFuture<Outbox.Taken>> round =
-                once(() -> end.courier().settle(Pending.PATIENCE));
+        Supplier<CompletableFuture<Outbox.Taken>> round = once(() -> end.courier()
+                .settle(
+                        group.stream()
+                                .flatMap(pending -> pending.operations().stream())
+                                .map(Operation::key)
+                                .toList(),
+                        Pending.PATIENCE));
         List<CompletableFuture<DataReply>> replies = new ArrayList<>();
         for (int i = 0; i < group.size(); i++) {
             Pending pending = group.get(i);
@@ -104,7 +109,9 @@ final class LinkConfirmer implements Confirmer {
         List<Epoch> epochs = request.part().epochs();
         Outbox.Taken taken;
         try {
-            taken = end.courier().settle(SQL_PATIENCE).get();
+            taken = end.courier()
+                    .settle(end.courier().trouble().isPresent() ? SQL_PATIENCE.dividedBy(8) : SQL_PATIENCE)
+                    .get();
         } catch (ExecutionException late) {
             return mirrorUnavailable("the other store has not confirmed it" + because());
         }

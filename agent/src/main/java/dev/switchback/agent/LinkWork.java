@@ -210,10 +210,10 @@ final class LinkWork implements Workplace {
             if (facts.routes().stream().anyMatch(route -> route.authority().equals(end.layout()))) {
                 try {
                     end.courier().settle(AgentReport.INTERVAL).get();
-                    end.courier().compactAfter(ENTRIES_BETWEEN_COMPACTIONS);
                 } catch (ExecutionException late) {
                     // The courier goes on by itself, and says below what stops it.
                 }
+                end.courier().compactAfter(ENTRIES_BETWEEN_COMPACTIONS);
             }
         }
     }

@@ -37,7 +37,7 @@ final class Rounds<T> {
     private volatile @Nullable Long deliveringSinceNanos;
 
     /** A {@code thorough} one waits for the round's end, and is told of a failure rather than kept through it. */
-    private record Waiter<T>(CompletableFuture<T> done, boolean thorough) {}
+    private record Waiter<T>(CompletableFuture<T> done, List<List<String>> keys, boolean thorough) {}
 
     /** Those whom the trip under way may answer. */
     final class Round {
@@ -67,6 +67,18 @@ final class Rounds<T> {
                     .forEach(waiter -> waiter.done().complete(result));
         }
 
+        /** The records that members have named as all that they wait for. */
+        List<List<String>> keys() {
+            return members.stream().flatMap(waiter -> waiter.keys().stream()).toList();
+        }
+
+        /** For a trip that has covered {@link #keys}, though not everything. */
+        void answerForKeys(T result) {
+            members.stream()
+                    .filter(waiter -> !waiter.keys().isEmpty())
+                    .forEach(waiter -> waiter.done().complete(result));
+        }
+
         void answer(T result) {
             failure = null;
             members.forEach(waiter -> waiter.done().complete(result));
@@ -81,13 +93,18 @@ final class Rounds<T> {
 
     /** It fails only by timing out. */
     CompletableFuture<T> next(Duration patience) {
-        return enqueue(false).orTimeout(patience.toMillis(), TimeUnit.MILLISECONDS);
+        return next(List.of(), patience);
+    }
+
+    /** For a waiter that cares only for these records. */
+    CompletableFuture<T> next(List<List<String>> keys, Duration patience) {
+        return enqueue(keys, false).orTimeout(patience.toMillis(), TimeUnit.MILLISECONDS);
     }
 
     /** Waits for the end of a round, and fails if that does. */
     T awaitWhole() throws InterruptedException {
         try {
-            return enqueue(true).get();
+            return enqueue(List.of(), true).get();
         } catch (ExecutionException e) {
             throw e.getCause() instanceof StoreException failed ? failed : new IllegalStateException(e);
         }
@@ -107,8 +124,8 @@ final class Rounds<T> {
         retired = true;
     }
 
-    private synchronized CompletableFuture<T> enqueue(boolean thorough) {
-        Waiter<T> waiter = new Waiter<>(new CompletableFuture<>(), thorough);
+    private synchronized CompletableFuture<T> enqueue(List<List<String>> keys, boolean thorough) {
+        Waiter<T> waiter = new Waiter<>(new CompletableFuture<>(), keys, thorough);
         waiters.add(waiter);
         if (!running) {
             running = true;

@@ -106,7 +106,12 @@ final class Trouble {
         Blocker next = switch (kind) {
             case UNREACHABLE, LOST ->
                 Blocker.of("store_unreachable", message, "bring the server back; the work resumes by itself");
-            case CONTENDED, NOT_READY -> blocker;
+            case CONTENDED, NOT_READY ->
+                failures >= FAILURES_THAT_COUNT
+                                && failure instanceof StoreException store
+                                && store.code().equals(StoreException.OTHER_LINKS)
+                        ? Blocker.of(store.code(), message, "bring those shards back")
+                        : blocker;
             case REJECTED, FAILED ->
                 failures < FAILURES_THAT_COUNT
                         ? blocker

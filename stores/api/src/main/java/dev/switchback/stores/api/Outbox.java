@@ -2,6 +2,7 @@ package dev.switchback.stores.api;
 
 import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.Version;
+import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 
@@ -27,14 +28,14 @@ public interface Outbox {
     /** The old store's own records, for the keys whose new versions it will never take. */
     record Rejection(Parcel held, List<String> reasons) {}
 
-    /** Fails unless the fences are valid. */
-    Taken take();
+    /** Fails unless the fences are valid. Of a backlog, the old store takes the records in {@code first} too. */
+    Taken take(Collection<List<String>> first);
 
     /** Stores the records that are newer than its own, if its fences are exactly (stamp, mirror). */
     Optional<Rejection> land(Parcel parcel);
 
-    /** Removes the entries that a parcel which has landed covers. */
-    void clear(Parcel landed);
+    /** Removes the entries that a parcel which has landed covers. False, with none removed, if a stamp has changed since. */
+    boolean clear(Parcel landed);
 
     /** Puts the mirror's records back as new versions, unless something has changed since they were sent. */
     void undo(Parcel sent, Rejection rejection);

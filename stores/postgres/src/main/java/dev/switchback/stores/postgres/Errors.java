@@ -47,6 +47,7 @@ final class Errors {
             case "55P03", "40001", "40P01" -> new StoreException(Kind.CONTENDED, "contended", message, error);
             case "SB410" -> new StoreException(Kind.NOT_READY, CODE_REPLACED, message, error);
             case "SB503" -> new StoreException(Kind.NOT_READY, "shard_not_ready", message, error);
+            case "SB425" -> new StoreException(Kind.NOT_READY, StoreException.OTHER_LINKS, message, error);
             case OPERATION_REFUSED ->
                 new StoreException(Kind.REJECTED, state, message + " " + server.getDetail(), error);
             case "25006", "53100" -> new StoreException(Kind.FAILED, StoreException.REFUSES_WRITES, message, error);

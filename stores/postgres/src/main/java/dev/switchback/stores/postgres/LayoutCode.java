@@ -6,6 +6,7 @@ import dev.switchback.stores.postgres.Table.Column;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.BiFunction;
 import java.util.stream.Stream;
 
 /** Fills in records.sql and layout.sql: reading a record from a layout, and storing one in it. */
@@ -87,6 +88,11 @@ final class LayoutCode {
         return difference(table, held, false);
     }
 
+    /** Unlike {@code store_old}, it also rewrites a row that holds more than its array can tell. */
+    String storeExactly() {
+        return store("store_exactly", blueprint.tables(), blueprint.tables(), this::exactDifference);
+    }
+
     /** Statements that insert the rows of {@code _records}, where the tables hold none of them. */
     String inserts(List<MappedTable> tables) {
         return Sql.lines(
@@ -159,6 +165,14 @@ final class LayoutCode {
     }
 
     private String store(String name, List<MappedTable> tables, List<MappedTable> mayLoseRows) {
+        return store(name, tables, mayLoseRows, this::difference);
+    }
+
+    private String store(
+            String name,
+            List<MappedTable> tables,
+            List<MappedTable> mayLoseRows,
+            BiFunction<MappedTable, String, String> difference) {
         return scope.with("name", name)
                 .with("declarations", Sql.lines(tables, table -> scopeOf(table).render("layout#store_declare")))
                 .with(
@@ -166,7 +180,7 @@ final class LayoutCode {
                         Sql.lines(
                                 tables,
                                 table -> scopeOf(table)
-                                        .with("difference", difference(table, heldForKeys(table)))
+                                        .with("difference", difference.apply(table, heldForKeys(table)))
                                         .render("layout#store_compare")))
                 .with(
                         "deletes",

@@ -2,11 +2,15 @@ package dev.switchback.stores.postgres;
 
 import java.util.List;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 
 /** Fills in move_fences.sql, move_outbox.sql and move_ranges.sql. */
 record MoveCode(Blueprint blueprint, Move move, LayoutCode layouts) {
 
     private static final String IN_LINK = " AND link = _link";
+
+    /** An agent holds a parcel for each stream, as text and several times over. */
+    private static final int PARCEL_BYTES = 2 << 20;
 
     /** The values that differ from an ordinary shard's, and those that only a move's templates use. */
     static Scope scope(Scope base, Keys keys, Move move) {
@@ -19,6 +23,7 @@ record MoveCode(Blueprint blueprint, Move move, LayoutCode layouts) {
                 .with("linkOfK", move.ownLinkOf(placement))
                 .with("buckets", move.links().bucketsPerShard())
                 .with("linksPerShard", move.isOld() ? move.links().linksPerShard() : 1)
+                .with("parcelBytes", PARCEL_BYTES)
                 .with("isOld", move.isOld())
                 .with("sequences", Sql.textArray(sequences))
                 .with("hasSequences", !sequences.isEmpty())
@@ -37,13 +42,36 @@ record MoveCode(Blueprint blueprint, Move move, LayoutCode layouts) {
     }
 
     String functions() {
-        return String.join("\n", outbox(), ranges());
+        return String.join("\n", layouts.storeExactly(), outbox(), ranges());
     }
 
     private String outbox() {
         return scope().with("holdColumns", layouts.holdColumns())
+                .with("tables", MappedTable.asOids(blueprint.tables()))
+                .with("keysWithinRecords", Sql.textArray(keysWithinRecords()))
                 .with("driftOfKeys", drift(blueprint.tables(), layouts::heldForKeys))
                 .render("move_outbox#functions");
+    }
+
+    /** The foreign keys that can only join rows of one record, each as {@code table name}. */
+    private List<String> keysWithinRecords() {
+        return blueprint.tables().stream()
+                .flatMap(child -> child.table().foreignKeys().stream()
+                        .filter(key -> key.table().equals(child.name())
+                                && blueprint.tables().stream().anyMatch(parent -> joins(key, child, parent))))
+                .map(key -> key.table() + " " + key.name())
+                .toList();
+    }
+
+    private static boolean joins(Table.ForeignKey key, MappedTable child, MappedTable parent) {
+        return key.parent().equals(parent.name())
+                && IntStream.range(0, child.key().size()).allMatch(part -> {
+                    int place = key.columns().indexOf(child.key().get(part));
+                    return place >= 0
+                            && key.parentColumns()
+                                    .get(place)
+                                    .equals(parent.key().get(part));
+                });
     }
 
     private String ranges() {

@@ -166,19 +166,19 @@ record Origin(
                 remarks.warn(
                         "not_carried",
                         name
-                                + " travels as jsonb, so the new store cannot keep its spacing, key order or repeated keys",
-                        "make it text first if they matter");
+                                + " travels as jsonb, so a record is a misfit unless each value is spelled as jsonb would spell it",
+                        "make it jsonb first, or text if its spacing and key order matter");
             }
             if (column.isJson() && !column.notNull()) {
-                String loss =
-                        "The record cannot tell a JSON null in " + name + " from NULL, so the new store gets NULL.";
+                String loss = "The record cannot tell a JSON null in " + name
+                        + " from NULL, so a record that has one is a misfit.";
                 String holdsOne = "SELECT EXISTS (SELECT FROM %s WHERE to_jsonb(%s) = 'null')"
                         .formatted(table.name(), column.quoted());
                 if (session.plainQuery(holdsOne, row -> row.getBoolean(1)).getFirst()) {
                     remarks.warn(
                             "not_carried",
                             name + " holds JSON nulls. " + loss,
-                            "make the column NOT NULL if the difference matters");
+                            "set them to NULL, or make the column NOT NULL");
                 } else {
                     remarks.note(loss);
                 }

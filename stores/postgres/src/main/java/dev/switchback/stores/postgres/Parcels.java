@@ -15,10 +15,10 @@ import org.jspecify.annotations.Nullable;
 final class Parcels {
 
     /** In a statement, stands for the parameters that {@link #parameters} makes of one parcel. */
-    static final String ARGUMENT = "ROW(?::integer, ?, ?, ?, ?, ?, ?, ?, ?)::${code}.parcel";
+    static final String ARGUMENT = "ROW(?::integer, ?, ?, ?, ?, ?, ?, ?, ?, ?)::${code}.parcel";
 
-    private static final int PARTS = 8;
-    private static final int FIRST_OF_VERSIONS = 1;
+    private static final int PARTS = 9;
+    private static final int PARTS_OF_VERSIONS = 4;
 
     private Parcels() {}
 
@@ -30,9 +30,9 @@ final class Parcels {
         return new Parcel(row.getInt(firstColumn), parts);
     }
 
-    /** Its keys, epochs and counters. */
+    /** Its stamps, keys, epochs and counters. */
     static List<@Nullable String> versions(Parcel parcel) {
-        return parcel.parts().subList(FIRST_OF_VERSIONS, FIRST_OF_VERSIONS + 3);
+        return parcel.parts().subList(0, PARTS_OF_VERSIONS);
     }
 
     /** Spreads out each parcel among the values, and makes an array of each list of texts. */

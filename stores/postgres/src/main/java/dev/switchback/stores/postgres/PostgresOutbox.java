@@ -7,6 +7,8 @@ import dev.switchback.stores.api.Parcel;
 import dev.switchback.stores.api.StoreException;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.time.Duration;
+import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -15,6 +17,8 @@ import org.jspecify.annotations.Nullable;
 final class PostgresOutbox implements Outbox {
 
     private static final int RECORDS_AT_ONCE = 1_000;
+    private static final int RECORDS_BESIDE_WAITERS = 400;
+    private static final Duration VACUUM_LIMIT = Duration.ofMinutes(1);
 
     private final Site site;
     private final int link;
@@ -28,13 +32,13 @@ final class PostgresOutbox implements Outbox {
         this.link = link;
         this.scope = site.names().scope();
         take = scope.fill(
-                "SELECT admitted_at, reconciling, alone, epochs, mark, more, (parcel).* FROM ${code}.take(?, ?)");
+                "SELECT admitted_at, reconciling, alone, epochs, mark, more, (parcel).* FROM ${code}.take(?, ?, ?::text[])");
         land = scope.fill("SELECT doubt, reasons, (parcel).* FROM ${code}.land(?, " + Parcels.ARGUMENT + ")");
-        clear = scope.fill("SELECT ${code}.clear(?, ?, ?, ?)");
+        clear = scope.fill("SELECT ${code}.clear(?, ?, ?, ?, ?)");
     }
 
     @Override
-    public Taken take() {
+    public Taken take(Collection<List<String>> first) {
         return call(
                         take,
                         row -> new Taken(
@@ -46,7 +50,8 @@ final class PostgresOutbox implements Outbox {
                                 row.getBoolean(6),
                                 Parcels.read(row, 7)),
                         link,
-                        RECORDS_AT_ONCE)
+                        first.isEmpty() ? RECORDS_AT_ONCE : RECORDS_BESIDE_WAITERS,
+                        Parcels.parts(first))
                 .getFirst();
     }
 
@@ -65,9 +70,17 @@ final class PostgresOutbox implements Outbox {
     }
 
     @Override
-    public void clear(Parcel landed) {
+    public boolean clear(Parcel landed) {
         List<@Nullable String> versions = Parcels.versions(landed);
-        call(clear, _ -> true, link, versions.get(0), versions.get(1), versions.get(2));
+        return call(
+                        clear,
+                        row -> row.getBoolean(1),
+                        link,
+                        versions.get(0),
+                        versions.get(1),
+                        versions.get(2),
+                        versions.get(3))
+                .getFirst();
     }
 
     @Override
@@ -95,6 +108,7 @@ final class PostgresOutbox implements Outbox {
     @Override
     public void compact() {
         try (Session session = site.server().background()) {
+            session.awaitRepliesFor(VACUUM_LIMIT);
             session.execute(scope.fill("VACUUM (SKIP_LOCKED, INDEX_CLEANUP on) ${move}.outbox"));
         }
     }

@@ -32,6 +32,7 @@ record PostgresRemnant(Site site, Predicate<Moving> isMeant) implements Remnant 
                 String drop =
                         moving.isOld() ? dropOldTables(session, installed, moving) : Expansion.drop(moving.objects());
                 session.commit(site.lockExisting(session, installed.tables(), LockMode.EVERYONE, attempt)
+                        + (moving.isOld() ? names.scope().render("move_fences#require_same_shape") : "")
                         + names.dropSchemas()
                         + drop);
             }
@@ -41,6 +42,8 @@ record PostgresRemnant(Site site, Predicate<Moving> isMeant) implements Remnant 
     private String dropOldTables(Session session, Installed installed, Moving moving) {
         List<Doomed> doomed = Doomed.tables(installed.tables());
         Doomed.requireNoDependents(session, site.names(), doomed);
+        // Asked first without the locks, so that a blocked contract does not keep stopping the application.
+        session.execute(site.names().scope().render("move_fences#require_same_shape"));
         if (session.isTrue("SELECT " + moving.strays())) {
             throw ProblemException.refused(
                     "dependents",

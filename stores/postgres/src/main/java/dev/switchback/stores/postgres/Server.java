@@ -4,11 +4,14 @@ import com.zaxxer.hikari.HikariConfig;
 import com.zaxxer.hikari.HikariDataSource;
 import dev.switchback.protocol.ProblemException;
 import dev.switchback.stores.api.StoreException;
+import java.net.ConnectException;
 import java.net.URLDecoder;
 import java.nio.charset.StandardCharsets;
+import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.Objects;
+import java.util.Properties;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -18,10 +21,12 @@ final class Server implements AutoCloseable {
             Pattern.compile("postgres(?:ql)?://(?:([^@/]*)@)?([^/?]+)(/[^?]*)?(?:\\?(.*))?");
     private static final int FOREGROUND_CONNECTIONS = 12;
     private static final int BACKGROUND_CONNECTIONS = 16;
+    private static final int WAITS_FOR_A_CONNECTION = 12;
 
     // Two pools, so that traffic keeps the sessions that have its plans cached and never waits for the copy's.
     private final HikariDataSource foreground;
     private final HikariDataSource background;
+    private volatile boolean refusing;
 
     Server(String url) {
         foreground = pool(url, FOREGROUND_CONNECTIONS, Duration.ofSeconds(20), Duration.ofMinutes(10));
@@ -36,14 +41,40 @@ final class Server implements AutoCloseable {
         return borrow(background);
     }
 
-    private static Session borrow(HikariDataSource pool) {
-        try {
-            return new Session(pool.getConnection());
-        } catch (SQLException e) {
-            Throwable reason = Objects.requireNonNullElse(e.getCause(), e);
-            throw new StoreException(
-                    StoreException.Kind.UNREACHABLE, "store_unreachable", String.valueOf(reason.getMessage()), e);
+    private Session borrow(HikariDataSource pool) {
+        for (int waits = 1; ; waits++) {
+            if (refusing) {
+                knock(pool);
+            }
+            try {
+                return new Session(pool.getConnection());
+            } catch (SQLException e) {
+                Throwable reason = Objects.requireNonNullElse(e.getCause(), e);
+                refusing = reason.getCause() instanceof ConnectException;
+                if (waits == WAITS_FOR_A_CONNECTION) {
+                    throw unreachable(reason);
+                }
+            }
         }
+    }
+
+    /** A pool would keep its callers waiting for a server that is down, and back off for seconds past its return. */
+    private void knock(HikariDataSource pool) {
+        Properties properties = new Properties();
+        properties.putAll(pool.getDataSourceProperties());
+        if (pool.getUsername() != null) {
+            properties.setProperty("user", pool.getUsername());
+        }
+        try (var _ = DriverManager.getConnection(pool.getJdbcUrl(), properties)) {
+            refusing = false;
+        } catch (SQLException e) {
+            throw unreachable(e);
+        }
+    }
+
+    private static StoreException unreachable(Throwable reason) {
+        return new StoreException(
+                StoreException.Kind.UNREACHABLE, "store_unreachable", String.valueOf(reason.getMessage()), reason);
     }
 
     private static HikariDataSource pool(String url, int size, Duration replyTimeout, Duration idleTimeout) {
@@ -60,6 +91,7 @@ final class Server implements AutoCloseable {
         }
         config.addDataSourceProperty("ApplicationName", "switchback");
         config.addDataSourceProperty("socketTimeout", Long.toString(replyTimeout.toSeconds()));
+        config.addDataSourceProperty("loginTimeout", "3");
         config.addDataSourceProperty("tcpKeepAlive", "true");
         config.addDataSourceProperty("logServerErrorDetail", "false");
         // Our functions rely on a fresh snapshot after each lock, whatever the database's default is.
@@ -69,7 +101,7 @@ final class Server implements AutoCloseable {
         config.setMaximumPoolSize(size);
         config.setMinimumIdle(0);
         config.setIdleTimeout(idleTimeout.toMillis());
-        config.setConnectionTimeout(3_000);
+        config.setConnectionTimeout(250);
         config.setValidationTimeout(1_000);
         config.setInitializationFailTimeout(-1);
         return new HikariDataSource(config);

@@ -97,7 +97,7 @@ DECLARE
 BEGIN
   PERFORM ${code}.lock_fences(_wait_ms);
   IF ${hasSequences} AND EXISTS (SELECT FROM ${move}.links WHERE doubt) THEN
-    RAISE SQLSTATE 'SB503' USING MESSAGE = 'its sequences wait until every shard that it is linked with has been reconciled';
+    RAISE SQLSTATE 'SB425' USING MESSAGE = 'its sequences wait until every shard that it is linked with has been reconciled';
   END IF;
   _fit := _fit AND (${isOld} OR ${code}.holds_every_record(_link));
   IF NOT _fit AND _occasion = 'CONTRACT' THEN
@@ -231,6 +231,14 @@ UPDATE ${move}.fences f SET epoch = own.epoch, stamp = own.epoch, authority = tr
   boot = coalesce((SELECT token FROM ${state}.boot WHERE admitted AND started_at = pg_postmaster_start_time()), '')
 FROM ${state}.fences own WHERE own.slice = f.bucket;
 UPDATE ${move}.links SET doubt = NOT EXISTS (SELECT FROM ${code}.valid_fences);
+
+-- name: require_same_shape
+-- A column that was added after the gate is in no record.
+DO $switchback$ BEGIN
+  IF (SELECT shape <> ${code}.shape() AND (SELECT bool_and(to_regclass(name) IS NOT NULL) FROM unnest(tables) name) FROM ${state}.state) THEN
+    RAISE SQLSTATE 'SB409' USING MESSAGE = 'the old tables have a column that the move does not know, so nothing was dropped; drop the column';
+  END IF;
+END $switchback$;
 
 -- name: jump_sequences
 -- The old store goes on past the values that the new one gave out, where it could otherwise reach them.

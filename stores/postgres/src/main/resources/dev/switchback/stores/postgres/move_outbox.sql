@@ -6,8 +6,10 @@ ${holdColumns}
 
 CREATE TYPE ${code}.drift AS (key ${code}.key, kind text);
 CREATE TYPE ${code}.item AS (key ${code}.key, epoch bigint, counter bigint, record ${code}.record, unit bigint, unfit boolean);
-CREATE TYPE ${code}.rejection AS (unit bigint, reason text, detail text);
-CREATE TYPE ${code}.parcel AS (size integer, stamps text, keys text, epochs text, counters text, records text, unfit text, units text, sequences text);
+CREATE TYPE ${code}.rejection AS (unit bigint, reason text, detail text, clash boolean);
+CREATE TYPE ${code}.parcel AS (
+  size integer, stamps text, keys text, epochs text, counters text, records text, unfit text, units text, sequences text,
+  settled text); -- for each key, the counter past which no version has been acknowledged, where that is certain
 
 CREATE FUNCTION ${code}.undone_mark() RETURNS bigint LANGUAGE plpgsql STABLE AS $switchback$
 BEGIN
@@ -123,14 +125,35 @@ BEGIN
     ORDER BY k.ordinality LIMIT cardinality(_keys));
 END $switchback$;
 
--- All of the link's outbox, which is whole transactions. A backlog goes in parts: from the new store, whole slices.
-CREATE FUNCTION ${code}.take(_link integer, _limit integer,
-  OUT admitted_at bigint, OUT reconciling boolean, OUT alone boolean, OUT epochs bigint[], OUT mark bigint, OUT more boolean, OUT parcel ${code}.parcel)
+CREATE FUNCTION ${code}.has_large_values() RETURNS boolean LANGUAGE plpgsql STABLE AS $switchback$
+BEGIN
+  RETURN (SELECT sum(pg_relation_size(reltoastrelid)) > ${parcelBytes} / 8 FROM pg_class WHERE oid = ANY (${tables}) AND reltoastrelid <> 0) IS TRUE;
+END $switchback$;
+
+-- How many of these records, from the first, fill a parcel. Null if they all leave room.
+CREATE FUNCTION ${code}.parcelful(_keys ${code}.key[]) RETURNS integer LANGUAGE plpgsql STABLE AS $switchback$
+DECLARE
+  _bytes bigint := 0;
+BEGIN
+  FOR _n IN 1 .. cardinality(_keys) LOOP
+    _bytes := _bytes + pg_column_size((${code}.read_out(_keys[_n:_n]))._records);
+    IF _bytes > ${parcelBytes} THEN
+      RETURN _n;
+    END IF;
+  END LOOP;
+  RETURN NULL;
+END $switchback$;
+
+-- All of the link's outbox, which is whole transactions. A backlog goes in parts. The old store may refuse a transaction, so the
+-- new one sends whole slices. The new store refuses nothing, so the old one may send the records in _first ahead of their turn.
+CREATE FUNCTION ${code}.take(_link integer, _limit integer, _first text[], OUT admitted_at bigint, OUT reconciling boolean, OUT alone boolean,
+  OUT epochs bigint[], OUT mark bigint, OUT more boolean, OUT parcel ${code}.parcel)
 LANGUAGE plpgsql STABLE ${pinned} SET lock_timeout = '2s' AS $switchback$
 #variable_conflict use_column
 DECLARE
   _ignored text := pg_advisory_xact_lock_shared(${structureLock});
   _keys ${code}.key[];
+  _fitting integer;
   _slice integer;
 BEGIN
   SELECT bool_and(f.alone), array_agg(f.epoch ORDER BY f.bucket) INTO alone, epochs FROM ${code}.valid_fences f WHERE link = _link;
@@ -141,22 +164,43 @@ BEGIN
   FROM ${move}.links l WHERE link = _link;
   _keys := ARRAY(SELECT ROW(k.*)::${code}.key FROM (SELECT DISTINCT ${keyNames} FROM ${move}.outbox WHERE link = _link ORDER BY ${keyNames} LIMIT _limit) k);
   more := cardinality(_keys) = _limit;
-  IF more AND NOT ${isOld} THEN
+  IF cardinality(_keys) > 16 AND ${code}.has_large_values() THEN
+    _fitting := coalesce(${code}.parcelful(_keys), cardinality(_keys));
+    more := more OR _fitting < cardinality(_keys);
+    _keys := _keys[:_fitting];
+  END IF;
+  IF more AND ${isOld} THEN
+    _keys := ARRAY(SELECT unnest(_keys) UNION SELECT ROW(k.*)::${code}.key FROM unnest(${code}.keys_of(_first)) k
+                   WHERE EXISTS (SELECT FROM ${move}.outbox t WHERE link = _link AND ${versionMatches} OFFSET 0));
+  ELSIF more THEN
     _slice := (SELECT ${sliceOfK} FROM unnest(_keys[:1]) k);
     _keys := ARRAY(SELECT DISTINCT ROW(${keyNames})::${code}.key FROM ${move}.outbox k WHERE link = _link AND ${sliceOfK} = _slice);
   END IF;
   IF _keys <> '{}' THEN
     parcel := ${code}.pack(_link, _keys, CASE WHEN NOT ${isOld} AND cardinality(_keys) > 1 THEN ${code}.units(_link, _keys) END);
+    -- Its entries are cleared before any acknowledgement, but a restart may have brought them back.
+    IF NOT ${isOld} AND take.reconciling AND NOT (SELECT doubt FROM ${move}.links WHERE link = _link) THEN
+      parcel.settled := ARRAY(SELECT (SELECT min(counter) - 1 FROM ${move}.outbox t WHERE link = _link AND ${versionMatches}) FROM unnest(_keys) k);
+    END IF;
   END IF;
 END $switchback$;
 
 -- Losing this in a crash only has the records sent again, so it does not wait for the disk.
-CREATE FUNCTION ${code}.clear(_link integer, _keys text, _epochs text, _counters text) RETURNS void LANGUAGE plpgsql ${pinned} SET lock_timeout = '2s' AS $switchback$
+CREATE FUNCTION ${code}.clear(_link integer, _stamps text, _keys text, _epochs text, _counters text)
+RETURNS boolean LANGUAGE plpgsql ${pinned} SET lock_timeout = '2s' AS $switchback$
 BEGIN
   PERFORM set_config('synchronous_commit', 'off', true), pg_advisory_xact_lock_shared(${structureLock});
+  -- A readmit may undo what it finds here, so a round from before it must not go on to acknowledge that.
+  IF NOT ${isOld} THEN
+    PERFORM pg_advisory_xact_lock_shared(${fenceLock});
+    IF EXISTS (SELECT FROM ${move}.fences WHERE link = _link AND stamp <> (_stamps::bigint[])[bucket + 1]) THEN
+      RETURN false;
+    END IF;
+  END IF;
   DELETE FROM ${move}.outbox WHERE ctid = ANY (ARRAY(
     SELECT e.ctid FROM unnest(_keys::${code}.key[], _epochs::bigint[], _counters::bigint[]) k(${keyNames}, epoch, counter),
       LATERAL (SELECT ctid FROM ${move}.outbox t WHERE link = _link AND ${versionMatches} AND (t.epoch, t.counter) <= (k.epoch, k.counter) OFFSET 0) e));
+  RETURN true;
 END $switchback$;
 
 -- The mirror's fence. _stamps has one element for each bucket, null for those that nothing is sent for.
@@ -182,8 +226,29 @@ BEGIN
   ON CONFLICT (${keyNames}) DO UPDATE SET epoch = excluded.epoch, counter = excluded.counter;
 END $switchback$;
 
+-- Whether deleting records and storing them again has no other effect.
+CREATE FUNCTION ${code}.may_replace() RETURNS boolean LANGUAGE sql STABLE AS $switchback$
+  SELECT (SELECT shape FROM ${state}.state) = ${code}.shape()
+     AND NOT EXISTS (SELECT FROM pg_constraint k JOIN pg_class c ON c.oid = k.conrelid JOIN pg_namespace n ON n.oid = c.relnamespace
+                     WHERE confrelid = ANY (${tables}) AND confdeltype IN ('c', 'n', 'd')
+                       AND format('%I.%I %s', nspname, relname, conname) <> ALL (${keysWithinRecords}))
+     AND NOT EXISTS (SELECT FROM pg_trigger WHERE ${isOld} AND tgrelid = ANY (${tables}) AND NOT tgisinternal AND tgname NOT LIKE 'switchback\_%'
+                       AND strpos(pg_get_triggerdef(oid), ${landing}) = 0)
+$switchback$;
+
+-- Records that have swapped unique values can be updated in no order, so with _replace their rows go first.
+CREATE FUNCTION ${code}.put(_keys ${code}.key[], _records ${code}.record[], _replace boolean) RETURNS void LANGUAGE plpgsql AS $switchback$
+BEGIN
+  SET CONSTRAINTS ALL DEFERRED;
+  IF _replace THEN
+    PERFORM ${code}.store_exactly(_keys, '{}');
+  END IF;
+  PERFORM ${code}.store_exactly(_keys, _records);
+  SET CONSTRAINTS ALL IMMEDIATE;
+END $switchback$;
+
 -- Stores the items and reads them back, in one subtransaction. When that fails, halving finds the units at fault.
-CREATE FUNCTION ${code}.try_items(_items ${code}.item[]) RETURNS SETOF ${code}.rejection LANGUAGE plpgsql AS $switchback$
+CREATE FUNCTION ${code}.try_items(_items ${code}.item[], _replace boolean) RETURNS SETOF ${code}.rejection LANGUAGE plpgsql AS $switchback$
 #variable_conflict use_column
 DECLARE
   _keys ${code}.key[];
@@ -203,9 +268,7 @@ BEGIN
       RAISE check_violation USING MESSAGE = _reason;
     END IF;
   END IF;
-  SET CONSTRAINTS ALL DEFERRED;
-  PERFORM ${code}.store_old(_keys, _records);
-  SET CONSTRAINTS ALL IMMEDIATE;
+  PERFORM ${code}.put(_keys, _records, _replace);
   PERFORM ${code}.require_same(_keys, _records, ${code}.load_old(_keys)), ${code}.set_versions(_items);
   IF NOT ${isOld} AND EXISTS (SELECT FROM ${move}.misfits) THEN
     DELETE FROM ${move}.misfits
@@ -214,28 +277,39 @@ BEGIN
 EXCEPTION WHEN ${dataErrors} THEN
   _units := ARRAY(SELECT DISTINCT unit FROM unnest(_items) ORDER BY 1);
   IF cardinality(_units) = 1 THEN
-    RETURN NEXT ROW(_units[1], ${reasonOfError}, SQLERRM);
+    RETURN NEXT ROW(_units[1], ${reasonOfError}, SQLERRM, SQLSTATE IN ('23505', '23P01'));
   ELSE
-    RETURN QUERY SELECT * FROM ${code}.try_items(ARRAY(SELECT i FROM unnest(_items) i WHERE unit <= _units[cardinality(_units) / 2]));
-    RETURN QUERY SELECT * FROM ${code}.try_items(ARRAY(SELECT i FROM unnest(_items) i WHERE unit > _units[cardinality(_units) / 2]));
+    RETURN QUERY SELECT * FROM ${code}.try_items(ARRAY(SELECT i FROM unnest(_items) i WHERE unit <= _units[cardinality(_units) / 2]), _replace);
+    RETURN QUERY SELECT * FROM ${code}.try_items(ARRAY(SELECT i FROM unnest(_items) i WHERE unit > _units[cardinality(_units) / 2]), _replace);
   END IF;
 END $switchback$;
 
+CREATE FUNCTION ${code}.rejected(_items ${code}.item[], _rejections ${code}.rejection[]) RETURNS ${code}.item[] LANGUAGE sql STABLE AS $switchback$
+  SELECT ARRAY(SELECT i FROM unnest(_items) i WHERE unit IN (SELECT unit FROM unnest(_rejections)))
+$switchback$;
+
 -- The new store keeps what it cannot hold as misfits. The old store refuses it and returns those keys, or says why it may not.
-CREATE FUNCTION ${code}.store_items(_link integer, _items ${code}.item[], OUT _refused ${code}.key[], OUT _doubt text) LANGUAGE plpgsql AS $switchback$
+-- Of the keys in _intact it is known to hold the last acknowledged version.
+CREATE FUNCTION ${code}.store_items(_link integer, _items ${code}.item[], _intact ${code}.key[], OUT _refused ${code}.key[], OUT _doubt text)
+LANGUAGE plpgsql AS $switchback$
 #variable_conflict use_column
 DECLARE
-  _rejections ${code}.rejection[] := ARRAY(SELECT r FROM ${code}.try_items(_items) r);
+  _rejections ${code}.rejection[] := ARRAY(SELECT r FROM ${code}.try_items(_items, false) r);
+  _still bigint[];
   _keys ${code}.key[];
 BEGIN
   IF _rejections <> '{}' THEN
     -- One record may have wanted a unique value that a later one gave up.
-    _rejections := ARRAY(SELECT r FROM ${code}.try_items(ARRAY(SELECT i FROM unnest(_items) i WHERE unit IN (SELECT unit FROM unnest(_rejections)))) r);
+    _rejections := ARRAY(SELECT r FROM ${code}.try_items(${code}.rejected(_items, _rejections), false) r);
+    IF EXISTS (SELECT FROM unnest(_rejections) WHERE clash) AND ${code}.may_replace() THEN
+      _still := ARRAY(SELECT r.unit FROM ${code}.try_items(${code}.rejected(_items, ARRAY(SELECT r FROM unnest(_rejections) r WHERE clash)), true) r);
+      _rejections := ARRAY(SELECT r FROM unnest(_rejections) r WHERE NOT clash OR unit IN (SELECT unnest(_still)));
+    END IF;
   END IF;
   IF _rejections = '{}' THEN
     RETURN;
   END IF;
-  _items := ARRAY(SELECT i FROM unnest(_items) i WHERE unit IN (SELECT unit FROM unnest(_rejections)));
+  _items := ${code}.rejected(_items, _rejections);
   _keys := ARRAY(SELECT key FROM unnest(_items));
   IF NOT ${isOld} THEN
     PERFORM ${code}.store_old(_keys, '{}'), ${code}.set_versions(_items);
@@ -245,9 +319,10 @@ BEGIN
     RETURN;
   END IF;
   -- After a restore these may be acknowledged writes, which nothing may undo.
-  IF (SELECT doubt FROM ${move}.links WHERE link = _link) THEN
-    _doubt := format('the old store has restarted, and cannot take back record %s: %s',
-      (SELECT ${code}.label_of(key) FROM unnest(_items) WHERE unit = (_rejections[1]).unit LIMIT 1), (_rejections[1]).reason);
+  SELECT format('the old store has restarted, and cannot take back record %s: %s', ${code}.label_of(key), reason) INTO _doubt
+  FROM unnest(_items) i JOIN unnest(_rejections) r USING (unit)
+  WHERE (SELECT doubt FROM ${move}.links WHERE link = _link) AND key NOT IN (SELECT unnest(_intact)) LIMIT 1;
+  IF FOUND THEN
     RETURN;
   END IF;
   INSERT INTO ${move}.refused AS t SELECT (key).*, epoch, counter, reason FROM unnest(_items) i JOIN unnest(_rejections) r USING (unit)
@@ -268,10 +343,15 @@ BEGIN
   _items := ARRAY(
     SELECT i FROM unnest(${code}.unpack(_parcel)) i, LATERAL (SELECT (i.key).*) k
     WHERE NOT EXISTS (SELECT FROM ${state}.versions t WHERE ${versionMatches} AND (t.epoch, t.counter) >= (i.epoch, i.counter) OFFSET 0)
+       -- A misfit may have wanted a unique value that has been given up since.
+       OR NOT ${isOld} AND EXISTS (SELECT FROM ${move}.misfits t WHERE ${versionMatches} OFFSET 0)
+          AND EXISTS (SELECT FROM ${state}.versions t WHERE ${versionMatches} AND (t.epoch, t.counter) = (i.epoch, i.counter) OFFSET 0)
        -- A late courier must not take the undoing's higher version for its own success.
        OR ${isOld} AND EXISTS (SELECT FROM ${move}.refused t WHERE ${versionMatches} AND (t.epoch, t.counter) >= (i.epoch, i.counter) OFFSET 0));
   IF _items <> '{}' THEN
-    SELECT * INTO _refused, doubt FROM ${code}.store_items(_link, _items);
+    SELECT * INTO _refused, doubt FROM ${code}.store_items(_link, _items, CASE WHEN _parcel.settled IS NOT NULL THEN ARRAY(
+      SELECT ROW(${keyOfK})::${code}.key FROM unnest(_parcel.keys::${code}.key[], _parcel.settled::bigint[]) k(${keyNames}, settled)
+      WHERE coalesce((SELECT counter FROM ${state}.versions t WHERE ${versionMatches}), 0) >= k.settled) END);
   END IF;
   IF ${hasSequences} THEN
     PERFORM ${code}.note_sequences(_link, _parcel.sequences::bigint[]);
@@ -296,8 +376,14 @@ END $switchback$;
 CREATE FUNCTION ${code}.overwrite(_items ${code}.item[]) RETURNS void LANGUAGE plpgsql AS $switchback$
 DECLARE
   _keys ${code}.key[] := ARRAY(SELECT key FROM unnest(_items));
+  _records ${code}.record[] := ARRAY(SELECT record FROM unnest(_items));
 BEGIN
-  PERFORM set_config(${landing}, 'on', true), ${code}.store_old(_keys, ARRAY(SELECT record FROM unnest(_items)));
+  PERFORM set_config(${landing}, 'on', true);
+  BEGIN
+    PERFORM ${code}.put(_keys, _records, false);
+  EXCEPTION WHEN unique_violation OR exclusion_violation THEN
+    PERFORM ${code}.put(_keys, _records, ${code}.may_replace());
+  END;
   PERFORM ${code}.bump(_keys, 1);
   PERFORM ${code}.post(_keys, true);
 END $switchback$;

@@ -11,6 +11,9 @@ CREATE FUNCTION ${code}.chunk_end(_after ${code}.key, _upto ${code}.key, _size i
 DECLARE
   _skip bigint := _size::bigint * ${linksPerShard} - 1;
 BEGIN
+  IF ${code}.has_large_values() THEN
+    _skip := coalesce(${code}.parcelful(${code}.keys_between(_after, _upto, _skip + 1)) - 1, _skip);
+  END IF;
   RETURN (SELECT ${rootKey} FROM (${rootKeyAfterSkip}) t);
 END $switchback$;
 
@@ -97,7 +100,7 @@ BEGIN
   _expected := cardinality(_held) + cardinality(_versions);
 
   -- A hold point: whoever has this lock stops the copy between its read and its write.
-  PERFORM pg_advisory_xact_lock_shared(${holdLock}), set_config('lock_timeout', '10ms', true);
+  PERFORM set_config('lock_timeout', '1min', true), pg_advisory_xact_lock_shared(${holdLock}), set_config('lock_timeout', '10ms', true);
   BEGIN
     INSERT INTO ${state}.versions SELECT (key).*, epoch, counter, 0 FROM unnest(_versions);
     PERFORM set_config('switchback.storing', '0', true);
@@ -117,7 +120,7 @@ ${inserts}
     PERFORM ${code}.set_versions(_versions);
     PERFORM ${code}.store_items(_link, ARRAY(
       SELECT ROW(ROW(${keyOfR}), coalesce(v.epoch, 0), coalesce(v.counter, 0), r, row_number() OVER (), false)::${code}.item
-      FROM unnest(_records) r LEFT JOIN (SELECT (key).*, epoch, counter FROM unnest(_versions)) v ON (${keyOfV}) = (${keyOfR})));
+      FROM unnest(_records) r LEFT JOIN (SELECT (key).*, epoch, counter FROM unnest(_versions)) v ON (${keyOfV}) = (${keyOfR})), NULL);
   END IF;
   RETURN true;
 END $switchback$;

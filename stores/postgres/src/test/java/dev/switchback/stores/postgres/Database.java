@@ -38,6 +38,15 @@ final class Database implements AutoCloseable {
         return new Database(startServer(), "", "");
     }
 
+    /** Empty, on the server that moves go to. */
+    static Database newStore() throws SQLException {
+        return new Database(Second.SERVER, "", "");
+    }
+
+    private static final class Second {
+        static final LoneServer SERVER = startServer();
+    }
+
     private Database(LoneServer server, String schema, String options) throws SQLException {
         this.server = server;
         asSuperuser(server, "CREATE DATABASE " + name + " OWNER " + server.owner() + " " + options);

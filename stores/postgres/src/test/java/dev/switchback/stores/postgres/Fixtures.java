@@ -2,6 +2,7 @@ package dev.switchback.stores.postgres;
 
 import dev.switchback.protocol.Json;
 import dev.switchback.protocol.spec.DatasetSpec;
+import dev.switchback.protocol.spec.Placement;
 import dev.switchback.protocol.spec.Plan;
 import dev.switchback.protocol.spec.TableSpec;
 import java.io.IOException;
@@ -52,6 +53,10 @@ final class Fixtures {
 
     /** From the fields of a plan's {@code to}, with {@code add} for {@code from.add}. */
     static Plan plan(JsonNode to) {
+        return plan(to, "main", null);
+    }
+
+    static Plan plan(JsonNode to, String store, Placement placement) {
         List<TableSpec> tables = new ArrayList<>();
         to.path("tables")
                 .forEachEntry((name, table) -> tables.add(new TableSpec(
@@ -63,7 +68,7 @@ final class Fixtures {
                 "reshape",
                 DATASET,
                 Duration.ZERO,
-                "main",
+                store,
                 names(to.path("keep")),
                 names(to.path("drop_at_contract")),
                 optional(to, "create"),
@@ -71,7 +76,7 @@ final class Fixtures {
                 optional(to, "record"),
                 optional(to, "normalize"),
                 optional(to, "add"),
-                null,
+                placement,
                 null);
     }
 

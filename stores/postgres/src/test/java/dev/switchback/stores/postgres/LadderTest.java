@@ -35,7 +35,16 @@ class LadderTest {
         NEW
     }
 
-    private record Write(String kind, String sql) {}
+    record Write(String kind, String sql) {
+        static List<Write> ofCase(String name) {
+            return Arrays.stream(Fixtures.text("cases/" + name + "/writes.sql")
+                            .split("(?m)^-- (?=(old|new|means|refused)$)"))
+                    .filter(block -> !block.isBlank())
+                    .map(block -> block.split("\n", 2))
+                    .map(parts -> new Write(parts[0], parts[1]))
+                    .toList();
+        }
+    }
 
     private Rig rig;
     private Rig twin;
@@ -58,12 +67,7 @@ class LadderTest {
                 Rig untouched = Rig.ofCase(name)) {
             rig = migrated;
             twin = untouched.adopt();
-            writes = Arrays.stream(Fixtures.text("cases/" + name + "/writes.sql")
-                            .split("(?m)^-- (?=(old|new|means|refused)$)"))
-                    .filter(block -> !block.isBlank())
-                    .map(block -> block.split("\n", 2))
-                    .map(parts -> new Write(parts[0], parts[1]))
-                    .toList();
+            writes = Write.ofCase(name);
             oldTables = twin.database.tables();
             seed = twin.records();
             JsonNode file = Fixtures.yaml("cases/" + name + "/plan.yaml");
@@ -178,7 +182,7 @@ class LadderTest {
     }
 
     /** The order of fields may differ between layouts; a number's digits may not. */
-    private static List<String> canonical(Map<List<String>, String> records) {
+    static List<String> canonical(Map<List<String>, String> records) {
         return records.entrySet().stream()
                 .map(record -> record.getKey()
                         + Json.MAPPER

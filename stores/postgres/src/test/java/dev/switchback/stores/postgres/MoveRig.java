@@ -1,0 +1,346 @@
+package dev.switchback.stores.postgres;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.switchback.agent.LoneAgent;
+import dev.switchback.protocol.Blocker;
+import dev.switchback.protocol.Epoch;
+import dev.switchback.protocol.Json;
+import dev.switchback.protocol.LayoutId;
+import dev.switchback.protocol.Problem;
+import dev.switchback.protocol.Route;
+import dev.switchback.protocol.data.DataReply;
+import dev.switchback.protocol.data.DataRequest;
+import dev.switchback.protocol.data.ListRequest;
+import dev.switchback.protocol.data.Operation;
+import dev.switchback.protocol.data.RecordResult;
+import dev.switchback.protocol.data.SettleRequest;
+import dev.switchback.protocol.data.SqlTicket;
+import dev.switchback.protocol.orders.DatasetOrders;
+import dev.switchback.protocol.orders.Inspection;
+import dev.switchback.protocol.orders.Leftovers;
+import dev.switchback.protocol.orders.MigrationOrders;
+import dev.switchback.protocol.orders.MoveOrders;
+import dev.switchback.protocol.orders.ShardFacts;
+import dev.switchback.protocol.orders.ShardOrders;
+import dev.switchback.protocol.orders.ShardReport;
+import dev.switchback.protocol.orders.Throttle;
+import dev.switchback.protocol.spec.DatasetSpec;
+import dev.switchback.protocol.spec.Layout;
+import dev.switchback.protocol.spec.Placement;
+import dev.switchback.protocol.spec.Plan;
+import dev.switchback.protocol.spec.Slicing;
+import dev.switchback.protocol.spec.StoreSpec;
+import dev.switchback.stores.api.Side;
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import tools.jackson.databind.JsonNode;
+
+/** Plays the controller and a router for a real agent, which moves one shard to a new store. */
+final class MoveRig implements AutoCloseable {
+    private static final Duration PATIENCE = Duration.ofMinutes(2);
+
+    final Database old;
+    final List<Database> next = new ArrayList<>();
+    private final PostgresDriver driver = new PostgresDriver();
+    private final LoneAgent agent = new LoneAgent(driver);
+    private StoreSpec store;
+    private Slicing slicing;
+    private Layout layout;
+    private Plan plan;
+    private Layout added;
+    private MoveOrders move;
+    private MigrationOrders.Stage stage;
+    private Leftovers leftovers;
+    private LayoutId authority;
+    private Epoch epoch = Epoch.NONE;
+    private Epoch shapedAt = Epoch.NONE;
+    private List<String> boots;
+    private boolean readmit;
+    private boolean paused = true;
+    private long round = 1;
+    private MigrationOrders.RepairSource repair;
+    private DatasetOrders orders;
+    private List<ShardReport> reports;
+
+    MoveRig(String schema, JsonNode tables) throws SQLException {
+        old = new Database(schema);
+        store = new StoreSpec("main", List.of(old.url()));
+        DatasetSpec dataset = Fixtures.dataset(tables);
+        slicing = driver.inspect(new Inspection.OfDataset(store, dataset));
+        layout = Layout.adopted(LayoutId.addedAt(epoch.next()), dataset);
+        authority = layout.id();
+        epoch = epoch.next();
+        publish(DatasetOrders.Stage.ADOPTING);
+        awaitFacts(ShardFacts::admitted);
+    }
+
+    /** Attaches the mirror, and leaves the copy paused. */
+    MoveRig start(JsonNode to, int shards, Placement placement) throws SQLException {
+        while (next.size() < shards) {
+            next.add(Database.newStore());
+        }
+        StoreSpec target =
+                new StoreSpec("next", next.stream().map(Database::url).toList());
+        plan = Fixtures.plan(to, target.name(), placement);
+        move = new MoveOrders(
+                target,
+                driver.rehearse(new Inspection.OfPlan(store, slicing, layout, plan, target))
+                        .design(),
+                false);
+        slicing = slicing.towards(move.design().slicing());
+        shapedAt = epoch.next();
+        added = layout.successor(LayoutId.addedAt(shapedAt), plan);
+        stage = MigrationOrders.Stage.MIRRORING;
+        raise();
+        return readmit().awaitRoutes();
+    }
+
+    /** What a crash of the old server does to it, short of losing anything. */
+    void forgetTheOldRun() throws SQLException {
+        old.alter("UPDATE " + Names.of(Fixtures.DATASET).state() + ".boot SET token = 'again', admitted = false");
+    }
+
+    /** Returns once the intent is out. */
+    MoveRig readmit() {
+        awaitFacts(facts -> facts.mirror() != null && !facts.admitted());
+        boots = reports.stream().map(report -> report.facts().boot()).toList();
+        readmit = true;
+        raise();
+        readmit = false;
+        return this;
+    }
+
+    MoveRig start() throws SQLException {
+        return start(Json.MAPPER.createObjectNode(), 1, null);
+    }
+
+    /** Lets the copy run, and waits for the first verdict. */
+    MoveRig fill() {
+        paused = false;
+        publish(DatasetOrders.Stage.ACTIVE);
+        return awaitFacts(facts -> facts.mirror().built() && facts.mirror().verifiedRound() == round);
+    }
+
+    MoveRig verify() {
+        return repair(null);
+    }
+
+    MoveRig repair(MigrationOrders.RepairSource source) {
+        round++;
+        repair = source;
+        return fill();
+    }
+
+    MoveRig cutOver() {
+        assertThat(faults()).isEmpty();
+        authority = added.id();
+        return raise().awaitRoutes();
+    }
+
+    MoveRig rollBack() {
+        authority = layout.id();
+        return raise().awaitRoutes();
+    }
+
+    MoveRig contract() {
+        return commitContract().awaitFacts(facts -> facts.move() == null);
+    }
+
+    /** Returns before the old tables are dropped. */
+    MoveRig commitContract() {
+        stage = MigrationOrders.Stage.CONTRACTING;
+        raise().awaitFacts(facts -> facts.move().alone());
+        leftovers = new Leftovers(store, move.design(), added.id(), true);
+        store = move.store();
+        slicing = move.design().slicing();
+        layout = added;
+        stage = null;
+        boots = null;
+        shapedAt = epoch.next();
+        return raise().awaitRoutes();
+    }
+
+    /** As of the last step. */
+    List<Blocker> faults() {
+        return reports.stream()
+                .flatMap(report -> report.facts().mirror().faults().stream())
+                .toList();
+    }
+
+    List<String> faultyKeys(String code) {
+        return faults().stream()
+                .filter(fault -> fault.code().equals(code))
+                .flatMap(fault -> fault.keys().stream())
+                .toList();
+    }
+
+    MoveRig awaitFault(String code) {
+        return awaitFacts(facts ->
+                facts.mirror().faults().stream().anyMatch(fault -> fault.code().equals(code)));
+    }
+
+    void awaitWaiting(String words) {
+        await(report -> String.valueOf(report.progress().waiting()).contains(words));
+    }
+
+    /** One end of the first link, for a test that takes steps itself. */
+    Side side(boolean isOld) {
+        return driver.openSide(orders, 0, isOld);
+    }
+
+    Map<List<String>, String> records() {
+        Map<List<String>, String> all = new LinkedHashMap<>();
+        List<Epoch> epochs = Collections.nCopies(slicing.bucketsPerShard(), epoch);
+        for (int shard = 0; shard < slicing.routedShards(); shard++) {
+            List<String> after = null;
+            do {
+                List<RecordResult> page =
+                        Rig.served(agent.serve(new ListRequest(orders.name(), shard, epochs, after, 1000, shapedAt)));
+                page.forEach(result -> all.put(result.key(), result.record()));
+                after = page.isEmpty() ? null : page.getLast().key();
+            } while (after != null);
+        }
+        return all;
+    }
+
+    Operation operation(Operation.Kind kind, List<String> key, String body) {
+        return new Operation(kind, key, epoch, body, null, null);
+    }
+
+    DataReply send(Operation.Kind kind, String key, String body) {
+        return batch(List.of(operation(kind, List.of(key), body)));
+    }
+
+    DataReply batch(List<Operation> operations) {
+        return agent.serve(new DataRequest(orders.name(), 0, operations, authority));
+    }
+
+    Collection<List<Operation>> byShard(List<Operation> operations) {
+        return operations.stream()
+                .collect(Collectors.groupingBy(
+                        each -> slicing.sliceOf(each.key()).shard()))
+                .values();
+    }
+
+    /** Runs a transaction on the authority of a move to one shard, as the DataSource wrapper would. */
+    DataReply wrapped(String sql) throws SQLException {
+        try (Connection connection = (authority.equals(layout.id()) ? old : next.getFirst()).connectApplication();
+                Statement statement = connection.createStatement()) {
+            connection.setAutoCommit(false);
+            ResultSet row = statement.executeQuery(
+                    SqlTicket.beginStatement(orders.name()).replace("?", "NULL") + ", pg_current_xact_id()::text");
+            row.next();
+            SqlTicket ticket = Json.read(row.getString(1), SqlTicket.class);
+            SettleRequest request = new SettleRequest(
+                    orders.name(),
+                    ticket.layout(),
+                    ticket.mark(),
+                    ticket.parts().getFirst(),
+                    row.getLong(2));
+            Database.execute(connection, sql);
+            connection.commit();
+            long deadline = System.nanoTime() + PATIENCE.toNanos();
+            DataReply reply;
+            do {
+                reply = agent.serve(request);
+            } while (reply instanceof DataReply.Failed(Problem problem)
+                    && problem.status() == 503
+                    && deadline - System.nanoTime() > 0);
+            return reply;
+        }
+    }
+
+    /** The rows of all the new shards, once the outboxes are empty. */
+    List<String> newRows(List<String> tables) throws SQLException {
+        await(_ -> isSettled(old) && next.stream().allMatch(MoveRig::isSettled));
+        List<String> rows = new ArrayList<>();
+        for (Database shard : next) {
+            rows.addAll(shard.rowsOf(tables));
+        }
+        return rows;
+    }
+
+    private static boolean isSettled(Database shard) {
+        try {
+            return shard.texts("SELECT 1 FROM " + Names.of(Fixtures.DATASET).move() + ".outbox LIMIT 1")
+                    .isEmpty();
+        } catch (SQLException e) {
+            throw new IllegalStateException(e);
+        }
+    }
+
+    private MoveRig raise() {
+        epoch = epoch.next();
+        publish(DatasetOrders.Stage.ACTIVE);
+        return this;
+    }
+
+    private void publish(DatasetOrders.Stage datasetStage) {
+        List<Route> routes = Collections.nCopies(slicing.bucketsPerShard(), new Route(epoch, authority));
+        orders = new DatasetOrders(
+                Fixtures.DATASET,
+                datasetStage,
+                store,
+                slicing,
+                layout,
+                stage == null
+                        ? null
+                        : new MigrationOrders(
+                                plan, added, stage, paused, Throttle.DEFAULT, round, repair, false, false, move),
+                IntStream.range(0, slicing.routedShards())
+                        .mapToObj(shard -> new ShardOrders(
+                                LoneAgent.NAME, epoch, routes, boots == null ? null : boots.get(shard), readmit))
+                        .toList(),
+                shapedAt,
+                leftovers);
+        agent.obey(orders);
+    }
+
+    MoveRig awaitRoutes() {
+        return awaitFacts(facts -> facts.routes().stream().allMatch(new Route(epoch, authority)::equals));
+    }
+
+    private MoveRig awaitFacts(Predicate<ShardFacts> holds) {
+        await(report -> report.facts() != null && holds.test(report.facts()));
+        return this;
+    }
+
+    private void await(Predicate<ShardReport> holds) {
+        long deadline = System.nanoTime() + PATIENCE.toNanos();
+        do {
+            assertThat(deadline - System.nanoTime()).as("still %s", reports).isPositive();
+            try {
+                reports = agent.nextReports().stream()
+                        .sorted(Comparator.comparingInt(ShardReport::shard))
+                        .toList();
+            } catch (InterruptedException e) {
+                throw new IllegalStateException(e);
+            }
+        } while (reports.size() < slicing.routedShards()
+                || !reports.stream().allMatch(report -> report.ordersEpoch().equals(epoch) && holds.test(report)));
+    }
+
+    @Override
+    public void close() throws SQLException {
+        agent.close();
+        driver.close();
+        old.close();
+        for (Database shard : next) {
+            shard.close();
+        }
+    }
+}

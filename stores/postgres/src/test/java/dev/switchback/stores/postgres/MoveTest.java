@@ -1,0 +1,337 @@
+package dev.switchback.stores.postgres;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.switchback.protocol.Epoch;
+import dev.switchback.protocol.Json;
+import dev.switchback.protocol.data.Operation;
+import dev.switchback.protocol.data.Operation.Kind;
+import dev.switchback.protocol.orders.MigrationOrders;
+import dev.switchback.stores.api.Ranges;
+import dev.switchback.stores.api.StoreException;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The races and odd records of a move, with a real agent between two databases. */
+class MoveTest {
+    private static final List<String> TABLES = List.of("boxes", "parts");
+    private static final String SCHEMA = """
+            CREATE TABLE boxes (id integer PRIMARY KEY, label text UNIQUE, note text);
+            CREATE TABLE parts (box integer NOT NULL, n integer, spec json, extra jsonb, PRIMARY KEY (box, n));
+            INSERT INTO boxes SELECT i, 'l' || i FROM generate_series(1, 5) i;
+            INSERT INTO parts SELECT i, 1, '{"a": 1}' FROM generate_series(1, 5) i;
+            """;
+    private static final String OWN_KEY = "ALTER TABLE parts ADD FOREIGN KEY (box) REFERENCES boxes ON DELETE CASCADE;";
+    private static final String STAYING_KEY = """
+            CREATE TABLE notes (note text PRIMARY KEY);
+            INSERT INTO notes VALUES ('known');
+            ALTER TABLE boxes ADD FOREIGN KEY (note) REFERENCES notes DEFERRABLE INITIALLY DEFERRED""";
+    private static final String SWAP = """
+            UPDATE boxes SET note = label, label = NULL WHERE id < 3;
+            UPDATE boxes b SET label = (SELECT note FROM boxes WHERE id = 3 - b.id) WHERE id < 3""";
+
+    private MoveRig rig;
+
+    private MoveRig adopt(String setup) throws SQLException {
+        rig = new MoveRig(SCHEMA + setup, Json.MAPPER.readTree("{\"boxes\": [\"id\"], \"parts\": [\"box\"]}"));
+        return rig;
+    }
+
+    @AfterEach
+    void close() throws SQLException {
+        rig.close();
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "UPDATE boxes SET note = 'v8' WHERE id = 1; DELETE FROM parts WHERE box = 1",
+                "DELETE FROM boxes WHERE id = 1",
+                "DELETE FROM boxes WHERE id = 1; INSERT INTO boxes VALUES (1, 'again', 'v9')"
+            })
+    void aCopyThatIsHeldNeverLandsOverALaterWrite(String write) throws Exception {
+        adopt(OWN_KEY + "UPDATE boxes SET note = 'v7'").start();
+        Ranges old = rig.side(true).ranges();
+        Ranges next = rig.side(false).ranges();
+        next.divide(rig.side(false).fences().read().orElseThrow().readmit(), old.survey());
+        Ranges.Range range = next.unfinished(Ranges.Pass.COPY).getFirst();
+        Ranges.Chunk read = old.copyOut(range, 100);
+        Database mirror = rig.next.getFirst();
+        Scope scope = Names.of(Fixtures.DATASET).scope();
+        mirror.alter(scope.fill("SELECT pg_advisory_lock(${holdLock})"));
+        CompletableFuture<Boolean> held =
+                CompletableFuture.supplyAsync(() -> next.copyIn(range, read), Thread.ofVirtual()::start);
+        while (!held.isDone()
+                && mirror.texts(
+                                "SELECT 1 FROM pg_locks JOIN pg_database d ON d.oid = database WHERE datname = current_database() AND locktype = 'advisory' AND NOT granted")
+                        .isEmpty()) {
+            Thread.sleep(5);
+        }
+
+        Rig.served(rig.wrapped(write));
+        mirror.alter(scope.fill("SELECT pg_advisory_unlock(${holdLock})"));
+
+        assertThatThrownBy(held::join).hasMessageContaining("a newer record has landed");
+        while (!copies(next, range, read)) {
+            Thread.sleep(5);
+        }
+        assertStoresAgree();
+        assertThat(rig.fill().faults()).isEmpty();
+    }
+
+    private static boolean copies(Ranges next, Ranges.Range range, Ranges.Chunk chunk) {
+        try {
+            return next.copyIn(range, chunk);
+        } catch (StoreException e) {
+            assertThat(e.kind()).isEqualTo(StoreException.Kind.CONTENDED);
+            return false;
+        }
+    }
+
+    @Test
+    void rowsThatARecordCannotTellAreMisfitsUntilTheyAreMended() throws SQLException {
+        adopt(
+                "UPDATE parts SET spec = '{\"a\":1}' WHERE box = 1; UPDATE parts SET extra = 'null' WHERE box = 2; DELETE FROM boxes WHERE id = 3");
+        rig.start().fill().old.write("UPDATE parts SET spec = ' 1' WHERE box = 4");
+        List<String> before = rig.old.rowsOf(TABLES);
+
+        assertThat(rig.newRows(TABLES)).allMatch(row -> row.contains("(5,"));
+        assertThat(rig.verify().faultyKeys("misfits")).containsExactly("1", "2", "3", "4");
+        assertThat(rig.faultyKeys("differences")).isEmpty();
+        assertThat(rig.repair(MigrationOrders.RepairSource.NEW).old.rowsOf(TABLES))
+                .isEqualTo(before);
+
+        rig.old.write("UPDATE parts SET spec = spec::jsonb, extra = NULL; DELETE FROM parts WHERE box = 3");
+        assertStoresAgree();
+        assertThat(rig.verify().faults()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "UPDATE parts SET spec = '{\"a\":1}' WHERE box = 1",
+                "UPDATE parts SET extra = 'null' WHERE box = 1",
+                "DELETE FROM boxes WHERE id = 1",
+                SWAP + "; INSERT INTO parts VALUES (9, 1)"
+            })
+    void afterCutoverSuchRowsAreUndone(String write) throws SQLException {
+        List<String> before = adopt("").start().fill().cutOver().old.rowsOf(TABLES);
+
+        assertThat(rig.wrapped(write).toString()).contains("422", "misfit");
+
+        assertThat(rig.newRows(TABLES)).isEqualTo(before);
+        assertStoresAgree();
+    }
+
+    @Test
+    void uniqueValuesCanBeSwappedInEitherStore() throws SQLException {
+        adopt(OWN_KEY).start().fill().old.write(SWAP);
+        assertStoresAgree();
+
+        Rig.served(rig.cutOver().wrapped(SWAP));
+
+        assertStoresAgree();
+        assertThat(rig.old.texts("SELECT label FROM boxes WHERE id = 1")).containsExactly("l1");
+    }
+
+    @Test
+    void aSwapNeverSetsOffADeleteActionInATableThatStays() throws SQLException {
+        adopt("CREATE TABLE labels (box integer REFERENCES boxes ON DELETE CASCADE); INSERT INTO labels VALUES (1)");
+
+        assertThat(rig.start().fill().cutOver().wrapped(SWAP).toString()).contains("422", "misfit");
+
+        assertStoresAgree();
+        assertThat(rig.old.texts("TABLE labels")).containsExactly("1");
+    }
+
+    @Test
+    void aMisfitThatOnlyCameTooEarlyClearsAtTheNextVerification() throws SQLException {
+        adopt("").start().fill();
+        rig.next.getFirst().alter("ALTER TABLE boxes ADD CONSTRAINT in_the_way CHECK (note IS NULL)");
+        String version = Rig.served(rig.send(Kind.PATCH, "1", "{\"note\": \"x\"}"))
+                .getFirst()
+                .version()
+                .toString();
+        rig.awaitFault("misfits").next.getFirst().alter("ALTER TABLE boxes DROP CONSTRAINT in_the_way");
+
+        assertThat(rig.verify().faults()).isEmpty();
+        assertStoresAgree();
+        assertThat(Rig.served(rig.send(Kind.GET, "1", null)).getFirst().version())
+                .hasToString(version);
+    }
+
+    @Test
+    void aChunkWithAMisfitKeepsItsOtherRecords() throws SQLException {
+        adopt("UPDATE boxes SET note = 'bad' WHERE id = 2").start();
+        rig.next.getFirst().alter("ALTER TABLE boxes ADD CHECK (note <> 'bad')");
+
+        assertThat(rig.fill().faultyKeys("misfits")).containsExactly("2");
+        assertThat(rig.newRows(TABLES)).hasSize(8);
+    }
+
+    @Test
+    void aRoutedWriteGoesAheadOfABacklog() throws Exception {
+        adopt("INSERT INTO boxes SELECT generate_series(6, 3000)").start().fill();
+        // With its entries never cleared, the backlog never ends.
+        String outbox = Names.of(Fixtures.DATASET).move() + ".outbox";
+        rig.old.alter(
+                "CREATE FUNCTION keep() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NULL; END'; CREATE TRIGGER keep BEFORE DELETE ON "
+                        + outbox + " FOR EACH ROW EXECUTE FUNCTION keep()");
+        rig.old.write("UPDATE boxes SET note = 'bulk'");
+
+        Rig.served(rig.send(Kind.PATCH, "3000", "{\"note\": \"routed\"}"));
+
+        assertThat(rig.next.getFirst().texts("SELECT note FROM boxes WHERE id >= 2999 ORDER BY id"))
+                .containsExactly(null, "routed");
+        rig.old.alter("CREATE OR REPLACE FUNCTION keep() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN OLD; END'");
+        assertStoresAgree();
+    }
+
+    @Test
+    void largeValuesTravelInSmallParcels() throws SQLException {
+        adopt(
+                        "ALTER TABLE boxes ALTER note SET STORAGE EXTERNAL; INSERT INTO boxes SELECT i, i, repeat(md5(i::text), 10000) FROM generate_series(6, 45) i")
+                .start();
+        Ranges.Range all = new Ranges.Range(0, null, null, 0, 0, Epoch.NONE);
+
+        assertThat(rig.side(true).ranges().copyOut(all, 1000).parcel().size()).isBetween(6, 15);
+        assertThat(rig.fill().faults()).isEmpty();
+        rig.old.write("UPDATE boxes SET note = note || '.'");
+        assertStoresAgree();
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "false, OLD, l1",
+        "false, NEW, tampered",
+        "true, OLD, l1",
+        "true, NEW, tampered",
+        "true, AUTHORITY, tampered"
+    })
+    void aDisabledTriggerVoidsTheVerdictAndRepairMendsWhatItHid(
+            boolean cutOver, MigrationOrders.RepairSource right, String label) throws SQLException {
+        adopt("").start().fill();
+        if (cutOver) {
+            rig.cutOver();
+        }
+        rig.next
+                .getFirst()
+                .alter("ALTER TABLE boxes DISABLE TRIGGER USER; UPDATE boxes SET label = 'tampered' WHERE id = 1");
+
+        assertThat(rig.awaitFault("verdict_void").verify().faultyKeys("differences"))
+                .containsExactly("1");
+        assertThat(rig.repair(right).faults()).isEmpty();
+        assertStoresAgree();
+        assertThat(rig.old.texts("SELECT label FROM boxes WHERE id = 1")).containsExactly(label);
+    }
+
+    @Test
+    void anAddedColumnIsNeverDropped() throws SQLException {
+        adopt("").start().fill().cutOver();
+        rig.old.alter("ALTER TABLE boxes ADD colour text DEFAULT 'red'");
+        rig.awaitFault("schema_changed");
+
+        // As if the column had come just after the gate.
+        rig.commitContract().awaitWaiting("a column that the move does not know");
+
+        assertThat(rig.old.texts("SELECT DISTINCT colour FROM boxes")).containsExactly("red");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"REPEATABLE READ", "SERIALIZABLE"})
+    void anOldSnapshotIsToldToRetryAndNeverWritesPastTheFence(String isolation) throws SQLException {
+        adopt("");
+        String begin = "ROLLBACK; BEGIN ISOLATION LEVEL " + isolation + "; SELECT 1";
+        String write = "UPDATE boxes SET note = concat(note, 'x') WHERE id = 1; COMMIT";
+        rig.old.write(begin);
+        rig.start().fill();
+        assertThatThrownBy(() -> rig.old.write(write)).hasFieldOrPropertyWithValue("SQLState", "40001");
+        rig.old.write(begin + ";" + write);
+        rig.old.write(begin);
+        rig.cutOver();
+
+        assertThatThrownBy(() -> rig.old.write(write)).hasFieldOrPropertyWithValue("SQLState", "40001");
+        assertStoresAgree();
+        assertThat(rig.old.texts("SELECT note FROM boxes WHERE id = 1")).containsExactly("x");
+    }
+
+    @Test
+    void aDeferredKeyToATableThatStaysIsEnforcedAfterCutover() throws SQLException {
+        adopt(STAYING_KEY).start().fill().cutOver();
+
+        Rig.served(rig.send(Kind.PATCH, "1", "{\"note\": \"known\"}"));
+        assertThat(rig.send(Kind.PATCH, "1", "{\"note\": \"unknown\"}").toString())
+                .contains("422", "misfit");
+
+        assertThat(Rig.served(rig.send(Kind.GET, "1", null)).getFirst().record())
+                .contains("\"known\"");
+        assertStoresAgree();
+    }
+
+    @Test
+    void aRejectedWriteInFlightIsUndoneByTheReadmitOfAnOldStoreThatLostNothing() throws SQLException {
+        rejectedWriteInFlight();
+
+        rig.readmit().awaitRoutes();
+
+        assertStoresAgree();
+        assertThat(rig.old.texts("SELECT note FROM boxes WHERE id = 1")).containsExactly("known");
+    }
+
+    @Test
+    void butNotIfThatWouldUndoAnAcknowledgedWriteToo() throws SQLException {
+        rejectedWriteInFlight();
+        rig.old.alter(Names.of(Fixtures.DATASET).scope().fill("""
+                BEGIN; SET LOCAL switchback.storing = 0; UPDATE boxes SET note = NULL; DELETE FROM ${state}.versions; COMMIT"""));
+
+        rig.readmit().awaitWaiting("cannot take back record 1");
+        rig.old.alter("INSERT INTO notes VALUES ('unknown')");
+
+        rig.awaitRoutes();
+        assertStoresAgree();
+    }
+
+    private void rejectedWriteInFlight() throws SQLException {
+        adopt(STAYING_KEY).start().fill().cutOver();
+        Rig.served(rig.send(Kind.PATCH, "1", "{\"note\": \"known\"}"));
+        rig.forgetTheOldRun();
+        Operation write = rig.operation(Kind.PATCH, List.of("1"), "{\"note\": \"unknown\"}");
+        Rig.served(rig.side(false)
+                .shard()
+                .authority()
+                .write(List.of(write), Duration.ofSeconds(20))
+                .replies()
+                .getFirst());
+    }
+
+    @Test
+    void aWiderKeyAndANormalizedArrayMove() throws SQLException {
+        rig = new MoveRig(
+                "CREATE TABLE posts (id integer PRIMARY KEY, tags text[] NOT NULL); INSERT INTO posts VALUES (1, '{b,a}'), (2, '{}')",
+                Json.MAPPER.readTree("{\"posts\": [\"id\"]}"));
+        rig.start(Json.MAPPER.readTree("""
+                {"create": "CREATE TABLE articles (id bigint PRIMARY KEY); CREATE TABLE tags (id bigint REFERENCES articles, tag text, PRIMARY KEY (id, tag))",
+                 "tables": {"articles": {"record_key": ["id"]}, "tags": {"record_key": ["id"], "rows": "SELECT id, unnest(tags) AS tag FROM record"}},
+                 "record": "SELECT id, ARRAY(SELECT tag FROM tags WHERE id = a.id ORDER BY 1) AS tags FROM articles a",
+                 "normalize": "SELECT id, ARRAY(SELECT unnest(tags) ORDER BY 1) AS tags FROM record"}"""), 1, null);
+        rig.fill().cutOver();
+        String wide = "2147483648";
+
+        Rig.served(rig.send(Kind.PUT, "3", "{\"tags\": [\"z\", \"y\"]}"));
+        assertThat(rig.send(Kind.PUT, wide, "{\"tags\": []}").toString()).contains("422");
+        assertThat(rig.verify().faults()).isEmpty();
+        Rig.served(rig.contract().send(Kind.PUT, wide, "{\"tags\": []}"));
+    }
+
+    private void assertStoresAgree() throws SQLException {
+        assertThat(rig.newRows(TABLES)).containsExactlyInAnyOrderElementsOf(rig.old.rowsOf(TABLES));
+    }
+}
