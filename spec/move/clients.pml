@@ -78,6 +78,7 @@ inline answer(requests, epochSeen) {
 
 inline write(on) {
   newest++;
+  if :: REJECTS && on == NEW && !st[on].outbox && !st[on].alone -> st[on].settled = st[on].version :: else fi;
   st[on].version = NEXT_VERSION(on, EPOCH(on));
   written[newest] = st[on].version;
   history[newest] = history[st[on].rec] | BIT(newest);

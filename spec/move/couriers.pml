@@ -2,7 +2,7 @@
 
 inline drop(p) {
   p.job = 0; p.leg = 0; p.from = 0; p.rec = 0; p.version = 0; p.stamp = 0; p.kept = 0; p.answers = 0;
-  p.taken = 0; p.awaited = 0
+  p.taken = 0; p.awaited = 0; p.intact = 0
 }
 
 #define AWAITS_DRAIN(s, e) \
@@ -17,6 +17,11 @@ inline take(p, what, sender) {
   :: what == SHIP -> p.awaited = intent[st[sender].readmit].step == SHIPPED(sender) - 1
   :: what == DRAIN ->
      findDue(sender); p.answers = due; p.awaited = AWAITS_DRAIN(sender, EPOCH(sender));
+     if
+     :: REJECTS && sender == NEW && st[NEW].reconciling && !st[NEW].doubt ->
+        p.intact = st[NEW].settled + 1
+     :: else
+     fi;
      if :: p.awaited || (slow.sql && (due & SLOW_READ)) -> p.taken = EPOCH(sender) :: else fi
   :: else
   fi
@@ -40,8 +45,9 @@ inline take(p, what, sender) {
   ((BROKEN(NO_REFUSED_LOWER) -> p.version == TO(p).refused : p.version <= TO(p).refused) && \
    (NEWER(p) || !BROKEN(HIGHER_BEATS_REFUSED)))
 
-/* A store in doubt may have lost an acknowledged write, so its record is nothing to go back to. */
-#define MAY_REJECT(p) (p.job == DRAIN && p.from == NEW && (!st[OLD].doubt || BROKEN(REJECTS_IN_DOUBT)))
+/* A store in doubt may have lost an acknowledged write, so its record is nothing to go back to unless the parcel shows it. */
+#define INTACT(p) (p.intact && (st[OLD].version + 1 >= p.intact || BROKEN(INTACT_AT_ANY_VERSION)))
+#define MAY_REJECT(p) (p.job == DRAIN && p.from == NEW && (!st[OLD].doubt || INTACT(p) || BROKEN(REJECTS_IN_DOUBT)))
 
 inline reject(p) {
   if
@@ -60,10 +66,10 @@ inline land(p) {
         TO(p).rec = p.rec; TO(p).version = p.version
      :: else
      fi;
-     due = p.answers; p.answers = 0; p.rec = 0; p.leg = LANDED;
-     answer(due, p.taken);
+     p.rec = 0; p.intact = 0; p.leg = LANDED;
+     if :: p.from == OLD || BROKEN(ACK_BEFORE_CLEAR) -> due = p.answers; p.answers = 0; answer(due, p.taken) :: else fi;
      if
-     :: p.job == DRAIN -> p.stamp = 0
+     :: p.job == DRAIN -> if :: p.from == OLD -> p.stamp = 0 :: else fi
      :: p.job == COPY -> st[NEW].copied = 1; drop(p)
      :: p.job == SHIP -> if :: p.awaited -> advance(p.stamp, SHIPPED(p.from)) :: else fi; drop(p)
      fi
@@ -74,12 +80,21 @@ inline land(p) {
   fi
 }
 
-/* Removing the outbox entry checks no fence. */
+/* The old store's entries are removed unchecked. The new store's rounds answer only here, and only at the same stamp. */
 inline clear(p) {
-  if :: st[p.from].outbox <= p.version -> st[p.from].outbox = 0 :: else fi;
   if
-  :: p.awaited && AWAITS_DRAIN(p.from, p.taken) ->
-     intent[p.taken].step = (intent[p.taken].kind == HANDOFF -> READY : DRAINED(p.from))
+  :: p.from == OLD || st[NEW].stamp == p.stamp || BROKEN(NO_CLEAR_STAMP) ->
+     if
+     :: st[p.from].outbox <= p.version -> st[p.from].outbox = 0; st[p.from].settled = 0
+     :: REJECTS && p.from == NEW && st[NEW].outbox > p.version && st[NEW].settled < p.version -> st[NEW].settled = p.version
+     :: else
+     fi;
+     due = p.answers; answer(due, p.taken);
+     if
+     :: p.awaited && AWAITS_DRAIN(p.from, p.taken) ->
+        intent[p.taken].step = (intent[p.taken].kind == HANDOFF -> READY : DRAINED(p.from))
+     :: else
+     fi
   :: else
   fi;
   drop(p)
@@ -102,7 +117,7 @@ inline undo(p) {
        :: else
        fi
      }
-     st[NEW].rec = p.rec;
+     st[NEW].rec = p.rec; st[NEW].settled = st[NEW].version;
      st[NEW].version = (BROKEN(UNDO_IN_OLD_EPOCH) -> st[NEW].version + 1 : NEXT_VERSION(NEW, EPOCH(NEW)));
      st[NEW].outbox = st[NEW].version;
      if :: slow.fetched && slow.store == NEW && p.version > p.kept -> slow.spoiled = !BROKEN(NO_READ_RETRY) :: else fi

@@ -37,6 +37,7 @@ typedef Store {
   byte rec;
   byte version;
   byte outbox;    /* the highest version not yet settled, or 0 */
+  byte settled;   /* new store: the version before its first outbox entry */
   byte refused    /* old store: the highest version that it rejected for good */
 }
 Store st[2];
@@ -50,7 +51,7 @@ inline assign(a, b) {
 }
 
 inline assignData(c, d) {
-  c.copied = d.copied; c.rec = d.rec; c.version = d.version; c.outbox = d.outbox; c.refused = d.refused
+  c.copied = d.copied; c.rec = d.rec; c.version = d.version; c.outbox = d.outbox; c.refused = d.refused; c.settled = d.settled
 }
 SCRATCH Store blank;
 
@@ -103,6 +104,7 @@ typedef Parcel {
   byte stamp;
   byte taken;     /* the epoch of the fence that its take saw, where someone waits for that */
   bit  awaited;   /* an executor waits for it */
+  byte intact;    /* one more than a version past which none has been acknowledged, or 0 if none is known */
   byte kept;      /* rejected: the version that the old store holds */
   byte answers    /* the requests that its landing answers: writes by name, and SLOW_READ */
 }

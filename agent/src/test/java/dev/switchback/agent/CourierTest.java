@@ -40,7 +40,7 @@ class CourierTest {
         land.complete(Optional.empty());
         expect("clear").complete(true);
 
-        expect("take []");
+        var _ = expect("take []");
         assertThat(early).isCompleted();
         assertThat(late).isNotDone();
     }
@@ -79,7 +79,7 @@ class CourierTest {
         var waiter = courier.settle(KEY, PATIENCE);
         carry(expect("take []"), taken(true));
 
-        expect("take [[7]]");
+        var _ = expect("take [[7]]");
         assertThat(waiter).isNotDone();
     }
 

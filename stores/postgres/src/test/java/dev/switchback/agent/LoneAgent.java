@@ -12,7 +12,7 @@ import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.time.Duration;
 import java.util.List;
 
-/** An agent with no server and no controllers. Its caller gives it orders, and reads its reports. */
+/** An agent with no server, controllers or search store. Its caller gives it orders, and reads its reports. */
 public final class LoneAgent implements AutoCloseable {
     public static final String NAME = "agent";
 
@@ -22,7 +22,7 @@ public final class LoneAgent implements AutoCloseable {
     private long seen;
 
     public LoneAgent(StoreDriver driver) {
-        shards = new Shards(NAME, driver, new SimpleMeterRegistry(), news);
+        shards = new Shards(NAME, driver, null, new SimpleMeterRegistry(), news);
     }
 
     public void obey(DatasetOrders orders) {

@@ -319,7 +319,8 @@ BEGIN
     RETURN;
   END IF;
   -- After a restore these may be acknowledged writes, which nothing may undo.
-  SELECT format('the old store has restarted, and cannot take back record %s: %s', ${code}.label_of(key), reason) INTO _doubt
+  SELECT format('the old store has restarted, and cannot take back record %s: %s (if its disk is not old, rollback --detach --old-store-lost-nothing goes on)',
+                ${code}.label_of(key), reason) INTO _doubt
   FROM unnest(_items) i JOIN unnest(_rejections) r USING (unit)
   WHERE (SELECT doubt FROM ${move}.links WHERE link = _link) AND key NOT IN (SELECT unnest(_intact)) LIMIT 1;
   IF FOUND THEN
