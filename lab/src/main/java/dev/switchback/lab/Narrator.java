@@ -81,8 +81,8 @@ final class Narrator {
                                 ? ""
                                 : ", besides %,d while the store was dead"
                                         .formatted(all.failed() - undisturbed.failed())));
-        say("Write p99 was %.1f ms, warm-up included. The longest wait across a cutover or rollback was %.0f ms"
-                .formatted(undisturbed.writeP99(), handovers.longestWait()));
+        say("Write p99 was %s, warm-up included. The longest wait across a cutover or rollback was %s"
+                .formatted(latency(undisturbed.writeP99()), latency(handovers.longestWait())));
         job.load().failures().forEach((reason, count) -> say("    %,d requests failed in %s".formatted(count, reason)));
         violations.stream().limit(SHOWN_VIOLATIONS).forEach(violation -> say("    " + violation));
         return violations;
@@ -100,6 +100,10 @@ final class Narrator {
 
     void say(String line) {
         System.out.printf("%5.1f s  %s%n", (System.nanoTime() - startedAt) / 1e9, line);
+    }
+
+    private static String latency(double millis) {
+        return Double.isFinite(millis) ? "%.1f ms".formatted(millis) : "that of a failed request";
     }
 
     private void watch(Steps job, MigrationStatus status) {

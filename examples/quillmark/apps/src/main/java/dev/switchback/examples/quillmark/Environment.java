@@ -13,6 +13,8 @@ import javax.sql.DataSource;
 
 /** The settings of both programs, from environment variables. */
 final class Environment {
+    private static final int MOST_CONNECTIONS = 40;
+    private static final int IDLE_CONNECTIONS = 5;
     private static final int CONNECTION_TIMEOUT_MILLIS = 1000;
 
     private Environment() {}
@@ -39,6 +41,9 @@ final class Environment {
         pool.setJdbcUrl("jdbc:postgresql://" + url.getRawAuthority().replaceFirst(".*@", "") + url.getRawPath());
         pool.setUsername(login[0]);
         pool.setPassword(login[1]);
+        // During a move a commit keeps its connection until both stores have it, so the default of 10 is too few.
+        pool.setMaximumPoolSize(MOST_CONNECTIONS);
+        pool.setMinimumIdle(IDLE_CONNECTIONS);
         // While a store is down, a request should fail soon instead of queueing for the default 30 s.
         pool.setConnectionTimeout(CONNECTION_TIMEOUT_MILLIS);
         return pool;
