@@ -51,7 +51,7 @@ abstract class Verb implements Callable<Integer> {
     final @Nullable SearchStoreSpec toSend(@Nullable SearchStoreDefinition store) {
         if (store != null && store.hadPasswords()) {
             output().note("note: the password of store " + store.spec().name()
-                    + " is not sent; each agent needs it in its own configuration");
+                    + " is not sent; agents read theirs from the file that SWITCHBACK_SEARCH_PASSFILE names");
         }
         return store == null ? null : store.spec();
     }
