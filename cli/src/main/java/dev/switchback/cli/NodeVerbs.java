@@ -139,7 +139,10 @@ final class NodeVerbs {
         }
     }
 
-    @CommandLine.Command(name = "agent", description = "Run one agent. It reads passwords from its pgpass file.")
+    @CommandLine.Command(
+            name = "agent",
+            description =
+                    "Run one agent. It reads passwords from its pgpass file, and from $SWITCHBACK_SEARCH_PASSFILE.")
     static final class Agent extends NodeVerb {
         @Option(names = "--near", split = ",", paramLabel = "SHARD", description = "Shards that it should serve first.")
         private @Nullable List<String> near;

@@ -75,10 +75,12 @@ final class OpenSearchServer implements Launcher {
         return command;
     }
 
-    /** Its indexes may still be recovering, or be lost for good; neither keeps the fleet from starting. */
+    /** It has read its list of indexes, and recovered those that it can. A lost one does not keep the fleet down. */
     @Override
     public boolean isReady(Member server) {
-        return Launcher.answers(server.httpUrl() + "/_cat/indices?h=index");
+        return Launcher.answers(server.httpUrl() + "/_cat/indices?h=index")
+                && Launcher.answers(
+                        server.httpUrl() + "/_cluster/health?wait_for_no_initializing_shards=true&timeout=1s");
     }
 
     private static List<String> tuning() {

@@ -5,11 +5,15 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.switchback.protocol.Json;
 import dev.switchback.protocol.operator.Command;
+import dev.switchback.protocol.search.SearchStoreSpec;
 import dev.switchback.protocol.spec.StoreSpec;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -140,6 +144,31 @@ class FleetTest {
     }
 
     @Test
+    void theSearchServerKeepsItsDataInTheFolderUnlessThatIsDestroyed() throws Exception {
+        FleetInfo fleet = Fleet.up(dir, SMALL.withSearch());
+        String index = fleet.search() + "/kept";
+        assertThat(status("PUT", index)).isEqualTo(200);
+        assertThat(events())
+                .contains(Json.text(
+                        new Command.DefineSearchStore(new SearchStoreSpec("search", List.of(fleet.search())))));
+        assertThat(Files.getAttribute(Path.of("/proc/" + pids(fleet).get("search")), "unix:uid"))
+                .isNotEqualTo(0);
+
+        Fleet.down(dir);
+        dir = Files.move(dir, parent.resolve("moved"));
+
+        fleet = Fleet.up(dir);
+        assertThat(status("GET", index + "/_count")).isEqualTo(200);
+
+        Programs.signal("KILL", List.of(pids(fleet).get("search")));
+        Programs.run("rm", "-rf", dir.resolve("data/search").toString());
+
+        Fleet.up(dir);
+        assertThat(status("GET", index)).isEqualTo(404);
+        assertThat(mode(parent)).isEqualTo("rwx------");
+    }
+
+    @Test
     void upRestartsAControllerThatDiesWhileItWaitsForAnotherNode() throws Exception {
         Map<String, Long> before = pids(Fleet.up(dir, SMALL));
         Path unready = Files.createFile(dir.resolve("agent-0.unready"));
@@ -247,6 +276,15 @@ class FleetTest {
 
     private static Map<String, Long> pids(FleetInfo fleet) {
         return fleet.processes().stream().collect(Collectors.toMap(FleetProcess::name, FleetProcess::pid));
+    }
+
+    private static int status(String method, String url) throws IOException, InterruptedException {
+        try (HttpClient http = HttpClient.newHttpClient()) {
+            HttpRequest request = HttpRequest.newBuilder(URI.create(url))
+                    .method(method, HttpRequest.BodyPublishers.noBody())
+                    .build();
+            return http.send(request, HttpResponse.BodyHandlers.discarding()).statusCode();
+        }
     }
 
     private static String mode(Path file) throws IOException {

@@ -44,7 +44,7 @@ final class Cluster {
         return url.endsWith("/") ? url.substring(0, url.length() - 1) : url;
     }
 
-    /** The reply may have any status. A cluster that is too busy has been given a moment first. */
+    /** The reply may be an error. A cluster that is too busy has been given a moment first. */
     Reply send(Call call) {
         for (int tried = 0; ; tried++) {
             Reply reply = sendToAny(call);
@@ -69,24 +69,25 @@ final class Cluster {
 
     private Reply sendToAny(Call call) {
         int first = preferred.get();
-        StoreException lost = null;
-        for (int tried = 0; ; tried++) {
-            int node = (first + tried) % nodes.size();
-            boolean last = tried == nodes.size() - 1;
+        StoreException failure = null;
+        for (int tried = 1; ; tried++) {
+            int node = (first + tried - 1) % nodes.size();
             try {
                 Reply reply = sendTo(nodes.get(node), call);
                 // 502 and 504 are a proxy's, and a node that is cut off from its cluster answers 503.
-                if (reply.status() < 502 || last || !call.repeatable()) {
+                if (reply.status() < 502) {
                     return reply;
                 }
-                lost = reply.fault().exception();
+                failure = reply.fault().exception();
             } catch (StoreException failed) {
-                lost = failed.kind() == Kind.LOST ? failed : lost;
-                if (last || Thread.currentThread().isInterrupted() || (lost != null && !call.repeatable())) {
-                    throw lost != null ? lost : failed;
-                }
+                // Once it may have taken effect, no later failure can say otherwise.
+                failure = failure != null && failure.kind() == Kind.LOST ? failure : failed;
             }
             preferred.compareAndSet(node, (node + 1) % nodes.size());
+            boolean mayRepeat = call.repeatable() || failure.kind() != Kind.LOST;
+            if (tried == nodes.size() || !mayRepeat || Thread.currentThread().isInterrupted()) {
+                throw failure;
+            }
         }
     }
 

@@ -34,7 +34,7 @@ final class Indexes {
     }
 
     static boolean isOwnAlias(String alias) {
-        return alias.startsWith(OWN_PREFIX);
+        return alias.matches(OWN_PREFIX + ".+-\\d+");
     }
 
     /** The aliases, mappings and flat settings of each index that a name or pattern stands for, by concrete name. */
