@@ -44,6 +44,15 @@ public record Employees(int count, long seed, Shape shape) {
                 : Content.of(id, record(id, FIRST_STAMP).getBytes(StandardCharsets.UTF_8));
     }
 
+    String firstRecord(int id) {
+        return record(id, FIRST_STAMP);
+    }
+
+    /** The history, of one period or more, that was written with this pay in its last period. */
+    String historyEndingIn(int id, long cents) {
+        return history(id, cents < STAMPED_CENTS ? FIRST_STAMP : cents - STAMPED_CENTS, 1);
+    }
+
     /** The row as a line of {@code COPY}'s text format; no field has anything to escape. */
     String copyLine(int id) {
         String rest = shape == Shape.FLAT ? flat(id, FIRST_STAMP).copyFields() : history(id, FIRST_STAMP, 0);

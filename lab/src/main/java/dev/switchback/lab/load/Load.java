@@ -55,6 +55,7 @@ public final class Load extends Traffic {
     private final SplittableRandom random;
     private final Queue<Exchange> exchanges = new ConcurrentLinkedQueue<>();
     private final List<Snapshot> snapshots = new CopyOnWriteArrayList<>();
+    private volatile int lastWrittenKey = 1;
 
     private Load(FleetInfo fleet, Employees employees, Stores stores, String token) {
         this.employees = employees;
@@ -129,6 +130,15 @@ public final class Load extends Traffic {
         lanes.get(random.nextInt(lanes.size())).send(workload.next(), router, due);
     }
 
+    Employees employees() {
+        return employees;
+    }
+
+    /** That of the write which was acknowledged last. */
+    int lastWrittenKey() {
+        return lastWrittenKey;
+    }
+
     private Checker checker() {
         return new Checker(employees::firstContent, employees.count(), stores.oldShards(), stores.newShards());
     }
@@ -136,6 +146,9 @@ public final class Load extends Traffic {
     private void record(Exchange exchange) {
         workload.saw(exchange);
         exchanges.add(exchange);
+        if (exchange.acknowledgedWrite()) {
+            lastWrittenKey = exchange.key();
+        }
         ended(exchange.acknowledgedWrite());
     }
 }

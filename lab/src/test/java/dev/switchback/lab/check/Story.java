@@ -4,6 +4,7 @@ import dev.switchback.lab.check.Violation.Promise;
 import dev.switchback.lab.history.Content;
 import dev.switchback.lab.history.Content.Part;
 import dev.switchback.lab.history.Exchange;
+import dev.switchback.lab.history.Search;
 import dev.switchback.lab.history.Snapshot;
 import dev.switchback.lab.history.Versions;
 import dev.switchback.protocol.data.Operation.Kind;
@@ -16,6 +17,7 @@ final class Story {
 
     private final List<Step> steps = new ArrayList<>();
     private final List<Snapshot> snapshots = new ArrayList<>();
+    private final List<Step> searches = new ArrayList<>();
     private int newShards;
 
     /** One request, served at epoch 1 by the original layout unless told otherwise. */
@@ -112,6 +114,27 @@ final class Story {
 
     Step read(int value, long counter, long sent, long done) {
         return get(sent, done).answered(200, counter).showing(content(value));
+    }
+
+    /** A search that shows the content. */
+    Step search(long content, long sent, long done) {
+        Step step = new Step(Kind.GET, Content.ABSENT, sent, done).answered(200).showing(content);
+        searches.add(step);
+        return step;
+    }
+
+    /** Takes what was {@link #stored} for an index. */
+    List<Promise> brokenBySearches() {
+        return new SearchChecker(key -> key == KEY ? content(1) : Content.ABSENT, 1)
+                        .check(
+                                steps.stream().map(Step::exchange).toList(),
+                                searches.stream()
+                                        .map(step -> new Search(List.of(step.exchange())))
+                                        .toList(),
+                                snapshots)
+                        .stream()
+                        .map(Violation::promise)
+                        .toList();
     }
 
     /** From here on it is the story of a move to another store. */

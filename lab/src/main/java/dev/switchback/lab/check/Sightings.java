@@ -1,0 +1,141 @@
+package dev.switchback.lab.check;
+
+import dev.switchback.lab.check.Violation.Promise;
+import dev.switchback.lab.history.Content;
+import dev.switchback.lab.history.Content.Part;
+import dev.switchback.lab.history.Exchange;
+import dev.switchback.lab.history.Snapshot;
+import dev.switchback.lab.history.Versions;
+import dev.switchback.protocol.data.Operation;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds each search of one key a version that it can have shown.
+ *
+ * <p>It works forward from the search that began first, and gives each the oldest version that fits, which binds later
+ * searches least. Reads by key bind no search: they may show a write that has yet to reach the index.
+ */
+final class Sightings {
+    /** From that moment on, no search may show less than this version. */
+    private record Floor(long from, long version, Exchange cause) {}
+
+    private final int key;
+    private final NavigableMap<Long, State> states = new TreeMap<>();
+    private final List<Exchange> acknowledged;
+    private final List<Exchange> inDoubt;
+
+    Sightings(int key, long firstContent, List<Exchange> exchanges) {
+        this.key = key;
+        acknowledged = exchanges.stream().filter(Exchange::acknowledgedWrite).toList();
+        inDoubt = exchanges.stream().filter(Exchange::inDoubt).toList();
+        states.put(Versions.FIRST, new State(Versions.FIRST, firstContent));
+        exchanges.stream().filter(Exchange::succeeded).forEach(exchange -> {
+            State state = states.computeIfAbsent(exchange.version(), version -> new State(version, exchange.seen()));
+            if (exchange.isWrite()) {
+                state.cameAfterStartOf(exchange);
+            }
+        });
+    }
+
+    List<Violation> check(List<Exchange> looks, List<Snapshot> indexes) {
+        List<Violation> violations = new ArrayList<>();
+        Queue<Floor> coming = new PriorityQueue<>(Comparator.comparingLong(Floor::from));
+        acknowledged.forEach(write -> coming.add(new Floor(write.done(), write.version(), write)));
+        Floor floor = null;
+        for (Exchange look :
+                looks.stream().sorted(Comparator.comparingLong(Exchange::sent)).toList()) {
+            while (!coming.isEmpty() && coming.element().from() < look.sent()) {
+                Floor next = coming.remove();
+                floor = floor == null || next.version() > floor.version() ? next : floor;
+            }
+            Optional<Long> shown =
+                    oldestFit(floor == null ? Versions.FIRST : floor.version(), look.seen(), look.done());
+            if (shown.isPresent()) {
+                coming.add(new Floor(look.done(), shown.get(), look));
+            } else {
+                violations.add(violation(look, floor));
+            }
+        }
+        for (Snapshot index : indexes) {
+            long content = index.content(key);
+            if (oldestFit(acknowledgedBy(index.from()), content, index.to()).isEmpty()) {
+                violations.add(Violation.ofKey(
+                        Promise.P1,
+                        key,
+                        "%s holds %s, and not version %s"
+                                .formatted(index.step(), text(content), Versions.text(acknowledgedBy(index.from())))));
+            }
+        }
+        return violations;
+    }
+
+    private long acknowledgedBy(long time) {
+        return acknowledged.stream()
+                .filter(write -> write.done() < time)
+                .mapToLong(Exchange::version)
+                .max()
+                .orElse(Versions.FIRST);
+    }
+
+    /** The oldest version from {@code least} up that has the content, or that writes in doubt can turn into it. */
+    private Optional<Long> oldestFit(long least, long content, long by) {
+        for (State state : states.tailMap(least, true).values()) {
+            if (state.earliest() > by) {
+                break;
+            }
+            if (state.content == content || unseenWritesExplain(state, content, by)) {
+                return Optional.of(state.version);
+            }
+        }
+        return Optional.empty();
+    }
+
+    private boolean unseenWritesExplain(State before, long content, long by) {
+        List<Exchange> pending = inDoubt.stream()
+                .filter(write -> write.sent() <= by && !hasShownBy(write, before.version))
+                .toList();
+        return content == Content.ABSENT
+                ? pending.stream().anyMatch(write -> write.kind() == Operation.Kind.DELETE)
+                : new Glimpse.Stored("", by, by, content).follows(before, pending);
+    }
+
+    /** A write takes effect once. Its name tells it from all others; a patch without one has its last pay. */
+    private boolean hasShownBy(Exchange write, long version) {
+        Part mark = Part.NAME.of(write.written()) != 0 ? Part.NAME : Part.REST;
+        return write.written() != Content.ABSENT
+                && states.headMap(version, true).values().stream()
+                        .anyMatch(state -> mark.of(state.content) == mark.of(write.written()));
+    }
+
+    private Violation violation(Exchange look, @Nullable Floor floor) {
+        String found = "the search " + look + " showed " + text(look.seen());
+        if (floor == null || oldestFit(Versions.FIRST, look.seen(), look.done()).isEmpty()) {
+            return Violation.ofKey(Promise.P1, key, found + ", which no write had made by then");
+        }
+        boolean missesWrite =
+                oldestFit(acknowledgedBy(look.sent()), look.seen(), look.done()).isEmpty();
+        return Violation.ofKey(
+                missesWrite ? Promise.P2 : Promise.P3,
+                key,
+                "%s, yet began after %s had version %s"
+                        .formatted(found, floor.cause(), Versions.text(floor.version())));
+    }
+
+    private String text(long content) {
+        return content == Content.ABSENT
+                ? "nothing"
+                : states.values().stream()
+                        .filter(state -> state.content == content)
+                        .findFirst()
+                        .map(state -> "version " + Versions.text(state.version))
+                        .orElse("unknown content");
+    }
+}
