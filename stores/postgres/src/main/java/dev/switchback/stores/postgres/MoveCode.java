@@ -86,6 +86,10 @@ record MoveCode(Blueprint blueprint, Move move, LayoutCode layouts) {
                 .with(
                         "recordsBetween",
                         keys.between(record, "(\n" + blueprint.old().query() + "\n)", keyFields, inLink(keyFields)))
+                .with("hashOfT", hash())
+                .with(
+                        "hashesBetween",
+                        keys.between(hash(), "(\n" + blueprint.old().query() + "\n)", keyFields, inLink(keyFields)))
                 .with("versionsBetween", keys.between("t.*", names.state() + ".versions", keys.parts(), ""))
                 .with("keyOfR", Sql.columns("r.", keyFields))
                 .with("keyOfV", Sql.columns("v.", keys.parts()))
@@ -121,6 +125,18 @@ record MoveCode(Blueprint blueprint, Move move, LayoutCode layouts) {
                 .with(
                         "rowsAreRecords",
                         blueprint.old().adopted() && blueprint.tables().size() == 1);
+    }
+
+    /** Of the record {@code t}. Each field's text is hashed with the hash so far as its seed, which spares quoting them into one. */
+    private String hash() {
+        String hash = "0";
+        for (Table.Column field : blueprint.old().fields()) {
+            String value = "t." + field.quoted();
+            // A cast may drop what the type's own output keeps, such as trailing blanks.
+            String text = field.equalsExactly() ? "coalesce(" + value + "::text, '')" : "concat(" + value + ")";
+            hash = "hashtextextended(%s COLLATE \"C\", %s # (%s IS NULL)::integer)".formatted(text, hash, value);
+        }
+        return hash;
     }
 
     private String keyAfterSkip(String table, List<String> key) {

@@ -56,7 +56,6 @@ DECLARE
   _ignored text := pg_advisory_xact_lock_shared(${structureLock});
   _after ${code}.key := ${code}.key_of(_from);
   _upto ${code}.key;
-  _records ${code}.record[];
   _stamps bigint[] := ARRAY(SELECT stamp FROM ${code}.valid_fences WHERE link = _link AND authority AND NOT alone ORDER BY bucket);
 BEGIN
   IF cardinality(_stamps) < ${buckets} THEN
@@ -64,9 +63,10 @@ BEGIN
   END IF;
   ends := coalesce(${code}.parts_of(${code}.chunk_end(_after, ${code}.key_of(_range_end), _size)), _range_end);
   _upto := ${code}.key_of(ends);
-  _records := ${code}.records_between(_link, _after, _upto);
-  SELECT cardinality(_records), _stamps, coalesce(array_agg(key), '{}'), array_agg(epoch), array_agg(counter), _records INTO parcel
+  SELECT 0, _stamps, coalesce(array_agg(key), '{}'), array_agg(epoch), array_agg(counter) INTO parcel
   FROM unnest(${code}.versions_between(_link, _after, _upto)) WHERE epoch > 0;
+  -- An array would escape each record again. A record's text doubles its inner quotes, so it never holds this separator.
+  SELECT count(*), string_agg(r::text, ')"(') INTO parcel.size, parcel.records FROM (${recordsBetween}) t(r);
 END $switchback$;
 
 -- The guard: a record lands only if it has no version row here, and still has none once the couriers are locked out. A
@@ -77,7 +77,7 @@ RETURNS boolean LANGUAGE plpgsql ${pinned} SET lock_timeout = '200ms' AS $switch
 DECLARE
   _after ${code}.key := ${code}.key_of(_from);
   _upto ${code}.key := ${code}.key_of(_ends);
-  _records ${code}.record[] := _parcel.records;
+  _records ${code}.record[] := ARRAY(SELECT unnest(string_to_array(_parcel.records COLLATE "C", ')"('))::${code}.record);
   _held ${code}.item[];
   _versions ${code}.item[];
   _expected integer;
@@ -147,12 +147,12 @@ BEGIN
   _upto := ${code}.key_of(ends);
   size := 0;
   IF ${rowsAreRecords} THEN
-    SELECT count(*), coalesce(bit_xor(hashtextextended(r::text, 0)), 0) INTO size, digest FROM (${recordsBetween}) t(r);
+    SELECT count(*), coalesce(bit_xor(hash), 0) INTO size, digest FROM (${hashesBetween}) t(hash);
   ELSE
     _records := ${code}.records_between(_link, _after, _upto);
     size := cardinality(_records);
     IF NOT EXISTS (SELECT FROM ${code}.drift_between(_link, _after, _upto, _records)) THEN
-      digest := (SELECT coalesce(bit_xor(hashtextextended(r::text, 0)), 0) FROM (SELECT unnest(_records) AS r) t);
+      digest := (SELECT coalesce(bit_xor(${hashOfT}), 0) FROM unnest(_records) t);
     END IF;
   END IF;
 EXCEPTION WHEN ${dataErrors} THEN

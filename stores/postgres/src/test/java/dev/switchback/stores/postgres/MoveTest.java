@@ -234,6 +234,22 @@ class MoveTest {
     }
 
     @Test
+    void awkwardTextsAreCopiedExactlyAndAnyChangeToThemIsFound() throws SQLException {
+        adopt("""
+                UPDATE boxes SET label = NULL, note = '' WHERE id = 1;
+                UPDATE boxes SET label = ')"(', note = ')' WHERE id = 2;
+                UPDATE boxes SET label = '(', note = ')""(\\' WHERE id = 3""");
+        rig.start().fill();
+        assertStoresAgree();
+        String tamper = "BEGIN; SET LOCAL switchback.storing = 0; UPDATE boxes SET %s WHERE id = 1; COMMIT";
+
+        for (String change : List.of("label = '', note = NULL", "label = NULL, note = NULL", "note = ' '")) {
+            rig.next.getFirst().alter(tamper.formatted(change));
+            assertThat(rig.verify().faultyKeys("differences")).containsExactly("1");
+        }
+    }
+
+    @Test
     void anAddedColumnIsNeverDropped() throws SQLException {
         adopt("").start().fill().cutOver();
         rig.old.alter("ALTER TABLE boxes ADD colour text DEFAULT 'red'");
