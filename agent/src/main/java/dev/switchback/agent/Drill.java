@@ -25,11 +25,15 @@ import org.jspecify.annotations.Nullable;
 record Drill(Ends ends, MigrationOrders.@Nullable RepairSource repair) {
 
     private static final int RECORDS_AT_ONCE = 500;
+
+    /** Each one that fails again costs the link's writers about a millisecond. */
+    private static final int MISFITS_AT_ONCE = 10;
+
     private static final String BEHIND = "one store lacks a write";
 
     Map<List<String>, String> differences(@Nullable List<String> from, @Nullable List<String> upto) {
         ends.next().ranges().misfits(from, upto).stream()
-                .gather(Gatherers.windowFixed(RECORDS_AT_ONCE))
+                .gather(Gatherers.windowFixed(MISFITS_AT_ONCE))
                 .forEach(keys ->
                         ends.next().side().outbox().land(ends.old().ranges().pack(keys)));
         Map<List<String>, Optional<Long>> inOld = ends.old().ranges().hashes(from, upto);

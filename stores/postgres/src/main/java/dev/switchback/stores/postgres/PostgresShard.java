@@ -34,7 +34,7 @@ record PostgresShard(Site site) implements Shard {
 
     @Override
     public List<Holder> stillRunning(List<Holder> holders) {
-        try (Session session = site.server().background()) {
+        try (Session session = site.server().brief()) {
             List<String> running = session.texts("SELECT DISTINCT virtualtransaction FROM pg_locks");
             return holders.stream()
                     .filter(holder -> running.contains(holder.transaction()))
@@ -44,7 +44,7 @@ record PostgresShard(Site site) implements Shard {
 
     @Override
     public void cancel(Holder holder) {
-        try (Session session = site.server().background()) {
+        try (Session session = site.server().brief()) {
             session.texts(
                     "SELECT pg_terminate_backend(pid) FROM pg_locks WHERE locktype = 'virtualxid' AND granted AND virtualxid = ? AND pid = ?",
                     holder.transaction(),

@@ -41,6 +41,13 @@ final class Server implements AutoCloseable {
         return borrow(background);
     }
 
+    /** For a quick question, which must not wait hours for TCP to miss a dead host. */
+    Session brief() {
+        Session session = background();
+        session.awaitRepliesFor(Duration.ofSeconds(10));
+        return session;
+    }
+
     private Session borrow(HikariDataSource pool) {
         for (int waits = 1; ; waits++) {
             if (refusing) {

@@ -51,7 +51,7 @@ record Site(Server server, Names names, Slicing slicing, int index) {
     }
 
     List<Holder> holders(List<String> tables, LockMode mode) {
-        try (Session session = server.background()) {
+        try (Session session = server.brief()) {
             return session.records(
                     names.scope().render("catalog#holders"),
                     Holder.class,
@@ -61,7 +61,7 @@ record Site(Server server, Names names, Slicing slicing, int index) {
     }
 
     Optional<Installed> installed() {
-        try (Session session = server.background()) {
+        try (Session session = server.brief()) {
             return Installed.read(session, names);
         }
     }

@@ -241,10 +241,12 @@ class MoveTest {
                 UPDATE boxes SET label = '(', note = ')""(\\' WHERE id = 3""");
         rig.start().fill();
         assertStoresAgree();
-        String tamper = "BEGIN; SET LOCAL switchback.storing = 0; UPDATE boxes SET %s WHERE id = 1; COMMIT";
 
         for (String change : List.of("label = '', note = NULL", "label = NULL, note = NULL", "note = ' '")) {
-            rig.next.getFirst().alter(tamper.formatted(change));
+            rig.next
+                    .getFirst()
+                    .alter("BEGIN; SET LOCAL switchback.storing = 0; UPDATE boxes SET " + change
+                            + " WHERE id = 1; COMMIT");
             assertThat(rig.verify().faultyKeys("differences")).containsExactly("1");
         }
     }
