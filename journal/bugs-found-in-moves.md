@@ -29,3 +29,21 @@ The product has no hook between the steps of a handoff. `HandoffCrashIT` holds t
 before it kills the agent. One state cannot be had that way: closed, with the outbox not yet drained. The first plan was a lock on a record
 in the mirror, but a handoff also drains before it closes, so that lock would stop it too early. The scenario puts a trigger on the fence
 instead, which writes the record in the closing transaction.
+
+## Found by reading the runtime
+
+`MoveTest` has a case for each, written with its fix. `MoveLadderTest` then ran the cases of one database as moves, and found nothing more.
+
+| Bug | Fix |
+|---|---|
+| Undoing a change to a `json` value's spelling stored nothing, since the record was equal, so it would be rejected and undone for ever. | Landing and undoing compare rows exactly. |
+| Records that swapped unique values were rejected by the old store, or became misfits in the new. | They are deleted and inserted again, where that has no other effect. |
+| A misfit that had only come before the record that made room for it stayed until a repair. | Verification tries misfits again, at the same version. |
+| A thousand records made a parcel, however large. | Parcels end at about 2 MB where the tables have large values. |
+| A column added to the old tables after the gate was dropped with them. | The drop checks the columns under its lock. |
+| A snapshot from before the move failed with `SB421`, as if the store had lost its authority. | It gets `40001`. |
+
+A rejected write in flight at a plain crash of the old store stopped its link until someone mended it, which an independent check met in
+two runs of three. The new store now clears its entries before it acknowledges, so one that is still there may be undone. That clear
+need not be durable, because the rule applies only to a new store that has not restarted. Spin breaks the rule without the clear, without
+its check of the stamp, and without the check that the old store holds the version before.
