@@ -24,7 +24,9 @@ record IndexConfirmer(Supplier<List<IndexCourier>> couriers) implements Confirme
         if (attached.isEmpty()) {
             return replies;
         }
-        CompletableFuture<Void> settled = settle(attached);
+        CompletableFuture<Void> settled = settle(
+                attached,
+                group.stream().flatMap(pending -> pending.keys().stream()).toList());
         return replies.stream()
                 .map(reply -> reply.thenCompose(given -> given instanceof DataReply.Served
                         ? settled.handle((_, late) ->
@@ -43,15 +45,16 @@ record IndexConfirmer(Supplier<List<IndexCourier>> couriers) implements Confirme
         DataReply done = new DataReply.Served(List.of());
         return request.transaction() == 0
                 ? CompletableFuture.completedFuture(done)
-                : settle(couriers.get())
+                : settle(couriers.get(), List.of())
                         .handle((_, late) -> late == null
                                 ? done
                                 : DataReply.failed(503, LinkWork.MIRROR_UNAVAILABLE, unconfirmed()));
     }
 
-    private static CompletableFuture<Void> settle(List<IndexCourier> attached) {
+    /** With no keys, it waits for all that has been committed. */
+    private static CompletableFuture<Void> settle(List<IndexCourier> attached, List<List<String>> keys) {
         return CompletableFuture.allOf(attached.stream()
-                .map(courier -> courier.settle(Pending.PATIENCE))
+                .map(courier -> courier.settle(keys, Pending.PATIENCE))
                 .toArray(CompletableFuture<?>[]::new));
     }
 

@@ -28,6 +28,7 @@ final class IndexCourier {
     private final Rounds<Done> rounds;
     private final AtomicLong cleared = new AtomicLong();
     private volatile boolean detached;
+    private volatile boolean backlog;
 
     IndexCourier(Feed feed, SearchStore store, IndexLayout layout, Executor threads) {
         this.feed = feed;
@@ -39,6 +40,11 @@ final class IndexCourier {
     /** Completes once the layout has all that is in its outbox now. It fails only by timing out. */
     CompletableFuture<Done> settle(Duration patience) {
         return rounds.next(patience);
+    }
+
+    /** The same for these records alone, which then go ahead of a backlog. */
+    CompletableFuture<Done> settle(List<List<String>> keys, Duration patience) {
+        return rounds.next(keys, patience);
     }
 
     Optional<String> trouble() {
@@ -108,9 +114,17 @@ final class IndexCourier {
     }
 
     private void carry(Rounds<Done>.Round round) {
+        List<List<String>> first =
+                backlog && !detached ? round.keys().stream().distinct().toList() : List.of();
+        if (!first.isEmpty()) {
+            List<Feed.Entry> documents = feed.documents(layout.id(), first);
+            if (round.deliver(() -> send(documents))) {
+                round.answerForKeys(new Done());
+            }
+        }
         List<Feed.Entry> taken = detached ? List.of() : feed.take(layout.id(), DOCUMENTS_AT_ONCE);
-        boolean whole = (taken.isEmpty() || round.deliver(() -> send(taken))) && taken.size() < DOCUMENTS_AT_ONCE;
-        if (whole) {
+        backlog = taken.size() == DOCUMENTS_AT_ONCE;
+        if ((taken.isEmpty() || round.deliver(() -> send(taken))) && !backlog) {
             round.answer(new Done());
         }
         if (!taken.isEmpty()) {
