@@ -22,6 +22,7 @@ run on real fleets under load. None of them saw an acknowledged write lost or a 
 | `RejectedWriteIT` | A wrapped write failed with `stale_read` before its commit, where it should have been told of the foreign key. | The client took a reader's `stale_read` for a failing link. It then probed before each commit, and took the probe's `stale_read` for a failure too. | Such an answer shows that the link settles. |
 | `StoreOutageIT` | With a mirror that refused writes, a wrapped commit said only that an agent "did not answer in 2500 ms". | The agent waited 4 s before it gave the reason, and the router 2.5 s for an answer. | The agent waits 2 s, and the router as long as for a write. |
 | `StoreOutageIT` | With the old store read-only after cutover, `status` named neither the server nor the stopped writes, and advised `rollback --all`. | A look writes too, and its failure hid the courier's. | A look that is refused reports the same as a courier that is. |
+| `RestoreIT` | A link that waited for another link's readmit answered 503, and `status` gave no reason for it. | The agent dropped the reason, as it does for a step that is merely early. | It is reported as `other_links`. |
 
 ## Holding a handoff from outside
 

@@ -183,14 +183,6 @@ final class Cluster implements AutoCloseable {
         dropTables();
     }
 
-    String log(String name) {
-        try {
-            return Files.readString(folder().resolve("logs").resolve(name + ".log"));
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
-    }
-
     /** The end of each process's log. */
     String logs() throws IOException {
         StringBuilder text = new StringBuilder();

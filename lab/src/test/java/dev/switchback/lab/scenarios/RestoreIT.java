@@ -82,12 +82,12 @@ class RestoreIT extends MoveScenario {
 
         cluster.freeze("main-1");
         restore.run();
-        int logged = cluster.log(Side.NEW.server).length();
+
         cluster.restartWhatIsDown();
         Records router = cluster.router(0, Bookings.DATASET);
-        await(
-                "the first link has opened, or has been told to wait",
-                () -> cluster.log(Side.NEW.server).indexOf("sequences wait", logged) >= 0
+        awaitStatus(
+                "the first link has opened, or says why not",
+                status -> status.waiting().toString().contains("sequences wait")
                         || router.get("0/1").status() == 404);
         router.get("0/1").expect(503);
 
