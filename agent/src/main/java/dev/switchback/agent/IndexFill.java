@@ -23,7 +23,6 @@ import java.util.stream.IntStream;
 /** Takes one shard's part of one layout from empty to verified. */
 final class IndexFill {
 
-    private static final int LARGEST_CATCHING_UP = 10_000;
     private static final Duration PATIENCE = Duration.ofSeconds(30);
 
     private final Index index;
@@ -50,13 +49,8 @@ final class IndexFill {
     }
 
     int verify(int size) {
-        return verifying.run(range -> {
-            // Inserts keep extending the last range. Its chunks grow, so that verification overtakes them.
-            int wanted = range.upto() != null
-                    ? size
-                    : Math.clamp(size + range.done() / 2, size, Math.max(size, LARGEST_CATCHING_UP));
-            return chunk(Ranges.Pass.VERIFY, range, wanted, entries -> examine(shard, entries));
-        });
+        return verifying.run(
+                range -> chunk(Ranges.Pass.VERIFY, range, range.chunkSize(size), entries -> examine(shard, entries)));
     }
 
     /**

@@ -17,7 +17,6 @@ import org.jspecify.annotations.Nullable;
 /** Takes a link's new store from empty to verified. */
 final class LinkMirror implements Mirror {
 
-    private static final int LARGEST_CATCHING_UP = 20_000;
     private static final Duration BUILD_POLL = Duration.ofMillis(20);
 
     private final Ends ends;
@@ -89,11 +88,7 @@ final class LinkMirror implements Mirror {
     @Override
     public int verify(int size) {
         return verifying.run(range -> {
-            // Inserts keep extending the last range. Its chunks grow, so that verification overtakes them.
-            int wanted = range.upto() != null
-                    ? size
-                    : Math.clamp(size + range.done() / 2, size, Math.max(size, LARGEST_CATCHING_UP));
-            Ranges.Digest chunk = old.digest(range.from(), range.upto(), wanted);
+            Ranges.Digest chunk = old.digest(range.from(), range.upto(), range.chunkSize(size));
             Long mirrored = next.digest(range.from(), chunk.ends(), 0).value();
             Map<List<String>, String> differences = mirrored != null && mirrored.equals(chunk.value())
                     ? Map.of()

@@ -31,6 +31,13 @@ public interface Ranges {
     record Range(
             int id, @Nullable List<String> from, @Nullable List<String> upto, long done, long round, Epoch readmit) {
 
+        private static final int LARGEST_CATCHING_UP = 10_000;
+
+        /** Inserts keep extending the last range. Its chunks grow, so that verification overtakes them. */
+        public int chunkSize(int usual) {
+            return upto != null ? usual : Math.clamp(usual + done / 2, usual, Math.max(usual, LARGEST_CATCHING_UP));
+        }
+
         /** What is left after a chunk. */
         public Optional<Range> after(@Nullable List<String> ends, int records) {
             return Objects.equals(ends, upto)
