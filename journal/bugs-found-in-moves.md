@@ -24,6 +24,13 @@ run on real fleets under load. None of them saw an acknowledged write lost or a 
 | `StoreOutageIT` | With the old store read-only after cutover, `status` named neither the server nor the stopped writes, and advised `rollback --all`. | A look writes too, and its failure hid the courier's. | A look that is refused reports the same as a courier that is. |
 | `RestoreIT` | A link that waited for another link's readmit answered 503, and `status` gave no reason for it. | The agent dropped the reason, as it does for a step that is merely early. | It is reported as `other_links`. |
 
+## Seen once, on a machine at a load average of about 200
+
+| Scenario | Symptom | State |
+|---|---|---|
+| `ManyHandoffsIT` | One insert failed with the retryable "the connection to main was lost", though no server had failed. | Reading found a way: the client cuts a slow `begin` on a store that its routes point away from, and used the session if the answer had come just before. It now searches again. That this was the cause is not proven. |
+| `ReshardIT` | The first page of a list, during the copy, got 503 because an agent had not answered in 2.5 s. | Open. It is presumably the overload; the scenario passed on two cores. |
+
 ## Holding a handoff from outside
 
 The product has no hook between the steps of a handoff. `HandoffCrashIT` holds them with row locks on the fences, and asserts the state

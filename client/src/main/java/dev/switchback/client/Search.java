@@ -96,7 +96,12 @@ final class Search {
         Session session = null;
         try {
             session = session(server);
-            return open(session);
+            Found found = open(session);
+            // The watch may have cut it just as it answered, going by routes that were behind.
+            if (session.isBroken()) {
+                throw SqlFailures.noStore("it answered too late", null);
+            }
+            return found;
         } catch (SQLException refused) {
             refusals.put(server.store(), refused);
             if (session != null && session.isBroken() && sessions.remove(server) != null) {
