@@ -4,12 +4,13 @@ The goal is twice the speed of tuned logical replication with its compare. **It 
 
 ## Whole runs
 
-`bin/bench move --runs 1`: 2 million rows on 8 cores, which other work also used. One run each, before the changes below.
+`bin/bench move --runs 1`: 2 million rows on 8 cores, which other work also used. One run each, the first two before the changes below.
 
 | Load average, of 32 cores | Copied | Verified | Stall | Writes resume after a detach | Peer | Offline COPY |
 |---|---|---|---|---|---|---|
 | 40 to 70 | 30.7 s | 39.0 s | 669 ms | 0.66 s | not run | not run |
 | 40 to 80 | 24.0 s | 27.1 s | 91 ms | 0.31 s | 4.2 s | 2.7 s |
+| 100 to 250 | 343 s | 350 s; 29.3 s for its re-attach, at about 100 | 155 ms | 0.20 s | not run | not run |
 
 The throttle gives way when the median write rises by 1 ms, whoever causes that, and the peer has no throttle. So these probably say
 more about the neighbours than about the code, and the rest of this page counts CPU time.
@@ -34,7 +35,7 @@ are the server processes', from `/proc`, and the shares come from `pg_stat_state
 - A lone routed write costs about 1.6 ms in the old store (half for the write, the rest to take and clear it) and 0.8 ms in the new. It is
   spread over some 30 statements, none above 0.1 ms, and a round shares it among its writers.
 
-That leaves about 19 CPU seconds for 2 million rows, against the 17 that 8 cores have in half of the peer's time, with nothing for the load.
+That leaves about 21 CPU seconds for 2 million rows, against the 17 that 8 cores have in half of the peer's time, with nothing for the load.
 Tuning cannot reach the goal. Not tried: a binary form for the copy, which would remove most of the text's cost but needs `COPY` or the
 driver's internals, and a fallback for types without one; and other chunk sizes, since a chunk's fixed cost measured under 1 ms.
 
@@ -57,5 +58,6 @@ server themselves and fail at once. This was not timed.
 
 ## Open
 
-Writes and reads stalled for 0.7 to 1.6 s during contract in both whole runs, and for 150 ms at 200,000 rows. The cause is not known. One
+Writes and reads stalled for 0.7 to 1.6 s during contract in the first two whole runs, and for 142 ms in the third, with nothing
+changed for it. The cause is not known. One
 guess is that dropping the old tables slows the disk that both servers share, while the new store commits under its table lock.
