@@ -66,7 +66,12 @@ final class WholeShard implements Workplace {
     public void tend(DatasetOrders orders, Optional<Look> latest, Consumer<Optional<Blocker>> waiting)
             throws InterruptedException {
         Leftovers leftovers = orders.leftovers();
-        if (leftovers == null || !hasLeftovers(orders)) {
+        // Dropping a large table can stall a disk, which must not happen while this shard commits under its tables'
+        // lock.
+        boolean hasLeftTheMove = latest.filter(
+                        look -> !orders.shapedAt().isAfter(look.facts().epoch()))
+                .isPresent();
+        if (leftovers == null || !hasLeftovers(orders) || !hasLeftTheMove) {
             return;
         }
         for (int other = index;
