@@ -37,7 +37,7 @@ final class Compare extends Verb {
             description = "How many hits of each query to compare. The default is its size, or 10.")
     private @Nullable Integer top;
 
-    record Summary(int queries, long same, long ranksDiffer, long hitsDiffer, long failed) {}
+    record Summary(int queries, long same, long tiesDiffer, long ranksDiffer, long hitsDiffer, long failed) {}
 
     record Result(String index, String oldLayout, String newLayout, List<Comparison> queries, Summary summary) {}
 
@@ -103,6 +103,7 @@ final class Compare extends Verb {
         return new Summary(
                 compared.size(),
                 counts.getOrDefault(Comparison.Verdict.SAME, 0L),
+                counts.getOrDefault(Comparison.Verdict.TIES_DIFFER, 0L),
                 counts.getOrDefault(Comparison.Verdict.RANKS_DIFFER, 0L),
                 counts.getOrDefault(Comparison.Verdict.HITS_DIFFER, 0L),
                 counts.getOrDefault(Comparison.Verdict.FAILED, 0L));
@@ -116,6 +117,7 @@ final class Compare extends Verb {
                 + "\n" + summary.queries() + (summary.queries() == 1 ? " query: " : " queries: ") + summary.same()
                 + " same, "
                 + summary.hitsDiffer() + " with other hits, " + summary.ranksDiffer() + " with other ranks only"
+                + (summary.tiesDiffer() == 0 ? "" : ", " + summary.tiesDiffer() + " with other ties only")
                 + (summary.failed() == 0 ? "" : ", " + summary.failed() + " failed");
     }
 }

@@ -28,6 +28,8 @@ record Comparison(
 
     enum Verdict {
         SAME,
+        /** The same totals and ranks, and other hits only among those that tie at the cut. It shows no difference. */
+        TIES_DIFFER,
         /** The same totals and top hits, in another order. */
         RANKS_DIFFER,
         HITS_DIFFER,
@@ -37,7 +39,7 @@ record Comparison(
     /**
      * One of the top hits. Hits that tie share a rank, because their order is an accident of how the index was written.
      *
-     * @param tiedAtCut it ties with the last hit shown, and more follow, so another may as well have taken its place
+     * @param tiedAtCut it is one of several that tie for the last rank shown, and more follow, so another may as well have taken its place
      */
     record Hit(String id, int rank, boolean tiedAtCut) {}
 
@@ -58,8 +60,12 @@ record Comparison(
             for (int i = 0; i < found.size(); i++) {
                 JsonNode hit = found.get(i);
                 int rank = i > 0 && ties(hit, found.get(i - 1)) ? hits.getLast().rank() : i + 1;
+                // With no score or sort value shared, nothing shows that the last hit ties with the next.
+                boolean shared = found.size() > 1 && ties(found.getLast(), found.get(found.size() - 2));
                 hits.add(new Hit(
-                        hit.path("_id").asString(""), rank, total > found.size() && ties(hit, found.getLast())));
+                        hit.path("_id").asString(""),
+                        rank,
+                        total > found.size() && shared && ties(hit, found.getLast())));
             }
             return new Answer(total, hits, null);
         }
@@ -90,9 +96,16 @@ record Comparison(
                 .toList();
         List<Hit> onlyOld = old.notIn(rebuilt);
         List<Hit> onlyNew = rebuilt.notIn(old);
-        Verdict ranks = moved.isEmpty() ? Verdict.SAME : Verdict.RANKS_DIFFER;
-        boolean sameHits = old.total() == rebuilt.total() && onlyOld.isEmpty() && onlyNew.isEmpty();
-        return new Comparison(name, old, rebuilt, onlyOld, onlyNew, moved, sameHits ? ranks : Verdict.HITS_DIFFER);
+        Verdict verdict;
+        if (old.total() != rebuilt.total()
+                || !Stream.concat(onlyOld.stream(), onlyNew.stream()).allMatch(Hit::tiedAtCut)) {
+            verdict = Verdict.HITS_DIFFER;
+        } else if (!moved.isEmpty()) {
+            verdict = Verdict.RANKS_DIFFER;
+        } else {
+            verdict = onlyOld.isEmpty() && onlyNew.isEmpty() ? Verdict.SAME : Verdict.TIES_DIFFER;
+        }
+        return new Comparison(name, old, rebuilt, onlyOld, onlyNew, moved, verdict);
     }
 
     /** For people. */
@@ -102,6 +115,10 @@ record Comparison(
         }
         if (verdict == Verdict.SAME) {
             return name + ": same, " + Figures.counted(old.total(), "hit") + "\n";
+        }
+        if (verdict == Verdict.TIES_DIFFER) {
+            return name + ": " + Figures.counted(old.total(), "hit")
+                    + " in both; the top ones differ only among ties, so sort them or raise --top\n";
         }
         return name + ": " + Figures.counted(old.total(), "hit") + " in old, " + Figures.count(rebuilt.total())
                 + " in new\n"
@@ -113,7 +130,7 @@ record Comparison(
     }
 
     private static String text(Hit hit) {
-        return hit.id() + " (#" + hit.rank() + (hit.tiedAtCut() ? ", at the cut" : "") + ")";
+        return hit.id() + " (#" + hit.rank() + (hit.tiedAtCut() ? ", tie" : "") + ")";
     }
 
     private static String outcome(String side, Answer answer) {

@@ -167,12 +167,16 @@ final class StatusText {
                     case BACKFILL -> " " + Figures.percentSoFar(status.copiedRecords(), status.totalRecords());
                     case VERIFY -> status.busy() || status.paused() ? " " + verifying : " stopped";
                     case VERIFIED -> " " + Figures.counted(status.verifiedRecords(), "record");
+                    case SERVING ->
+                        status.verifiedRecords() > 0 && status.blockers().isEmpty()
+                                ? ", " + Figures.counted(status.verifiedRecords(), "record") + " verified"
+                                : "";
                     case CUTOVER -> " " + slices(status);
                     case ROLLBACK -> status.slicesCutOver() > 0 ? " " + slices(status) : "";
                     case CANARY, WINDOW ->
                         " " + slices(status)
                                 + (status.busy() && status.recordsPerSecond() > 0 ? "  verify " + verifying : "");
-                    case EXPAND, DETACHED, CONTRACT, CONTRACTED, ROLLED_BACK, SERVING, RELEASING -> "";
+                    case EXPAND, DETACHED, CONTRACT, CONTRACTED, ROLLED_BACK, RELEASING -> "";
                 };
     }
 

@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -27,6 +28,9 @@ final class FakeController implements AutoCloseable {
     static final Object HANG_UP = new Object();
 
     final List<CommandRequest> commands = new CopyOnWriteArrayList<>();
+
+    /** The query string and the body of each search, where it stands in for a router too. */
+    final List<String> searches = new CopyOnWriteArrayList<>();
 
     private final Map<String, Deque<Object>> replies = new ConcurrentHashMap<>();
     private final HttpServer server;
@@ -74,6 +78,10 @@ final class FakeController implements AutoCloseable {
         String path = exchange.getRequestURI().getRawPath();
         if (path.equals(CommandRequest.PATH)) {
             commands.add(Json.read(exchange.getRequestBody().readAllBytes(), CommandRequest.class));
+        }
+        if (path.endsWith("/_search")) {
+            searches.add(exchange.getRequestURI().getQuery() + " "
+                    + new String(exchange.getRequestBody().readAllBytes(), StandardCharsets.UTF_8));
         }
         Deque<Object> script = replies.get(path);
         if (script == null) {

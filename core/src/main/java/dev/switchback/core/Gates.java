@@ -73,7 +73,7 @@ final class Gates {
     static List<Blocker> verified(Subject subject, Predicate<Shard> concerned) {
         Reversible migration = subject.migration();
         String next = migration.paused() ? "run: switchback resume " + migration.name() : WAIT;
-        List<Blocker> blockers = subject.health();
+        List<Blocker> blockers = health(subject.dataset());
         blockers.addAll(faults(subject, concerned));
         blockers.addAll(unreported(subject, concerned));
         blockers.addAll(ShardBlockers.of(subject.dataset(), concerned, shard -> {
@@ -93,7 +93,7 @@ final class Gates {
 
     static List<Blocker> approve(Subject subject) {
         Reversible migration = subject.migration();
-        List<Blocker> blockers = subject.health();
+        List<Blocker> blockers = health(subject.dataset());
         blockers.addAll(faults(subject, _ -> true));
         if (subject.slicesCutOver() < subject.slices()) {
             blockers.add(Blocker.of("not_cut_over", subject.share(), "run: switchback cutover " + migration.name()));
@@ -166,7 +166,7 @@ final class Gates {
                 shards.and(subject::storeIsLost),
                 Blocker.of(
                         Detaches.MIRROR_UNAVAILABLE,
-                        "the new store is out of reach",
+                        subject.loss(),
                         "bring it back, or run: switchback rollback --detach "
                                 + subject.migration().name()));
     }

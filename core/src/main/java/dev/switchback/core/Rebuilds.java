@@ -1,6 +1,7 @@
 package dev.switchback.core;
 
 import dev.switchback.core.state.EndedIndexMigration;
+import dev.switchback.core.state.Event;
 import dev.switchback.core.state.Index;
 import dev.switchback.core.state.IndexMigration;
 import dev.switchback.core.state.Leaving;
@@ -50,10 +51,9 @@ final class Rebuilds {
     static Outcome contract(Draft draft, String name) {
         return beforeContract(draft.state(), name, index -> {
             Gates.require(Gates.contract(draft.state(), Subject.of(draft.state(), index), draft.now()));
-            Index next = IndexSteps.end(draft, index, true)
-                    .sendingOut(leaving(Objects.requireNonNull(index.own()).layout(), name, true));
+            Leaving old = leaving(Objects.requireNonNull(index.own()).layout(), name, true);
             return Commands.changed(
-                    "contracting " + name + "; it can no longer be rolled back", IndexSteps.unattach(draft, next));
+                    "contracting " + name + "; it can no longer be rolled back", endWithout(draft, index, old, true));
         });
     }
 
@@ -114,12 +114,19 @@ final class Rebuilds {
         if (!command.all() && !command.detach()) {
             throw firstLayout(index, "to remove it, run: switchback rollback --all " + name);
         }
-        Index next = IndexSteps.end(draft, index, false)
-                .sendingOut(leaving(index.running().work().layout(), name, !command.detach()));
+        Leaving only = leaving(index.running().work().layout(), name, !command.detach());
         return Commands.changed(
                 "rolling back " + name + ", and removing index " + index.name() + ", which has no other layout"
                         + (command.detach() ? "; what it has in store " + index.store() + " is left as it is" : ""),
-                IndexSteps.unattach(draft, next));
+                endWithout(draft, index, only, false));
+    }
+
+    /** Ends the migration under the epoch that stops the writes to a layout which searches no longer need. */
+    private static Epoch endWithout(Draft draft, Index index, Leaving layout, boolean contracted) {
+        Epoch epoch = IndexSteps.unattach(draft, index.sendingOut(layout));
+        draft.emit(
+                new Event.IndexSet(IndexSteps.end(draft, draft.state().search().index(index.name()), contracted)));
+        return epoch;
     }
 
     private static Outcome stopAwaiting(Draft draft, EndedIndexMigration ended) {

@@ -5,7 +5,6 @@ import dev.switchback.core.state.Index;
 import dev.switchback.core.state.Reversible;
 import dev.switchback.core.state.Shard;
 import dev.switchback.core.state.State;
-import dev.switchback.protocol.Blocker;
 import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.LayoutId;
 import dev.switchback.protocol.Route;
@@ -35,11 +34,11 @@ sealed interface Subject {
 
     boolean storeIsLost(Shard shard);
 
+    /** Words for {@link #storeIsLost}. */
+    String loss();
+
     /** Whether a shard that answers, and yet cannot reach a store, is speaking of the other store. */
     boolean waitsOnOtherStore();
-
-    /** What stops every step forward. */
-    List<Blocker> health();
 
     int slices();
 
@@ -110,13 +109,13 @@ sealed interface Subject {
         }
 
         @Override
-        public boolean waitsOnOtherStore() {
-            return dataset.ending() != null;
+        public String loss() {
+            return "the new store is out of reach";
         }
 
         @Override
-        public List<Blocker> health() {
-            return Gates.health(dataset);
+        public boolean waitsOnOtherStore() {
+            return dataset.ending() != null;
         }
 
         @Override
@@ -192,13 +191,13 @@ sealed interface Subject {
         }
 
         @Override
-        public boolean waitsOnOtherStore() {
-            return true;
+        public String loss() {
+            return "a layout of index " + index.name() + " refuses writes, or is out of reach";
         }
 
         @Override
-        public List<Blocker> health() {
-            return Gates.health(dataset);
+        public boolean waitsOnOtherStore() {
+            return true;
         }
 
         @Override

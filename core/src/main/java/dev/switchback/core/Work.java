@@ -37,7 +37,7 @@ final class Work {
 
     /** What has stopped the work until an operator acts. */
     List<Blocker> halts() {
-        List<Blocker> halts = subject.health();
+        List<Blocker> halts = Gates.health(dataset);
         halts.addAll(ShardBlockers.of(
                 dataset,
                 _ -> true,

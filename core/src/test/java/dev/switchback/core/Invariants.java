@@ -30,11 +30,13 @@ final class Invariants {
         Orders oldOrders = Views.orders(before);
         Orders orders = Views.orders(after);
         assertThat(orders.revision() > oldOrders.revision())
-                .isEqualTo(!orders.datasets().equals(oldOrders.datasets()));
+                .isEqualTo(!orders.datasets().equals(oldOrders.datasets())
+                        || !orders.indexes().equals(oldOrders.indexes()));
         RoutingTable oldTable = Views.routing(before);
         RoutingTable table = Views.routing(after);
         assertThat(table.revision() > oldTable.revision())
-                .isEqualTo(!table.datasets().equals(oldTable.datasets()));
+                .isEqualTo(!table.datasets().equals(oldTable.datasets())
+                        || !table.indexes().equals(oldTable.indexes()));
         DatasetRoutes routes = table.datasets().get(DATASET);
         if (routes != null) {
             DatasetRoutes oldRoutes = oldTable.datasets().getOrDefault(DATASET, routes);

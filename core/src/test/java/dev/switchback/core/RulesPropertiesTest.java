@@ -55,6 +55,20 @@ class RulesPropertiesTest {
         requireCoverage(MoveSimulation.Branch.values(), simulation.reached);
     }
 
+    @Property(tries = 60, seed = "4", shrinking = ShrinkingMode.OFF, edgeCases = EdgeCasesMode.NONE)
+    @StatisticsReport(onFailureOnly = true)
+    void noScheduleOfAnIndexBesideTablesBreaksARuleOrLeavesEitherStuck(@ForAll long seed) {
+        IndexSimulation simulation = new IndexSimulation(seed);
+        IntStream.range(0, 3 * STEPS).forEach(_ -> simulation.step());
+        simulation.finish();
+
+        Scenario rules = simulation.world.rules;
+        assertThat(State.EMPTY.apply(stored(rules.log)))
+                .isEqualTo(rules.state)
+                .isEqualTo(Json.read(Json.bytes(rules.state), State.class));
+        requireCoverage(IndexSimulation.Branch.values(), simulation.reached);
+    }
+
     @Property(tries = 30, seed = "2", shrinking = ShrinkingMode.OFF, edgeCases = EdgeCasesMode.NONE)
     void aStoredSnapshotAndTheStoredLogAfterItGiveTheSameState(@ForAll long seed) {
         Simulation simulation = new Simulation(seed);

@@ -55,7 +55,7 @@ final class Simulation {
     private final List<ShardReport> looks = new ArrayList<>();
     private final List<DatasetOrders> ordersSeen = new ArrayList<>(List.of(scenario.orders()));
     private final Map<CommandRequest, Outcome> answered = new LinkedHashMap<>();
-    private final Map<String, Epoch> roll = new HashMap<>();
+    final Map<String, Epoch> roll = new HashMap<>();
     private Instant cutoverAt = Instant.MAX;
     private long roundAfterCutover;
     private boolean approved;
@@ -199,9 +199,12 @@ final class Simulation {
             }
             case Command.Approve _ -> approved = true;
             case Command.Contract _ -> {
-                Epoch current = before.dataset(DATASET).epoch();
+                // With no index, this is the dataset's counter, and no router can have confirmed a later one.
+                Epoch current = before.dataset(DATASET).shards().stream()
+                        .map(shard -> shard.intent().epoch())
+                        .reduce(Epoch.NONE, Epoch::max);
                 assertThat(storesAreCutOver()).isTrue();
-                assertThat(roll.values()).allMatch(current::equals);
+                assertThat(roll.values()).noneMatch(current::isAfter);
                 assertThat(scenario.shards).allMatch(shard -> shard.verifiedRound >= roundAfterCutover);
                 assertThat(before.dataset(DATASET).shards())
                         .allMatch(
