@@ -102,3 +102,65 @@ rollbacks, there were 7 partitions of 6 s (4 of them one-way) and 5 power cuts o
 
 Each key had one client, so a read had to give its last acknowledged value or one with an unknown outcome. Of 61,475 acknowledged writes
 none was lost, none of 40,618 reads was stale, both layouts ended equal, and contract passed. This checker was not shown a planted fault.
+
+## Moves between stores
+
+Another model that had not written the code did this part, with a second script that reuses the first one's clients and its search for a
+legal order. Wrapped SQL goes through the real Java client. The same model made fixes 1 to 3 below.
+
+| Promise | Stated in | Rule applied to the record |
+|---|---|---|
+| P1: a write is in both stores before it is acknowledged | moves | Six writers look into both stores after each acknowledgement. Restores and detaches then take one copy away. |
+| P1 to P3 through handoffs, readmits, detach, re-attach, `rollback --all` and contract | architecture | HTTP, wrapped SQL, unwrapped writes before cutover, lists and a last read of the new store form one linearizable history for each key. |
+| A 4xx, a 503, and every SQLSTATE but `08007` mean "not applied" | record API, client | The value is never read. No other SQLSTATE than the manual's appears. |
+| A write that the old store rejects is undone, and never read | moves | Some writes name a missing row of a table that stays. None shows after a 422, and none is acknowledged unless another write replaced it in flight. |
+| Conditions, batches, transactions, versions and lists | record API | As in one database. |
+| No sequence value is given out twice | plans | Acknowledged ids are distinct, and each is in every later listing. |
+| P4: a stale epoch is rejected, and unwrapped SQL cannot write the new store before contract | moves | A client replays old routes to the agents, and another tries plain SQL throughout. |
+| A finished handoff or detach has taken effect | commands | Replies name that store until the next one. |
+| Gates | moves | `unwrapped_writers`, `contracted`, and in about half of the runs `old_store_restarted`, must each refuse. |
+| P5, and no false alarm | architecture | The audit log is never rewritten, `status` never goes back, and `verify` finds no differences. |
+| Work resumes unaided | moves | Each step ends, and each link takes a write after each restore, within 60 s. |
+
+**Method.** A fleet has 3 controllers, 3 agents and 2 routers, and reshards 6,000 records of two tables from 2 servers to 3, or in
+another shape. About 35 clients run throughout. The job has some ten cutovers and canaries, three rollbacks, one or two detaches with the new store
+paused or killed and back later, a re-attach, `rollback --all`, a second move and contract. Nodes are killed and paused at random, when
+a fence first moves, and while a readmit reconciles. Three times an agent sleeps for 10 to 60 s or more, and wakes many orders later. About six
+times a server is put back to a copy of its disk, which may be from before the move, but only while the other store holds
+everything. The operator restarts what died, repeats commands, and follows the manual's advice in findings 5 and 6. A clean
+record must then fail on each of 15 planted violations.
+
+**Results.** The first runs of seeds 1 to 5 all **failed**: seeds 2 to 5 on findings 1 to 3, and seed 1 on finding 5 and on an SQL
+driver of the harness that did not compile. The job grew during those runs. Nine later runs passed:
+
+| Code | Seeds (2 shards to 3 unless noted) |
+|---|---|
+| With fixes 1 and 2 | 1, 2, 3 (1 to 1), 4, 5 |
+| With fix 3 too | 5, 6 |
+| With fix 6 too, at `099274f` | 7 (1 to 1), 8 |
+
+| Over those nine runs | |
+|---|---|
+| HTTP operations by key; wrapped transactions, and inserts with generated ids; unwrapped ones | 550,545; 138,125 and 34,086; 20,410 |
+| Writes acknowledged; sent at a stale epoch | 319,407; 7,889 |
+| Looks into both stores; full listings | 73,787; 242 |
+| Faults | 491, of which 163 aimed and 55 restores |
+| Violations; planted ones caught | 0; 135 of 135 |
+| Longest time without a routed write on a link | 38 s |
+
+Other work shared the machine, at load averages of 60 to 280 on 32 cores, so these runs took 273 to 758 s. Earlier and slightly shorter
+ones took about 160 s at a load near 60.
+
+| | Symptom | Cause | Now |
+|---|---|---|---|
+| 1 | Seeds 2 and 4: 278 and 213 acknowledged ids were given out twice after `rollback --all`. | [Both old shards jumped to one place](sequences-across-stores.md). Reading that code showed two more ways to repeat an id. | Fixed. `SequencesAfterRollbackIT` |
+| 2 | Seeds 3 and 4: a wrapped transaction that only read returned a write that got 422. This broke linearizability. | Above READ COMMITTED, `begin` locked a fence row. That gave the reader a transaction id, so it was settled as a writer. | The first write takes the lock. `UndoneReadIT` |
+| 3 | Seed 5: a wrapped insert was acknowledged with one copy and a used id, and `verify` then found a difference. This broke P1. | The old store was restored to before the move, so it gave no ticket, and the application reached it before an agent did. | `begin` waits for the readmit, outside a move too. `RestoreFromBeforeTheMoveIT` |
+| 4 | Up to five valid writes in a run got 422, and up to five that break the foreign key were acknowledged. | A record settles at its latest version. | The manual says so. |
+| 5 | Seed 1: an old server was killed during `rollback --all`. Its links stayed closed, though both stores were healthy. | A committed detach cannot be taken back, and the old server's new run is not trusted. | It needs `--old-store-lost-nothing`, which loses writes if the disk is old. |
+| 6 | In 6 of the 12 runs before its fix, a link waited at `cannot take back record`. | A write that breaks the foreign key was in flight when the old server restarted, and might have been acknowledged. | The store's author changed the rule, so such a write is undone. Neither run since has waited. The wait remains if both stores restart. |
+
+Seed 5 passed once without the third fix, because the agents woke before the server was up. They now stay paused until after it is.
+
+Not covered: service routes, a move that reshapes its tables, misfits in the new store, `detach_after`, a full or read-only store,
+partitions other than pauses, loss of power, and PostgreSQL 18.
