@@ -16,6 +16,8 @@ record OpenSearchInstall(Path home, Path java) {
     private static final String VERSION = "3.5.0";
     private static final String RELEASE = "opensearch-" + VERSION;
     private static final String ARTIFACT = "org.opensearch.distribution.integ-test-zip:opensearch:" + VERSION + ":zip";
+    // Maven would only warn of a wrong checksum, and some mirrors serve none.
+    private static final String SHA_256 = "b676ad392c95a94d8d2bd8785b8b922c7811536daf6a9ec0c7277a34bd8a17a9";
     private static final String MAVEN_GOAL = "org.apache.maven.plugins:maven-dependency-plugin:3.11.0:copy";
 
     static OpenSearchInstall provide() throws IOException, InterruptedException {
@@ -53,7 +55,6 @@ record OpenSearchInstall(Path home, Path java) {
                     "mvn",
                     "--batch-mode",
                     "--quiet",
-                    "--strict-checksums",
                     MAVEN_GOAL,
                     "-Dartifact=" + ARTIFACT,
                     "-DoutputDirectory=" + downloads);
@@ -61,7 +62,11 @@ record OpenSearchInstall(Path home, Path java) {
             throw missing("cannot fetch OpenSearch " + VERSION + "; put mvn on the PATH, or unpack " + ARTIFACT
                     + " yourself and set " + VARIABLE + " to its folder. " + failed.getMessage());
         }
-        try (FileSystem zip = FileSystems.newFileSystem(into.resolveSibling(RELEASE + ".zip"));
+        Path fetched = into.resolveSibling(RELEASE + ".zip");
+        if (!Programs.run("sha256sum", fetched.toString()).contains(SHA_256)) {
+            throw missing("Maven's copy of " + ARTIFACT + " is damaged; delete it from your local repository");
+        }
+        try (FileSystem zip = FileSystems.newFileSystem(fetched);
                 Stream<Path> entries = Files.walk(zip.getPath(RELEASE))) {
             for (Path entry : entries.toList()) {
                 Files.copy(entry, into.resolveSibling(entry.toString()));

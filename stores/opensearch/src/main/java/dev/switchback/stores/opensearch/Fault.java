@@ -50,8 +50,9 @@ record Fault(int status, JsonNode error) {
     }
 
     boolean isPassing() {
-        return !isBlock()
-                && (status == 429 || status == 503 || type().equals("process_cluster_event_timeout_exception"));
+        // A new field had to wait too long for the cluster's manager to map it.
+        boolean mappingIsLate = status == 500 && type().equals("mapper_exception");
+        return !isBlock() && (status == 429 || status == 503 || mappingIsLate);
     }
 
     private boolean isBlock() {
