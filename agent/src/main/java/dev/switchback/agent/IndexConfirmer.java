@@ -1,5 +1,6 @@
 package dev.switchback.agent;
 
+import dev.switchback.protocol.Problem;
 import dev.switchback.protocol.data.DataReply;
 import dev.switchback.protocol.data.ListRequest;
 import dev.switchback.protocol.data.SettleRequest;
@@ -28,10 +29,7 @@ record IndexConfirmer(Supplier<List<IndexCourier>> couriers) implements Confirme
                 attached,
                 group.stream().flatMap(pending -> pending.keys().stream()).toList());
         return replies.stream()
-                .map(reply -> reply.thenCompose(given -> given instanceof DataReply.Served
-                        ? settled.handle((_, late) ->
-                                late == null ? given : DataReply.failed(504, "outcome_unknown", unconfirmed()))
-                        : reply))
+                .map(reply -> reply.thenCompose(given -> once(settled, given)))
                 .toList();
     }
 
@@ -49,6 +47,20 @@ record IndexConfirmer(Supplier<List<IndexCourier>> couriers) implements Confirme
                         .handle((_, late) -> late == null
                                 ? done
                                 : DataReply.failed(503, LinkWork.MIRROR_UNAVAILABLE, unconfirmed()));
+    }
+
+    /** A 404 or 412 waits too: it may be how a client that retries learns that its first try took effect. */
+    private CompletableFuture<DataReply> once(CompletableFuture<Void> settled, DataReply given) {
+        if (given instanceof DataReply.Served) {
+            return settled.handle(
+                    (_, late) -> late == null ? given : DataReply.failed(504, "outcome_unknown", unconfirmed()));
+        }
+        if (given instanceof DataReply.Failed(Problem problem)
+                && (problem.status() == 404 || problem.status() == 412)) {
+            return settled.handle((_, late) ->
+                    late == null ? given : DataReply.failed(503, LinkWork.MIRROR_UNAVAILABLE, unconfirmed()));
+        }
+        return CompletableFuture.completedFuture(given);
     }
 
     /** With no keys, it waits for all that has been committed. */

@@ -60,7 +60,9 @@ final class IndexSwitch {
         if (wanted == null || target == null) {
             return;
         }
-        if (!isOpenAt(fence.fence(), wanted)) {
+        Feed.Fence found = fence.fence();
+        if (!isOpenAt(found, wanted)) {
+            reopen(found, wanted);
             handOver(wanted, target);
         }
         if (isOpenAt(fence.fence(), wanted) && (!wanted.equals(serving) || System.nanoTime() - aliasDueNanos > 0)) {
@@ -75,6 +77,14 @@ final class IndexSwitch {
         IndexOrders orders = index.orders();
         remove(orders.dropped(), index.store()::drop);
         remove(orders.kept(), index.store()::leave);
+    }
+
+    /** A try that was cut short has left the fence closed, and the next may wait long for the target or a shard. */
+    private void reopen(Feed.Fence found, Route wanted) {
+        LayoutId previous = found.serving();
+        if (!found.open() && previous != null && !found.epoch().isAfter(wanted.epoch())) {
+            fence.open(found.turn(), previous);
+        }
     }
 
     /** The target first gets all that the other layout could have shown, acknowledged or not, while nobody searches. */
