@@ -116,7 +116,12 @@ final class Indexes {
         // By pattern too, in case another agent moves it to a third layout meanwhile.
         ArrayNode holders =
                 actions.addObject().putObject("remove").put("alias", alias).putArray("indices");
-        holders.add(layout.concreteIndex()).add(layout.plan().index() + "-*");
+        holders.add(layout.concreteIndex());
+        String built = layout.plan().index() + "-*";
+        // OpenSearch refuses a pattern that matches nothing, as this does while the only layout is an adopted one.
+        if (layout.design().adopted() == null || !describe(built).isEmpty()) {
+            holders.add(built);
+        }
         for (Map.Entry<String, JsonNode> holder : describe(alias).properties()) {
             holders.add(holder.getKey());
             definition = holder.getValue().path("aliases").path(alias);

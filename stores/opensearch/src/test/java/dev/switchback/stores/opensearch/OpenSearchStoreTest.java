@@ -443,6 +443,7 @@ class OpenSearchStoreTest {
         store.create(adopted);
         assertRefused(adopting("again", "staff_v1"), "index_in_use");
         store.write(adopted, List.of(tombstone("gone", 1)));
+        store.pointAlias(adopted);
         assertThat(behind.visible("everyone")).containsExactlyInAnyOrder("r", "b");
         assertThat(behind.visible("red")).containsExactly("r");
         assertThat(behind.visible("staff")).containsExactly("r");
