@@ -103,11 +103,12 @@ final class IndexSwitch {
             caughtUp.get(
                     (previous == null || hold.compareTo(LONGEST_HOLD) > 0 ? PATIENCE : hold).toMillis(),
                     TimeUnit.MILLISECONDS);
-            fence.open(turn.getAsLong(), target.id());
+            fence.open(turn.getAsLong(), wanted);
         } catch (ExecutionException | TimeoutException e) {
             hold = hold.compareTo(LONGEST_HOLD) > 0 ? hold : hold.multipliedBy(2);
             if (previous != null) {
-                fence.open(turn.getAsLong(), previous);
+                // At its own epoch, because the next try will open the target at the wanted one.
+                fence.open(turn.getAsLong(), new Route(before.epoch(), previous));
             }
         }
     }

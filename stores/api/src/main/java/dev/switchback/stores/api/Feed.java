@@ -2,6 +2,7 @@ package dev.switchback.stores.api;
 
 import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.LayoutId;
+import dev.switchback.protocol.Route;
 import dev.switchback.protocol.Version;
 import dev.switchback.protocol.orders.MirrorFacts;
 import dev.switchback.protocol.search.IndexOrders;
@@ -48,6 +49,7 @@ public interface Feed extends Sessions {
     /**
      * The search fence.
      *
+     * @param epoch of the route that it is open at, or last was
      * @param turn rises with each change
      * @param serving the layout that it is open on, or last was
      */
@@ -110,7 +112,7 @@ public interface Feed extends Sessions {
     OptionalLong close(Fence seen, Epoch epoch);
 
     /** Does nothing unless the fence is still closed at that turn. */
-    void open(long turn, LayoutId serving);
+    void open(long turn, Route route);
 
     /** One small durable write, whose time stands in for that of traffic which the agent cannot see. */
     void probe();

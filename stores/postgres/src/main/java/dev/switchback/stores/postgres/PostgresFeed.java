@@ -2,6 +2,7 @@ package dev.switchback.stores.postgres;
 
 import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.LayoutId;
+import dev.switchback.protocol.Route;
 import dev.switchback.protocol.Version;
 import dev.switchback.protocol.orders.MirrorFacts;
 import dev.switchback.protocol.search.IndexOrders;
@@ -279,8 +280,14 @@ final class PostgresFeed implements Feed {
     }
 
     @Override
-    public void open(long turn, LayoutId serving) {
-        promptly(scope.render("feed#open_fence"), _ -> true, serving.value(), index, turn);
+    public void open(long turn, Route route) {
+        promptly(
+                scope.render("feed#open_fence"),
+                _ -> true,
+                route.epoch().value(),
+                route.authority().value(),
+                index,
+                turn);
     }
 
     @Override

@@ -12,7 +12,8 @@ CREATE TABLE ${feed}.indexes (
   epoch bigint NOT NULL,                 -- of the last orders that were carried out
   released boolean NOT NULL,
   -- The search fence, on shard 0. Every change raises the turn, and a search counts only if that stood still while it ran.
-  search_epoch bigint NOT NULL DEFAULT 0,
+  search_epoch bigint NOT NULL DEFAULT 0, -- of the latest switch that has closed it
+  serving_epoch bigint NOT NULL DEFAULT 0, -- of the switch that brought searches to the serving layout
   turn bigint NOT NULL DEFAULT 0,
   open boolean NOT NULL DEFAULT false,
   serving bigint);
@@ -280,10 +281,10 @@ INSERT INTO ${feed}.differences SELECT l.layout, label, kind, l.round FROM ${fee
 ON CONFLICT (layout, label) DO UPDATE SET kind = excluded.kind, round = excluded.round RETURNING 1
 
 -- name: fence
-SELECT search_epoch AS epoch, turn, open, serving FROM ${feed}.indexes WHERE name = ?
+SELECT serving_epoch AS epoch, turn, open, serving FROM ${feed}.indexes WHERE name = ?
 
 -- name: close_fence
 UPDATE ${feed}.indexes SET search_epoch = ?, turn = turn + 1, open = false WHERE name = ? AND turn = ? AND search_epoch <= ? AND NOT released RETURNING turn
 
 -- name: open_fence
-UPDATE ${feed}.indexes SET turn = turn + 1, open = true, serving = ? WHERE name = ? AND turn = ? RETURNING turn
+UPDATE ${feed}.indexes SET turn = turn + 1, open = true, serving_epoch = ?, serving = ? WHERE name = ? AND turn = ? RETURNING turn

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.LayoutId;
+import dev.switchback.protocol.Route;
 import dev.switchback.protocol.Version;
 import dev.switchback.protocol.orders.MirrorFacts;
 import dev.switchback.protocol.orders.Throttle;
@@ -153,9 +154,9 @@ class FeedTest {
         assertThat(feed.close(feed.fence(), new Epoch(4))).isEmpty();
         long overtaking = feed.close(feed.fence(), new Epoch(6)).orElseThrow();
 
-        feed.open(turn, new LayoutId(7));
+        feed.open(turn, new Route(new Epoch(5), new LayoutId(7)));
         assertThat(feed.fence().open()).isFalse();
-        feed.open(overtaking, LAYOUT);
+        feed.open(overtaking, new Route(new Epoch(6), LAYOUT));
         assertThat(feed.fence()).isEqualTo(new Feed.Fence(new Epoch(6), overtaking + 1, true, LAYOUT));
     }
 
