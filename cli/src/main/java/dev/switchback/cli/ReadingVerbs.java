@@ -11,6 +11,7 @@ import dev.switchback.protocol.operator.MigrationStatus;
 import dev.switchback.protocol.operator.PlanPreview;
 import java.nio.file.Path;
 import java.time.temporal.ChronoUnit;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Parameters;
@@ -64,19 +65,30 @@ final class ReadingVerbs {
         }
 
         private void showOne(String wanted) {
+            MigrationStatus status;
             try {
-                MigrationStatus migration = controllers().status(wanted);
-                output().result(() -> StatusText.migration(migration), migration);
+                status = controllers().status(wanted);
             } catch (ProblemException failure) {
                 if (failure.problem().status() != 404) {
                     throw failure;
                 }
-                DatasetStatus dataset = controllers().status().datasets().stream()
-                        .filter(status -> status.name().equals(wanted))
-                        .findFirst()
-                        .orElseThrow(() -> failure);
+                DatasetStatus dataset = dataset(wanted).orElseThrow(() -> failure);
                 output().result(() -> StatusText.dataset(dataset), dataset);
+                return;
             }
+            String text = StatusText.migration(status);
+            // An index often has its dataset's name, and must not hide the dataset.
+            Optional<DatasetStatus> namesake =
+                    status.index() != null && wanted.equals(status.dataset()) ? dataset(wanted) : Optional.empty();
+            namesake.ifPresentOrElse(
+                    dataset -> output().result(() -> "dataset " + StatusText.dataset(dataset) + text, dataset, status),
+                    () -> output().result(() -> text, status));
+        }
+
+        private Optional<DatasetStatus> dataset(String wanted) {
+            return controllers().status().datasets().stream()
+                    .filter(status -> status.name().equals(wanted))
+                    .findFirst();
         }
     }
 

@@ -9,6 +9,7 @@ import dev.switchback.protocol.operator.Command;
 import dev.switchback.protocol.operator.MigrationStatus;
 import dev.switchback.protocol.operator.MigrationStatus.IndexSummary;
 import dev.switchback.protocol.operator.MigrationStatus.Phase;
+import dev.switchback.protocol.orders.DatasetOrders;
 import dev.switchback.protocol.orders.Throttle;
 import dev.switchback.protocol.search.SearchStoreSpec;
 import java.io.IOException;
@@ -123,6 +124,19 @@ class IndexVerbsTest extends CliFixture {
         controller.on(ClusterStatus.PATH, cluster(status("finder", Phase.RELEASING, false)));
         assertThat(run("release --detach finder").exitCode()).isEqualTo(3);
         assertThat(controller.commands.getLast().command()).isEqualTo(new Command.ReleaseIndex("finder", true));
+    }
+
+    @Test
+    void anIndexDoesNotHideTheDatasetOfItsName() {
+        ClusterStatus.DatasetStatus orders = new ClusterStatus.DatasetStatus(
+                "orders", "main", DatasetOrders.Stage.ACTIVE, "original", new Epoch(4), 2, false, List.of());
+        controller.on(
+                ClusterStatus.PATH,
+                new ClusterStatus(null, List.of(orders), List.of(), List.of(), List.of(), List.of(), List.of()));
+        controller.on(ClusterStatus.PATH + "/orders", status("orders", Phase.SERVING, false, OLD));
+        Run run = run("status orders -o json");
+
+        assertThat(List.of(run.field("/stage"), run.field("/phase"))).containsExactly("active", "serving");
     }
 
     private ClusterStatus cluster(MigrationStatus... indexes) {

@@ -52,8 +52,11 @@ final class Rebuilds {
         return beforeContract(draft.state(), name, index -> {
             Gates.require(Gates.contract(draft.state(), Subject.of(draft.state(), index), draft.now()));
             Leaving old = leaving(Objects.requireNonNull(index.own()).layout(), name, true);
+            String stays =
+                    old.kept() ? ". " + old.layout().concreteIndex() + " was adopted, so it stays in the store" : "";
             return Commands.changed(
-                    "contracting " + name + "; it can no longer be rolled back", endWithout(draft, index, old, true));
+                    "contracting " + name + "; it can no longer be rolled back" + stays,
+                    endWithout(draft, index, old, true));
         });
     }
 
