@@ -18,7 +18,7 @@ import picocli.CommandLine.Option;
 @CommandLine.Command(
         name = "switchback demo",
         description =
-                "Splits Quillmark's pay history, then moves its leave requests to a service of their own, on a local fleet under load, and checks the history.")
+                "Splits Quillmark's pay history while its search index is rebuilt, then moves its leave requests to a service of their own, on a local fleet under load, and checks the history.")
 public final class Demo implements Callable<Integer> {
     enum Part {
         SPLIT,
@@ -28,7 +28,10 @@ public final class Demo implements Callable<Integer> {
     @Option(names = "--seed", description = "Chooses the data and the requests. Default: a fresh one.")
     private long seed = new SplittableRandom().nextLong(1_000_000_000);
 
-    @Option(names = "--only", paramLabel = "split|extraction", description = "Run only this migration.")
+    @Option(
+            names = "--only",
+            paramLabel = "split|extraction",
+            description = "Run only this migration. The split includes the index.")
     private @Nullable Part only;
 
     @Option(names = "--keep", description = "Keep the stopped fleet's folder, with its logs.")
@@ -51,12 +54,18 @@ public final class Demo implements Callable<Integer> {
     public Integer call() {
         Narrator narrator = new Narrator();
         int cores = Runtime.getRuntime().availableProcessors();
-        FleetSpec spec = new FleetSpec(cores < 8 ? 2 : 4, cores < 8 ? 2 : 3, 2, Map.of(LeaveTables.NEW_STORE, 1));
-        SplitStory split = new SplitStory(narrator, Math.clamp(cores * 40L, 60, 1000));
+        FleetSpec spec = new FleetSpec(
+                cores < 8 ? 2 : 4, cores < 8 ? 2 : 3, 2, Map.of(LeaveTables.NEW_STORE, 1), only != Part.EXTRACTION);
+        SplitStory split = new SplitStory(narrator, Math.clamp(cores * 20L, 40, 400));
         Employees employees = new Employees(split.employees(), seed);
         narrator.say(
-                "Starting 3 controllers, %d routers, %d agents, %d PostgreSQL shards and one more server for the leave service (seed %d)"
-                        .formatted(spec.routers(), spec.agents(), spec.shards(), seed));
+                "Starting 3 controllers, %d routers, %d agents, %d PostgreSQL shards%s and one more server for the leave service (seed %d)"
+                        .formatted(
+                                spec.routers(),
+                                spec.agents(),
+                                spec.shards(),
+                                spec.search() ? ", OpenSearch" : "",
+                                seed));
         List<Violation> violations = new ArrayList<>();
         try (Rig rig = Rig.up(spec, employees, keep)) {
             if (only != Part.EXTRACTION) {

@@ -84,8 +84,12 @@ final class Narrator {
         say("Write p99 was %s, warm-up included. The longest wait across a cutover or rollback was %s"
                 .formatted(latency(undisturbed.writeP99()), latency(handovers.longestWait())));
         job.load().failures().forEach((reason, count) -> say("    %,d requests failed in %s".formatted(count, reason)));
-        violations.stream().limit(SHOWN_VIOLATIONS).forEach(violation -> say("    " + violation));
+        show(violations);
         return violations;
+    }
+
+    void show(List<Violation> violations) {
+        violations.stream().limit(SHOWN_VIOLATIONS).forEach(violation -> say("    " + violation));
     }
 
     void showRefusal(Steps job, String... command) {

@@ -15,11 +15,12 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 
-/** The demo's first migration: the pay history leaves its JSON column for a table, in the same database. */
+/** The demo's first migration: the pay history leaves its JSON column for a table, in the same database, while an index is rebuilt. */
 record SplitStory(Narrator narrator, int writesPerSecond) {
-    private static final int COPY_SECONDS = 15;
+    private static final int COPY_SECONDS = 10;
     private static final Duration WARM_UP = Duration.ofSeconds(8);
     private static final int SQL_EMPLOYEE = QuillmarkTables.FIRST_FREE_ID;
 
@@ -28,18 +29,26 @@ record SplitStory(Narrator narrator, int writesPerSecond) {
     }
 
     List<Violation> tell(Rig rig) {
-        narrator.say("== Splitting the pay history of %,d employees into a table of its own".formatted(employees()));
+        narrator.say(
+                "== Splitting the pay history of %,d employees into a table of its own, and rebuilding their search index"
+                        .formatted(employees()));
         try (Job job = Job.adopt(rig)) {
             narrator.warmUp(job, writesPerSecond, WARM_UP);
-            narrator.copy(job);
-            switchBackAndForth(rig, job);
-            contract(rig, job);
-            return narrator.report(job);
+            try (IndexStory index = IndexStory.buildFirstIndex(narrator, rig, job)) {
+                index.rebuildDuring(() -> narrator.copy(job));
+                index.compare();
+                switchBackAndForth(rig, job, index);
+                contract(rig, job);
+                index.contract();
+                return Stream.concat(index.report().stream(), narrator.report(job).stream())
+                        .toList();
+            }
         }
     }
 
-    private void switchBackAndForth(Rig rig, Job job) {
+    private void switchBackAndForth(Rig rig, Job job, IndexStory index) {
         narrator.handOver(job, "cutover", "--percent", "25");
+        index.handOver("cutover");
         narrator.handOver(job, "cutover");
         writeSql(rig, "INSERT INTO employees (id, name) VALUES (%d, 'Sam Quill')".formatted(SQL_EMPLOYEE));
         writeSql(rig, "INSERT INTO pay_periods VALUES (%d, '2027-01', 4210.50)".formatted(SQL_EMPLOYEE));
@@ -47,6 +56,7 @@ record SplitStory(Narrator narrator, int writesPerSecond) {
         narrator.say("plain SQL: added a row to pay_periods, and a router reads it");
         job.checkpoint(Layouts.BOTH);
 
+        index.handOver("rollback");
         narrator.handOver(job, "rollback");
         expectPeriods(rig, "2027-01");
         writeSql(
@@ -56,6 +66,7 @@ record SplitStory(Narrator narrator, int writesPerSecond) {
         narrator.say("plain SQL: the old layout has that period too. Added another, to the JSON column");
         job.checkpoint(Layouts.BOTH);
         narrator.handOver(job, "cutover");
+        index.handOver("cutover");
     }
 
     private void contract(Rig rig, Job job) {

@@ -6,7 +6,7 @@ import picocli.CommandLine;
 @CommandLine.Command(
         name = "bin/bench",
         description = "Runs a benchmark from nothing, with the history checked. docs/benchmarks.md has the method.",
-        subcommands = {SplitScenario.class, MoveScenario.class, WindowScenario.class})
+        subcommands = {SplitScenario.class, MoveScenario.class, ReindexScenario.class, WindowScenario.class})
 public final class Bench {
     @CommandLine.Option(
             names = {"-h", "--help"},

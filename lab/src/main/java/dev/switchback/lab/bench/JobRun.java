@@ -7,6 +7,7 @@ import dev.switchback.lab.load.Figures;
 import dev.switchback.lab.load.Load;
 import dev.switchback.lab.load.Waiting;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -32,7 +33,11 @@ record JobRun(
         job.operator().run("approve", job.migration());
         job.contract();
         Waiting.sleep(Race.BETWEEN_STEPS);
-        int violations = Setup.show(job.check(Layouts.NEW), load);
+        return of(load, verified, step -> !Steps.OUTAGE.contains(step), Setup.show(job.check(Layouts.NEW), load));
+    }
+
+    /** {@code undisturbed} picks the steps in which no request should fail. */
+    static JobRun of(Load load, Steps.Verified verified, Predicate<String> undisturbed, int violations) {
         Stream.concat(Stream.of(Setup.BEFORE), STEPS.stream())
                 .forEach(step -> Bench.progress(
                         "  %-8s %s".formatted(step, load.figures(step::equals).summary())));
@@ -42,7 +47,7 @@ record JobRun(
                 load.figures("start"::equals),
                 load.figures(Steps.HANDOVERS::contains),
                 load.figures(STEPS::contains),
-                load.figures(step -> !Steps.OUTAGE.contains(step)).failed(),
+                load.figures(undisturbed).failed(),
                 violations);
     }
 

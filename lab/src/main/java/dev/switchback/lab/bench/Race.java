@@ -1,6 +1,5 @@
 package dev.switchback.lab.bench;
 
-import dev.switchback.lab.job.Job;
 import dev.switchback.lab.job.Steps;
 import dev.switchback.lab.load.Waiting;
 import java.time.Duration;
@@ -14,7 +13,7 @@ import picocli.CommandLine.Option;
 final class Race {
     static final Duration BETWEEN_STEPS = Duration.ofSeconds(3);
 
-    private static final int RECORDS_PER_WRITE = 3;
+    private static final int EMPLOYEES_PER_WRITE = 3;
     private static final int SHORTEST_PACED_COPY_SECONDS = 60;
 
     enum Side {
@@ -30,7 +29,8 @@ final class Race {
 
     @Option(
             names = "--ratio",
-            description = "Pace the copy to one write for 3 employees, and to 60 s or more. Runs no peer or limit.")
+            description =
+                    "Pace the copy to one write for 3 employees or 6 documents, and to 60 s or more. Runs no peer or limit.")
     private boolean ratio;
 
     @Option(names = "--throttle", paramLabel = "on|off", description = "Default: on.")
@@ -39,11 +39,29 @@ final class Race {
     @Option(names = "--only", split = ",", paramLabel = "switchback|peer|limit", description = "Run only these sides.")
     private List<Side> only = new ArrayList<>();
 
+    private final int recordsPerWrite;
+
+    Race() {
+        this(EMPLOYEES_PER_WRITE);
+    }
+
+    /** With another ratio than that of tables. */
+    Race(int recordsPerWrite) {
+        this.recordsPerWrite = recordsPerWrite;
+    }
+
+    boolean runs(Side side) {
+        return sides().contains(side);
+    }
+
+    private List<Side> sides() {
+        return !only.isEmpty() ? only : ratio ? List.of(Side.SWITCHBACK) : List.of(Side.values());
+    }
+
     /** Gives each side its turn in each run. */
     void alternate(Setup setup, ObjIntConsumer<Side> turn) {
-        List<Side> sides = !only.isEmpty() ? only : ratio ? List.of(Side.SWITCHBACK) : List.of(Side.values());
         for (int run = 0; run < setup.runs; run++) {
-            for (Side side : sides) {
+            for (Side side : sides()) {
                 Bench.progress("run %d of %d, seed %d: %s"
                         .formatted(
                                 run + 1,
@@ -56,10 +74,10 @@ final class Race {
     }
 
     /** Warms up, starts, cuts over, rolls back and cuts over again. */
-    Steps.Verified toLastCutover(Setup setup, Job job) {
+    Steps.Verified toLastCutover(Setup setup, Steps job) {
         setup.warmUp(job);
         List<String> flags = throttle == Feedback.OFF ? List.of("--off") : List.of();
-        long pace = Math.clamp(setup.records / SHORTEST_PACED_COPY_SECONDS, 1, (long) RECORDS_PER_WRITE * setup.rate);
+        long pace = Math.clamp(setup.records / SHORTEST_PACED_COPY_SECONDS, 1, (long) recordsPerWrite * setup.rate);
         Steps.Verified verified = ratio ? job.startPaced(pace, flags, status -> {}) : job.start(flags, status -> {});
         Bench.progress(
                 "  copied after %.2f s, verified after %.2f s".formatted(verified.copySeconds(), verified.seconds()));
@@ -79,7 +97,10 @@ final class Race {
 
     /** Prints the report, and gives the exit code. */
     static int finish(Report report, List<JobRun> ours) {
-        long violations = ours.stream().mapToLong(JobRun::violations).sum();
+        return finish(report, ours.stream().mapToLong(JobRun::violations).sum());
+    }
+
+    static int finish(Report report, long violations) {
         System.out.println(report.put("violations", violations).json());
         return violations == 0 ? 0 : 1;
     }

@@ -3,8 +3,8 @@ package dev.switchback.lab.bench;
 import dev.switchback.fleet.FleetSpec;
 import dev.switchback.lab.check.Violation;
 import dev.switchback.lab.data.Employees;
-import dev.switchback.lab.job.Job;
 import dev.switchback.lab.job.Rig;
+import dev.switchback.lab.job.Steps;
 import dev.switchback.lab.load.Load;
 import dev.switchback.lab.load.Waiting;
 import java.time.Duration;
@@ -82,8 +82,12 @@ final class Setup {
                 new FleetSpec(shards, routers, agents, extraStores), new Employees(records, seed + run, shape), keep);
     }
 
+    Rig rigWithSearch(int run) {
+        return Rig.up(new FleetSpec(shards, routers, agents, Map.of(), true), new Employees(records, seed + run), keep);
+    }
+
     /** Runs the load until the JVMs have compiled its path, then for half as long as the step {@link #BEFORE}. */
-    void warmUp(Job job) {
+    void warmUp(Steps job) {
         Duration warmUp = Duration.ofSeconds(warmUpSeconds);
         job.warmUp(rate, warmUp);
         job.load().mark(BEFORE);

@@ -186,13 +186,17 @@ public abstract class Steps implements AutoCloseable {
 
     /** Stops the load, and holds all that happened against the promises. */
     public List<Violation> check(Layouts layouts) {
-        return Stream.concat(load.check(layouts).stream(), ContractGates.check(operator.calls(), WINDOW).stream())
+        return Stream.concat(load.check(layouts).stream(), skippedGates().stream())
                 .toList();
     }
 
     @Override
     public void close() {
         load.close();
+    }
+
+    List<Violation> skippedGates() {
+        return ContractGates.check(operator.calls(), WINDOW);
     }
 
     private Optional<MigrationStatus> statusOnceKnown() {
@@ -207,7 +211,7 @@ public abstract class Steps implements AutoCloseable {
         }
     }
 
-    private static String[] waiting(String verb, String subject, List<String> flags) {
+    static String[] waiting(String verb, String subject, List<String> flags) {
         return Stream.of(List.of(verb, subject), flags, List.of("--wait"))
                 .flatMap(List::stream)
                 .toArray(String[]::new);

@@ -1,0 +1,189 @@
+package dev.switchback.lab.bench;
+
+import dev.switchback.lab.data.Documents;
+import dev.switchback.lab.data.SearchServer;
+import dev.switchback.lab.history.OperatorCall;
+import dev.switchback.lab.history.Snapshot.Layouts;
+import dev.switchback.lab.job.Job;
+import dev.switchback.lab.job.Reindex;
+import dev.switchback.lab.job.Rig;
+import dev.switchback.lab.job.Steps;
+import dev.switchback.lab.load.Figures;
+import dev.switchback.lab.load.Load;
+import dev.switchback.lab.load.SearchLoad;
+import dev.switchback.lab.load.Waiting;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import picocli.CommandLine;
+import picocli.CommandLine.Option;
+
+/** The rebuild of an index. A run's sides take turns on one fleet, because each needs the first index, which is as much work again. */
+@CommandLine.Command(
+        name = "reindex",
+        description = "The rebuild of a search index, beside sliced _reindex and a plain bulk load.")
+final class ReindexScenario implements Callable<Integer> {
+    private static final int DOCUMENTS_PER_WRITE = 6;
+
+    private record Searches(Figures before, Figures migrating, Figures handovers, long failed) {}
+
+    @CommandLine.Mixin
+    private Setup setup = new Setup(5_000_000, 5000, 4);
+
+    @CommandLine.Mixin
+    private Race race = new Race(DOCUMENTS_PER_WRITE);
+
+    @Option(
+            names = "--searches",
+            converter = Setup.Positive.class,
+            description = "Searches a second. Default: ${DEFAULT-VALUE}.")
+    private int searchesPerSecond = 50;
+
+    private final List<JobRun> ours = new ArrayList<>();
+    private final List<Searches> searches = new ArrayList<>();
+    private final List<Double> comparedPerSecond = new ArrayList<>();
+    private final List<Double> bytes = new ArrayList<>();
+    private final List<ReindexPeer.Copy> unthrottled = new ArrayList<>();
+    private final List<ReindexPeer.Copy> throttled = new ArrayList<>();
+    private final List<Double> limits = new ArrayList<>();
+    private long violations;
+
+    @Override
+    public Integer call() {
+        for (int run = 0; run < setup.runs; run++) {
+            Bench.progress("run %d of %d, seed %d".formatted(run + 1, setup.runs, setup.seed + run));
+            try (Rig rig = setup.rigWithSearch(run)) {
+                if (race.runs(Race.Side.SWITCHBACK) || race.runs(Race.Side.PEER)) {
+                    runUnderLoad(rig);
+                }
+                if (race.runs(Race.Side.LIMIT)) {
+                    limits.add(BulkLimit.seconds(SearchServer.of(rig.fleet()), rig.employees()));
+                }
+            }
+        }
+        return Race.finish(report(), violations);
+    }
+
+    private void runUnderLoad(Rig rig) {
+        SearchServer server = SearchServer.of(rig.fleet());
+        try (Job tables = Job.adopt(rig)) {
+            Bench.progress(
+                    "  the first index serves after %.2f s".formatted(seconds(Reindex.buildFirstIndex(rig, "--off"))));
+            bytes.add(server.web()
+                    .call("GET", "/" + Documents.INDEX + "/_stats/store", "")
+                    .at("/_all/primaries/store/size_in_bytes")
+                    .asDouble());
+            try (Reindex job = Reindex.beside(rig, tables, searchesPerSecond)) {
+                takeTurns(server, tables, job);
+            }
+        }
+    }
+
+    private void takeTurns(SearchServer server, Job tables, Reindex job) {
+        Load load = tables.load();
+        Optional<Steps.Verified> verified = Optional.empty();
+        if (race.runs(Race.Side.SWITCHBACK)) {
+            verified = Optional.of(rebuild(job));
+        } else {
+            setup.warmUp(job);
+        }
+        if (race.runs(Race.Side.PEER)) {
+            ReindexPeer peer = new ReindexPeer(server, load, setup.records);
+            unthrottled.add(peer.unthrottled());
+            double p99 = verified.isPresent() ? load.figures("start"::equals).writeP99() : Figures.TARGET_P99_MILLIS;
+            peer.throttledTo(p99, unthrottled.getLast()).ifPresent(throttled::add);
+        }
+        int broken = Setup.show(
+                Stream.concat(job.check(Layouts.NEW).stream(), tables.check(Layouts.OLD).stream())
+                        .toList(),
+                load);
+        violations += broken;
+        verified.ifPresent(start -> {
+            Predicate<String> notThePeer = step -> !step.contains("peer");
+            ours.add(JobRun.of(load, start, notThePeer, broken));
+            SearchLoad sent = job.searches();
+            searches.add(new Searches(
+                    sent.figures(Setup.BEFORE::equals),
+                    sent.figures("start"::equals),
+                    sent.figures(Steps.HANDOVERS::contains),
+                    sent.figures(notThePeer).failed()));
+            double seconds = seconds(job.operator().run("verify", Documents.INDEX, "--wait"));
+            Bench.progress("  compared again after %.2f s, with no load".formatted(seconds));
+            comparedPerSecond.add(setup.records / seconds);
+        });
+    }
+
+    private Steps.Verified rebuild(Reindex job) {
+        Steps.Verified verified = race.toLastCutover(setup, job);
+        job.step("verify");
+        job.operator().run("approve", job.migration());
+        job.contract();
+        Waiting.sleep(Race.BETWEEN_STEPS);
+        return verified;
+    }
+
+    private Report report() {
+        Report report = race.report(setup, "reindex")
+                .put("searches_per_second", searchesPerSecond)
+                .race(ours, "", List.of(), limits);
+        if (!ours.isEmpty()) {
+            report.put("rows", setup.records)
+                    .put("bytes", Math.round(Report.median(bytes, Double::doubleValue)))
+                    .gain("compared_documents_per_second", comparedPerSecond, Double::doubleValue)
+                    .cost("before_search_p99_ms", searches, run -> run.before().readP99())
+                    .cost("search_p99_ms", searches, run -> run.migrating().readP99())
+                    .put(
+                            "max_search_hold_ms",
+                            searches.stream()
+                                    .mapToDouble(run -> run.handovers().longestWait())
+                                    .max()
+                                    .orElseThrow())
+                    .put(
+                            "failed_searches_at_switches",
+                            searches.stream()
+                                    .mapToLong(run -> run.handovers().failed())
+                                    .sum())
+                    .put(
+                            "failed_searches",
+                            searches.stream().mapToLong(Searches::failed).sum());
+        }
+        if (!unthrottled.isEmpty()) {
+            reportPeer(report);
+        }
+        return report;
+    }
+
+    private void reportPeer(Report report) {
+        boolean matched = throttled.size() == unthrottled.size();
+        List<ReindexPeer.Copy> peers = matched ? throttled : unthrottled;
+        report.put(
+                        "peer",
+                        matched
+                                ? "sliced _reindex at our write p99, extrapolated from its best trial"
+                                : "sliced _reindex, unthrottled")
+                .put("peer_p99_matched", matched)
+                .cost("peer_seconds", peers, this::secondsForAll)
+                .cost("peer_write_p99_ms", peers, copy -> copy.live().writeP99())
+                .cost("peer_unthrottled_seconds", unthrottled, ReindexPeer.Copy::seconds)
+                .cost(
+                        "peer_unthrottled_write_p99_ms",
+                        unthrottled,
+                        copy -> copy.live().writeP99());
+        if (!ours.isEmpty()) {
+            double seconds = Report.median(ours, JobRun::seconds);
+            report.put("speedup_over_peer", Report.median(peers, this::secondsForAll) / seconds)
+                    .put("speedup_over_unthrottled_peer", Report.median(unthrottled, this::secondsForAll) / seconds);
+        }
+    }
+
+    private double secondsForAll(ReindexPeer.Copy copy) {
+        return setup.records / copy.rate();
+    }
+
+    private static double seconds(OperatorCall call) {
+        return (call.done() - call.sent()) / 1e9;
+    }
+}
