@@ -83,7 +83,7 @@ final class IndexSwitch {
     private void reopen(Feed.Fence found, Route wanted) {
         LayoutId previous = found.serving();
         if (!found.open() && previous != null && !found.epoch().isAfter(wanted.epoch())) {
-            fence.open(found.turn(), previous);
+            fence.open(found.turn(), new Route(found.epoch(), previous));
         }
     }
 
