@@ -82,7 +82,7 @@ final class IndexSwitch {
     /** A try that was cut short has left the fence closed, and the next may wait long for the target or a shard. */
     private void reopen(Feed.Fence found, Route wanted) {
         LayoutId previous = found.serving();
-        if (!found.open() && previous != null && !found.epoch().isAfter(wanted.epoch())) {
+        if (!found.open() && previous != null && !found.closedFor().isAfter(wanted.epoch())) {
             fence.open(found.turn(), new Route(found.epoch(), previous));
         }
     }

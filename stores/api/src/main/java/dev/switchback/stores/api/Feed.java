@@ -50,11 +50,16 @@ public interface Feed extends Sessions {
      * The search fence.
      *
      * @param epoch of the route that it is open at, or last was
+     * @param closedFor the epoch of the latest switch that has closed it
      * @param turn rises with each change
      * @param serving the layout that it is open on, or last was
      */
     record Fence(
-            Epoch epoch, long turn, boolean open, @Nullable LayoutId serving) {}
+            Epoch epoch,
+            Epoch closedFor,
+            long turn,
+            boolean open,
+            @Nullable LayoutId serving) {}
 
     /** Some documents as a plan would make them, and an estimate of the dataset's records. */
     record Sample(long records, List<Entry> entries, double seconds) {}

@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 /** Calls the functions of feed.sql. */
 final class PostgresFeed implements Feed {
 
-    private static final Fence CLOSED = new Fence(Epoch.NONE, 0, false, null);
+    private static final Fence CLOSED = new Fence(Epoch.NONE, Epoch.NONE, 0, false, null);
     private static final Duration REPLY_LIMIT = Duration.ofMinutes(2);
 
     private final Site site;

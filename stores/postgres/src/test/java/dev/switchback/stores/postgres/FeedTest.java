@@ -157,7 +157,7 @@ class FeedTest {
         feed.open(turn, new Route(new Epoch(5), new LayoutId(7)));
         assertThat(feed.fence().open()).isFalse();
         feed.open(overtaking, new Route(new Epoch(6), LAYOUT));
-        assertThat(feed.fence()).isEqualTo(new Feed.Fence(new Epoch(6), overtaking + 1, true, LAYOUT));
+        assertThat(feed.fence()).isEqualTo(new Feed.Fence(new Epoch(6), new Epoch(6), overtaking + 1, true, LAYOUT));
     }
 
     @Test
