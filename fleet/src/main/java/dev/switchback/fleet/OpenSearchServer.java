@@ -17,7 +17,8 @@ final class OpenSearchServer implements Launcher {
     private static final Pattern HEAP_SIZE = Pattern.compile("(?i)(\\d{1,6}) ?([mg])b?");
     private static final long LEAST_HEAP_MB = 256;
     private static final long SMALL_HEAP_MB = 512;
-    private static final long LARGEST_HEAP_MB = 8192;
+    private static final long LEAST_ZGC_HEAP_MB = 1536;
+    private static final long LARGEST_HEAP_MB = 4096;
 
     // The distribution's start script runs three more JVMs to arrive at these.
     private static final List<String> USUAL_OPTIONS = List.of(
@@ -53,7 +54,7 @@ final class OpenSearchServer implements Launcher {
         words.add(install.java().toString());
         words.addAll(USUAL_OPTIONS);
         words.addAll(List.of("-Xms" + heapMb + "m", "-Xmx" + heapMb + "m", "-XX:+PerfDisableSharedMem"));
-        words.addAll(tuning());
+        words.addAll(collector(heapMb));
         words.addAll(List.of(
                 "-javaagent:" + install.home().resolve("agent/opensearch-agent.jar"),
                 "-Djava.io.tmpdir=" + own.resolve("tmp"),
@@ -83,8 +84,9 @@ final class OpenSearchServer implements Launcher {
                         server.httpUrl() + "/_cluster/health?wait_for_no_initializing_shards=true&timeout=1s");
     }
 
-    private static List<String> tuning() {
-        return List.of("-XX:+UseG1GC", "-XX:MaxGCPauseMillis=10");
+    /** Every write waits for the server, so its pauses count. A small heap is for tests, which want a quick start more. */
+    private static List<String> collector(long heapMb) {
+        return heapMb < LEAST_ZGC_HEAP_MB ? List.of("-XX:+UseG1GC") : List.of("-XX:+UseZGC", "-XX:+AlwaysPreTouch");
     }
 
     private static long heapMb() {

@@ -6,3 +6,6 @@ discovery.type: single-node
 cluster.routing.allocation.disk.watermark.low: 200mb
 cluster.routing.allocation.disk.watermark.high: 150mb
 cluster.routing.allocation.disk.watermark.flood_stage: 100mb
+
+# This breaker counts garbage as used memory, and ZGC lets the heap fill with it.
+indices.breaker.total.use_real_memory: false
