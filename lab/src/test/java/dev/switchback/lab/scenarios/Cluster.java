@@ -7,6 +7,7 @@ import dev.switchback.fleet.FleetInfo;
 import dev.switchback.fleet.FleetProcess;
 import dev.switchback.fleet.FleetSpec;
 import dev.switchback.lab.data.Employees;
+import dev.switchback.lab.data.SearchServer;
 import dev.switchback.lab.data.Shards;
 import dev.switchback.lab.job.Operator;
 import dev.switchback.lab.job.Rig;
@@ -35,11 +36,14 @@ final class Cluster implements AutoCloseable {
     /** Two routers, two agents, and a second store of one shard for a move to go to. */
     static final FleetSpec USUAL = new FleetSpec(SHARDS, 2, 2, Map.of("other", 1));
 
+    static final FleetSpec WITH_SEARCH = USUAL.withSearch();
+
     private static final Duration TIMEOUT = Duration.ofSeconds(30);
     private static final int LOG_LINES_SHOWN = 15;
 
     private final Rig rig;
     private final FleetInfo fleet;
+    private SearchRelay searchRelay;
 
     Cluster(FleetSpec spec) {
         rig = Rig.up(spec, new Employees(1, 0), false);
@@ -65,6 +69,14 @@ final class Cluster implements AutoCloseable {
 
     Shards asSuperuser(String store) {
         return new Shards(Fleet.superuserUrls(folder()).get(store));
+    }
+
+    /** It lasts as long as the cluster, as the definition of a store that names it does. */
+    SearchRelay searchRelay() {
+        if (searchRelay == null) {
+            searchRelay = new SearchRelay(SearchServer.of(fleet).web());
+        }
+        return searchRelay;
     }
 
     String file(String name, String text) {
@@ -179,7 +191,11 @@ final class Cluster implements AutoCloseable {
         status.migrations().stream()
                 .filter(migration -> migration.phase() != Phase.CONTRACTED && migration.phase() != Phase.ROLLED_BACK)
                 .forEach(migration -> operator.run("rollback", migration.name(), "--all"));
+        status().indexes().forEach(index -> operator.run("release", "--index", index.name()));
         status.datasets().forEach(dataset -> operator.run("release", dataset.name()));
+        if (fleet.search() != null) {
+            SearchServer.of(fleet).web().call("DELETE", "/*", "");
+        }
         dropTables();
     }
 
@@ -202,6 +218,9 @@ final class Cluster implements AutoCloseable {
     @Override
     public void close() {
         rig.close();
+        if (searchRelay != null) {
+            searchRelay.close();
+        }
     }
 
     private void dropTables() {

@@ -1,7 +1,9 @@
 package dev.switchback.lab.scenarios;
 
+import dev.switchback.fleet.FleetSpec;
 import java.io.IOException;
 import java.util.Deque;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import org.junit.jupiter.api.extension.AfterEachCallback;
@@ -12,11 +14,13 @@ import org.junit.jupiter.api.extension.ExtensionContext;
 final class ClusterPool implements BeforeEachCallback, AfterEachCallback {
     /** JUnit closes it when the run ends. */
     private static final class Idle implements AutoCloseable {
-        final Deque<Cluster> clusters = new ConcurrentLinkedDeque<>();
+        final Map<FleetSpec, Deque<Cluster>> clusters = Map.of(
+                Cluster.USUAL, new ConcurrentLinkedDeque<>(), Cluster.WITH_SEARCH, new ConcurrentLinkedDeque<>());
 
         @Override
         public void close() {
-            clusters.parallelStream().forEach(Cluster::close);
+            clusters.values().stream().flatMap(Deque::stream).toList().parallelStream()
+                    .forEach(Cluster::close);
         }
     }
 
@@ -53,7 +57,7 @@ final class ClusterPool implements BeforeEachCallback, AfterEachCallback {
     }
 
     private static boolean isUsual(ExtensionContext context) {
-        return scenario(context).fleetSpec().equals(Cluster.USUAL);
+        return idle(context) != null;
     }
 
     private static Scenario scenario(ExtensionContext context) {
@@ -64,6 +68,7 @@ final class ClusterPool implements BeforeEachCallback, AfterEachCallback {
         return context.getRoot()
                 .getStore(ExtensionContext.Namespace.GLOBAL)
                 .computeIfAbsent(Idle.class, _ -> new Idle(), Idle.class)
-                .clusters;
+                .clusters
+                .get(scenario(context).fleetSpec());
     }
 }

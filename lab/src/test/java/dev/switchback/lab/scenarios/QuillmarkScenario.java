@@ -75,12 +75,12 @@ abstract class QuillmarkScenario extends Scenario {
         return closedAtTheEnd(new CopyHold(cluster.shards(), 0, DATASET));
     }
 
-    final void startLoad() {
+    void startLoad() {
         load = closedAtTheEnd(Load.start(cluster.fleet(), EMPLOYEES, WRITES_PER_SECOND, stores()));
         letWritesThrough();
     }
 
-    final void letWritesThrough() {
+    void letWritesThrough() {
         load.awaitWrites(WRITES_PER_SECOND / 4);
     }
 
@@ -91,7 +91,7 @@ abstract class QuillmarkScenario extends Scenario {
         assertThat(ContractGates.check(operator.calls(), Duration.ofSeconds(1))).isEmpty();
     }
 
-    final void expectNoRequestFailed() {
+    void expectNoRequestFailed() {
         assertThat(load.exchanges()).filteredOn(Exchange::failed).isEmpty();
     }
 
