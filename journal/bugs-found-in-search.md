@@ -1,0 +1,30 @@
+# Bugs found by the scenarios of search
+
+A model wrote the `Search*IT` tests in `lab/`. It had written the router's search endpoint and none of the rest, which it read for hold
+points. They run on real fleets, most of them under load. None saw an acknowledged write missing from an index, or a search that showed
+less than an earlier one.
+
+| Scenario | Symptom | Cause | Fix |
+|---|---|---|---|
+| `SearchVerificationIT`, adoption | An adopted index was verified and never served. `status` said that the cluster "has no index or alias employees-*". | Moving the stable alias also removed it from `NAME-*`, and OpenSearch refuses a pattern that matches nothing. The store's own test had moved the alias only once a built layout existed. | The pattern is left out while it matches nothing. |
+| `SearchSwitchIT`, an agent stopped in mid-switch. The demo met it too. | The checker found replies from both layouts at one epoch (P4). | Closing the fence stored the intent's epoch. A hold that ran out reopened the old layout at that epoch, and the next try opened the new one at it. | The fence keeps two epochs: that of the switch which closed it, and that of the serving layout, which replies carry. |
+| None: found while adding the endpoint | A router would have answered 404 for every index after a store had shown it a newer route. | `Routes.learn` made a new table without the indexes. | It carries them over. |
+
+The second fix crossed another change to the switch. Text merged cleanly, and for two minutes main did not compile. The repair that only
+made it compile compared the wrong one of the two epochs, so a stale agent could have reopened a later switch's fence.
+
+## How the faults are dealt
+
+| Fault | Way |
+|---|---|
+| A late call | `SearchRelay` holds it between the agent and OpenSearch, and delivers it even after its sender has given up. |
+| One failed item | The relay takes the item out of the bulk, and puts a failure in its place in the reply. So the document really does not land. |
+| An index shard that is down, on one node | The index is closed, the shard's folder is moved away, and the index is opened. To close and open it again with the folder back did not work: the shard stayed unassigned for the test's two minutes. `allocate_stale_primary` brings it back. |
+| A switch whose target lags | The first try used cutover, which a gate rightly refused. The test uses rollback, which has no gate. |
+
+## Requests that failed on an overloaded machine
+
+Two scenarios that allow no failed request each failed in two runs, on a shared 32-core machine whose load average reached 170 and more.
+From 147 to 359 searches, and up to 128 requests for records, got a 503 or a 504. No log named a fault, and no promise was broken. The
+likely cause is a newly started OpenSearch that took longer than the 4 s which an agent waits, but that was not shown: the one run that
+recorded each search's time passed. Both scenarios passed unchanged in the next whole run, which ended at a load average of 198.
