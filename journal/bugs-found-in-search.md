@@ -28,3 +28,8 @@ Two scenarios that allow no failed request each failed in two runs, on a shared 
 From 147 to 359 searches, and up to 128 requests for records, got a 503 or a 504. No log named a fault, and no promise was broken. The
 likely cause is a newly started OpenSearch that took longer than the 4 s which an agent waits, but that was not shown: the one run that
 recorded each search's time passed. Both scenarios passed unchanged in the next whole run, which ended at a load average of 198.
+
+**It is open, and it shows on two cores.** Pinned to two cores of that shared machine, the scenario that finds and repairs differences
+failed in both runs. In the second, at a load average that fell from 49 to 21, 972 searches got a 503 and no other request failed. The
+one reply that was recorded, in the first, said that the index "does not answer", which is a refresh that outlasted the agent's wait. Two
+cores with nothing else on them have not been tried.
