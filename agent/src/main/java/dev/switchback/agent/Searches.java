@@ -25,6 +25,9 @@ import org.jspecify.annotations.Nullable;
 /** One index's searches. Each waits for a refresh that began after it came, and counts only if the fence stood still. */
 final class Searches {
 
+    /** Just less than a router waits. A search may have to sit out the refresh under way, and then its own. */
+    private static final Duration PATIENCE = Duration.ofSeconds(7);
+
     private static final int AT_ONCE = 64;
     private static final Duration REFRESH_INTERVAL = Duration.ofMillis(50);
     private static final Duration CLOSED_POLL = Duration.ofMillis(5);
@@ -48,7 +51,7 @@ final class Searches {
 
     /** It blocks, and fails with a {@link ProblemException}. */
     SearchReply search(SearchRequest request) throws InterruptedException {
-        long deadline = System.nanoTime() + Pending.PATIENCE.toNanos();
+        long deadline = System.nanoTime() + PATIENCE.toNanos();
         Feed.Fence seen = known;
         Feed.Fence fence = seen != null && seen.open() ? seen : check(deadline);
         while (true) {

@@ -5,9 +5,11 @@ import dev.switchback.protocol.ProblemException;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -17,6 +19,7 @@ final class OpenSearchServer implements Launcher {
     private static final Pattern HEAP_SIZE = Pattern.compile("(?i)(\\d{1,6}) ?([mg])b?");
     private static final long LEAST_HEAP_MB = 256;
     private static final long SMALL_HEAP_MB = 512;
+    private static final Duration RECOVERY_BEGINS_WITHIN = Duration.ofSeconds(15);
     private static final long LEAST_ZGC_HEAP_MB = 1536;
     private static final long LARGEST_HEAP_MB = 4096;
 
@@ -39,6 +42,7 @@ final class OpenSearchServer implements Launcher {
             "-Dopensearch.distribution.type=zip",
             "-Dopensearch.bundled_jdk=false");
 
+    private final Map<String, Long> answeringSinceNanos = new ConcurrentHashMap<>();
     private final Folder folder;
 
     OpenSearchServer(Folder folder) {
@@ -76,17 +80,23 @@ final class OpenSearchServer implements Launcher {
         return command;
     }
 
-    /** It has read its list of indexes, and recovered those that it can. A lost one does not keep the fleet down. */
+    /** It has recovered its indexes. One that is lost looks at first like one that waits its turn, and then keeps nothing down. */
     @Override
     public boolean isReady(Member server) {
-        return Launcher.answers(server.httpUrl() + "/_cat/indices?h=index")
-                && Launcher.answers(
-                        server.httpUrl() + "/_cluster/health?wait_for_no_initializing_shards=true&timeout=1s");
+        if (!Launcher.answers(server.httpUrl() + "/_cat/indices?h=index")) {
+            return false;
+        }
+        long since = answeringSinceNanos.computeIfAbsent(server.name(), _ -> System.nanoTime());
+        String wanted = System.nanoTime() - since < RECOVERY_BEGINS_WITHIN.toNanos() ? "wait_for_status=yellow&" : "";
+        return Launcher.answers(
+                server.httpUrl() + "/_cluster/health?" + wanted + "wait_for_no_initializing_shards=true&timeout=0s");
     }
 
-    /** Every write waits for the server, so its pauses count. A small heap is for tests, which want a quick start more. */
+    /** Every write waits for the server, so its pauses count. A small heap is for tests, which end before compiling well pays off. */
     private static List<String> collector(long heapMb) {
-        return heapMb < LEAST_ZGC_HEAP_MB ? List.of("-XX:+UseG1GC") : List.of("-XX:+UseZGC", "-XX:+AlwaysPreTouch");
+        return heapMb < LEAST_ZGC_HEAP_MB
+                ? List.of("-XX:+UseG1GC", "-XX:TieredStopAtLevel=1")
+                : List.of("-XX:+UseZGC", "-XX:+AlwaysPreTouch");
     }
 
     private static long heapMb() {
