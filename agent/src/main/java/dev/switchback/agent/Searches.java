@@ -29,7 +29,8 @@ final class Searches {
     private static final Duration PATIENCE = Duration.ofSeconds(7);
 
     private static final int AT_ONCE = 64;
-    private static final Duration REFRESH_INTERVAL = Duration.ofMillis(50);
+    private static final Duration SHORTEST_REST = Duration.ofMillis(50);
+    private static final Duration LONGEST_REST = Duration.ofSeconds(1);
     private static final Duration CLOSED_POLL = Duration.ofMillis(5);
 
     /** A layout that is being switched away from may be dead, and its refresh may never come. */
@@ -130,11 +131,14 @@ final class Searches {
     /** The pause comes after the answer, so a lone search waits for one refresh and a crowd cannot cause more than so many. */
     private Rounds<Done> refreshesOf(IndexLayout layout) {
         Rounds<Done> rounds = new Rounds<>("the index " + layout.concreteIndex(), threads, round -> {
+            long began = System.nanoTime();
             round.answer(round.deliver(() -> {
                 index.store().refresh(layout);
                 return new Done();
             }));
-            LockSupport.parkNanos(REFRESH_INTERVAL.toNanos());
+            // A server that is short of processors gets as long again for the searches themselves.
+            LockSupport.parkNanos(
+                    Math.clamp(System.nanoTime() - began, SHORTEST_REST.toNanos(), LONGEST_REST.toNanos()));
         });
         // Nothing depends on knowing that refreshes work again, so they are tried only for a search.
         rounds.retire();
