@@ -164,3 +164,8 @@ Seed 5 passed once without the third fix, because the agents woke before the ser
 
 Not covered: service routes, a move that reshapes its tables, misfits in the new store, `detach_after`, a full or read-only store,
 partitions other than pauses, loss of power, and PostgreSQL 18.
+
+## Repeats once search indexes had been added
+
+The checks of the split and of a move each ran once more, with a new seed, at `9ed8117`: 31 and 36 faults, 22,927 and 27,094 acknowledged
+writes, and no violation. So did [that of search](independent-check-of-search.md), with 17 faults.

@@ -1,6 +1,9 @@
 # The speed of a move
 
-The goal is twice the speed of tuned logical replication with its compare. **It is not met, and no run below was on a quiet machine.**
+The goal is twice the speed of tuned logical replication with its compare. **It is not met.** On a quiet machine three runs took 30, 38 and
+45 s against the peer's 4 to 6, with a write p99 of 27 to 36 ms. That is far more than the CPU time below explains, so the throttle is the
+first suspect: on a busy machine it sat at one stream or less, since settling alone raises the median by more than the 1 ms that it allows.
+No other run below was on a quiet machine.
 
 ## Whole runs
 
@@ -61,3 +64,6 @@ server themselves and fail at once. This was not timed.
 Writes and reads stalled for 0.7 to 1.6 s during contract in the first two whole runs, and for 142 ms in the third, with nothing
 changed for it. The cause is not known. One
 guess is that dropping the old tables slows the disk that both servers share, while the new store commits under its table lock.
+
+The drop now waits until the survivor has left the move. In three quiet runs after that, the longest wait of the whole job was 230 ms, which
+fits the guess and does not prove it.

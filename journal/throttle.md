@@ -71,6 +71,14 @@ pages. The local fleet now has 2 MB files, and the benchmark touches its heap fi
 On a user's server with 16 MB files, the copy's WAL will cause the same stalls until a checkpoint has left files to recycle, and the
 throttle cannot prevent them.
 
+Timed alternately on a second machine, `--ratio`'s worst window went from 114, 42 and 86 ms to 11, 17 and 30; the host kept the last run
+waiting for 29 processor seconds. On the first machine one run of three still reached 21.6. Two of them had one stall of about 100 ms, which
+is 1% of a window by itself, and a further run with every log on had none.
+
+**The unpaced split may have got worse.** It took 10.1, 10.4 and 11.2 s, with a p99 of 19, 13 and 34 ms, where the day before it took 7.5 and
+held. The two were not timed alternately, so the host may be the cause. So may the 2 MB files: I had measured 4 MB as good and took 2 untried,
+and in one noisy pair of runs the copy took 8.2 s with 2 MB and 6.9 s with 16. Time 2, 4 and 16 MB alternately first.
+
 ## What is left
 The constants were fitted on one machine and one workload. Routers could send the latency that they see along with their requests, which
 would replace the margin with a measurement.
