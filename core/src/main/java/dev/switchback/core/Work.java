@@ -115,12 +115,18 @@ final class Work {
     @Nullable
     Long etaSeconds() {
         return dataset.shards().stream()
-                .filter(shard -> rate(shard) > 0)
-                .map(shard -> {
-                    ShardProgress figures = ofMigration(shard).orElseThrow().figures();
-                    long done = subject.mirror(shard).copied() ? figures.verifiedRecords() : figures.copiedRecords();
-                    return Math.ceilDiv(Math.max(0, figures.totalRecords() - done), rate(shard));
-                })
+                // Each shard's figures are read once, because a report may replace them at any moment.
+                .flatMap(shard -> ofMigration(shard)
+                        .filter(Progress.Heard::recent)
+                        .map(Progress.Heard::figures)
+                        .filter(figures -> figures.recordsPerSecond() > 0)
+                        .stream()
+                        .map(figures -> {
+                            long done = subject.mirror(shard).copied()
+                                    ? figures.verifiedRecords()
+                                    : figures.copiedRecords();
+                            return Math.ceilDiv(Math.max(0, figures.totalRecords() - done), figures.recordsPerSecond());
+                        }))
                 .max(Comparator.naturalOrder())
                 .orElse(null);
     }
