@@ -31,8 +31,7 @@ recorded each search's time passed. Both scenarios passed unchanged in the next 
 
 **It is open, and it shows on two cores.** Pinned to two cores of that shared machine, the scenario that finds and repairs differences
 failed in both runs. In the second, at a load average that fell from 49 to 21, 972 searches got a 503 and no other request failed. The
-one reply that was recorded, in the first, said that the index "does not answer", which is a refresh that outlasted the agent's wait. Two
-cores with nothing else on them have not been tried.
+one reply that was recorded, in the first, said that the index "does not answer", which is a refresh that outlasted the agent's wait.
 
 Three changes have not made that test pass on two cores. With 7 s of patience for a search, and only the quick compiler for the small
 server, 50 searches failed on two cores that nothing else used. With a rest between refreshes as long as each took, writes failed too, in
