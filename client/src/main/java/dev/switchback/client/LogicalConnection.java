@@ -111,12 +111,17 @@ final class LogicalConnection extends Facade {
         return autoCommit;
     }
 
-    /** Runs it in the open transaction, or in a new one; in auto-commit mode, that is settled before this returns. */
     @Nullable
     Object execute(Execution execution) throws SQLException {
+        return execute(null, execution);
+    }
+
+    /** Runs it in the open transaction, or in a new one at that isolation; in auto-commit mode, that is settled before this returns. */
+    @Nullable
+    Object execute(@Nullable String isolation, Execution execution) throws SQLException {
         requireOpen();
         if (transaction == null) {
-            transaction = new Transaction(stores, placementValue, search(true));
+            transaction = new Transaction(stores, placementValue, search(true, isolation));
         }
         Transaction running = transaction;
         try {
@@ -170,12 +175,12 @@ final class LogicalConnection extends Facade {
     private Session configuredSession() throws SQLException {
         return transaction != null
                 ? Objects.requireNonNull(session)
-                : search(false).session();
+                : search(false, null).session();
     }
 
-    private Search.Found search(boolean begin) throws SQLException {
+    private Search.Found search(boolean begin, @Nullable String isolation) throws SQLException {
         Session previous = session;
-        Search.Found found = new Search(stores, placementValue, settings, begin).run(previous);
+        Search.Found found = new Search(stores, placementValue, settings, begin, isolation).run(previous);
         session = found.session();
         if (previous != null && previous != found.session()) {
             previous.retire();

@@ -82,7 +82,7 @@ final class LogicalStatement extends Facade {
     private @Nullable Object execute(Call call) throws SQLException {
         boolean succeeded = false;
         try {
-            Object result = connection.execute(running -> run(call, on(running)));
+            Object result = connection.execute(isolationSetBy(call), running -> run(call, on(running)));
             succeeded = true;
             return result;
         } finally {
@@ -94,6 +94,13 @@ final class LogicalStatement extends Facade {
                 release();
             }
         }
+    }
+
+    private @Nullable String isolationSetBy(Call execution) {
+        Call withSql = execution.arguments().isEmpty() ? creation : execution;
+        return !withSql.arguments().isEmpty() && withSql.arguments().get(0) instanceof String sql
+                ? SqlText.isolationSetBy(sql)
+                : null;
     }
 
     private @Nullable Object run(Call call, Statement target) throws SQLException {

@@ -32,6 +32,7 @@ final class Search {
     private final @Nullable String placementValue;
     private final Map<String, Call> settings;
     private final boolean begin;
+    private final @Nullable String isolation;
     private final Backoff backoff;
     private final Map<Server, CompletableFuture<Session>> sessions = new HashMap<>();
     private final Map<String, SQLException> refusals = new LinkedHashMap<>();
@@ -39,8 +40,14 @@ final class Search {
 
     record Found(Session session, @Nullable SqlTicket ticket) {}
 
-    /** Without {@code begin}, any server that can be reached will do. */
-    Search(Stores stores, @Nullable String placementValue, Map<String, Call> settings, boolean begin) {
+    /** Without {@code begin}, any server that can be reached will do. {@code isolation} is a clause of SET TRANSACTION. */
+    Search(
+            Stores stores,
+            @Nullable String placementValue,
+            Map<String, Call> settings,
+            boolean begin,
+            @Nullable String isolation) {
+        this.isolation = isolation;
         this.stores = stores;
         this.placementValue = placementValue;
         this.settings = settings;
@@ -151,6 +158,12 @@ final class Search {
 
     private @Nullable SqlTicket beginOn(Connection connection) throws SQLException {
         connection.setAutoCommit(false);
+        if (isolation != null) {
+            // The begin statement is a query, and after one the level can only be set to what it already is.
+            try (PreparedStatement statement = connection.prepareStatement("SET TRANSACTION " + isolation)) {
+                statement.execute();
+            }
+        }
         String json;
         try (PreparedStatement statement = connection.prepareStatement(SqlTicket.beginStatement(stores.dataset()))) {
             statement.setString(1, placementValue);

@@ -7,6 +7,7 @@ import java.util.Locale;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** Finds the statements that would begin or end a transaction behind the connection's back, and so skip settling. */
 final class SqlText {
@@ -15,6 +16,9 @@ final class SqlText {
     private static final Pattern COMMENT_EDGE = Pattern.compile("/\\*|\\*/");
     private static final Pattern ESCAPE_OR_QUOTE = Pattern.compile("\\\\.|''|'", Pattern.DOTALL);
     private static final Set<String> CONTROL = Set.of("begin", "start", "commit", "end", "abort");
+    private static final Pattern SET_ISOLATION =
+            Pattern.compile("(?i)\\s*+SET\\s++(?:LOCAL\\s++)?TRANSACTION\\s[^;]{0,40}?"
+                    + "(ISOLATION\\s++LEVEL\\s++(?:SERIALIZABLE|REPEATABLE\\s++READ|READ\\s++(?:UN)?COMMITTED))");
     private static final int TELLING_WORDS = 3;
 
     private SqlText() {}
@@ -35,6 +39,12 @@ final class SqlText {
             }
         }
         check(words);
+    }
+
+    /** The {@code ISOLATION LEVEL} clause of a leading {@code SET TRANSACTION}. */
+    static @Nullable String isolationSetBy(String sql) {
+        Matcher set = SET_ISOLATION.matcher(sql);
+        return set.lookingAt() ? set.group(1) : null;
     }
 
     /** Skips the rest of a comment or a string that the token opens. */

@@ -51,6 +51,25 @@ class SettlingTest extends SqlFixture {
     }
 
     @Test
+    void aTransactionMayChooseItsIsolationInItsFirstStatement() throws SQLException {
+        try (Connection connection = both().getConnection();
+                Statement plain = connection.createStatement();
+                var prepared = connection.prepareStatement("set transaction read only, isolation level serializable")) {
+            connection.setAutoCommit(false);
+            plain.execute("SET TRANSACTION ISOLATION LEVEL REPEATABLE READ");
+            assertThat(FakeShard.texts(connection, "SHOW transaction_isolation"))
+                    .containsExactly("repeatable read");
+            connection.commit();
+            prepared.execute();
+            assertThat(FakeShard.texts(connection, "SHOW transaction_isolation"))
+                    .containsExactly("serializable");
+            connection.commit();
+            assertThat(FakeShard.texts(connection, "SHOW transaction_isolation"))
+                    .containsExactly("read committed");
+        }
+    }
+
+    @Test
     void outsideAMoveNothingIsSettledAndNoRouterIsNeeded() throws SQLException {
         main.open(null);
         router.close();
