@@ -2,6 +2,8 @@
 # Everything that it prints goes to stderr, and everything that it makes, but Debian packages, is in .cache/.
 #
 #   need_java, need_maven, need_postgres    make that tool available, or exit with a message
+#   need_pgbouncer                          the same for PgBouncer, which only tests use
+#   try_newest_postgres                     finds or installs the newest release that we test; sets NEWEST_PG_BIN, or fails
 #   need_spin                               the same for Spin and a C compiler; sets SPIN and C_COMPILER
 #   need_build                              builds if the sources changed, and sets BUILD
 #   exec_cli ARGS...                        becomes the switchback command
@@ -11,6 +13,7 @@ ROOT=$(cd "$(dirname "${BASH_SOURCE[0]}")/.." && pwd -P)
 CACHE=$ROOT/.cache
 JAVA_MAJOR=25
 OLDEST_POSTGRES=15
+NEWEST_POSTGRES=18
 # Netty uses both, and without these flags Java warns about them at every start.
 JAVA_FLAGS=(--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow)
 
@@ -89,6 +92,26 @@ install_postgres() { { install_debian postgresql && find_postgres; } || install_
 need_postgres() {
   provide postgres "PostgreSQL $OLDEST_POSTGRES or later was not found; install it, or set SWITCHBACK_PG_BIN to the folder that holds initdb"
 }
+
+find_newest_postgres() {
+  for NEWEST_PG_BIN in "/usr/lib/postgresql/$NEWEST_POSTGRES/bin" "/usr/pgsql-$NEWEST_POSTGRES/bin" "$CACHE/postgresql-$NEWEST_POSTGRES/bin"; do
+    [[ -x $NEWEST_PG_BIN/initdb ]] && return
+  done
+  return 1
+}
+install_newest_postgres() {
+  install_debian "postgresql-$NEWEST_POSTGRES" || install_conda "postgresql-$NEWEST_POSTGRES" "postgresql=$NEWEST_POSTGRES"
+}
+try_newest_postgres() {
+  find_newest_postgres || { locked install_unless_found newest_postgres && find_newest_postgres; } || return 1
+  # Root runs servers as another user, who may have no right to enter this checkout.
+  ((EUID != 0)) || setpriv --reuid=65534 --regid=65534 --clear-groups "$NEWEST_PG_BIN/initdb" --version >/dev/null
+}
+
+# conda-forge has none.
+find_pgbouncer() { [[ -x /usr/sbin/pgbouncer ]] || command -v pgbouncer >/dev/null; }
+install_pgbouncer() { install_debian pgbouncer; }
+need_pgbouncer() { provide pgbouncer "PgBouncer was not found; install it, and put pgbouncer on the PATH"; }
 
 find_compiler() { C_COMPILER=$(export PATH=$PATH:$CACHE/compiler/bin && { command -v gcc || command -v cc; }); }
 install_compiler() { { install_debian gcc && install_debian libc6-dev; } || install_conda compiler c-compiler; }

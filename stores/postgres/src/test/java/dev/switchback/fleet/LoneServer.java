@@ -3,6 +3,7 @@ package dev.switchback.fleet;
 import dev.switchback.fleet.Member.Role;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
@@ -23,7 +24,7 @@ public record LoneServer(String address, String owner, String ownerPassword, Str
                     .redirectOutput(folder.log(member.name()).toFile());
             command.command().addAll(List.of("-c", "fsync=off"));
             Process process = command.start();
-            Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(process, folder)));
+            Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(process, folder.root())));
             while (!servers.isReady(member)) {
                 if (process.waitFor(50, TimeUnit.MILLISECONDS)) {
                     throw new IOException(folder.logTail(member.name()));
@@ -37,11 +38,11 @@ public record LoneServer(String address, String owner, String ownerPassword, Str
         }
     }
 
-    private static void stop(Process process, Folder folder) {
+    static void stop(Process process, Path folder) {
         try {
             Programs.signal("QUIT", List.of(process.pid()));
             process.waitFor();
-            Programs.run("rm", "-rf", folder.root().toString());
+            Programs.run("rm", "-rf", folder.toString());
         } catch (IOException | InterruptedException e) {
             throw new IllegalStateException(e);
         }

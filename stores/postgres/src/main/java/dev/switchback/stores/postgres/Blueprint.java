@@ -27,7 +27,8 @@ record Blueprint(
     static final String PINNED = "SET search_path FROM CURRENT SET timezone = 'UTC' SET datestyle = 'ISO, YMD'"
             + " SET intervalstyle = 'postgres' SET extra_float_digits = 1 SET bytea_output = 'hex' SET work_mem = '32MB'"
             + " SET enable_seqscan = off SET enable_bitmapscan = off SET jit = off SET max_parallel_workers_per_gather = 0"
-            + " SET plan_cache_mode = force_generic_plan";
+            + " SET plan_cache_mode = force_generic_plan SET standard_conforming_strings = on SET array_nulls = on"
+            + " SET transform_null_equals = off SET quote_all_identifiers = off SET xmloption = content";
 
     /** The second layout. It is {@code attached} once its foreign keys and its own triggers are on. */
     record Migration(Mapping next, Expansion expansion, boolean attached) {}

@@ -50,7 +50,6 @@ record Names(String dataset, String state, String code) {
                 .with("buildLock", BUILD_LOCKS + ", " + lock)
                 .with("linkLocks", ((long) lock << 32) + FIRST_LINK_LOCK)
                 .with("wrapped", Sql.literal("switchback.wrapped_" + lock))
-                .with("listedAt", Sql.literal("switchback.listed_at_" + lock))
                 .with("fenceLock", FENCE_LOCKS + ", " + lock)
                 .with("structureLock", STRUCTURE_LOCKS + ", " + lock)
                 .with("holdLock", HOLD_LOCKS + ", " + lock)

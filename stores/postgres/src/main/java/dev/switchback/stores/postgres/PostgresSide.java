@@ -52,22 +52,24 @@ record PostgresSide(Site site, Move move, int link) implements Side {
     @Override
     public boolean build() {
         Scope scope = site.names().scope().with("layout", move.layout().id());
-        try (Session session = site.server().background()) {
-            if (!session.isTrue(scope.render("move_ranges#all_copied"))
-                    || !session.isTrue(scope.fill("SELECT pg_try_advisory_lock(${buildLock})"))) {
+        // An index is built outside any transaction, and a pooler lends no session for longer than one. So a second
+        // connection holds the lock, and the work counts only if that still holds it at the end.
+        try (Session holder = site.server().background()) {
+            if (!holder.isTrue(scope.render("move_ranges#all_copied"))
+                    || !holder.begin("").isTrue(scope.fill("SELECT pg_try_advisory_xact_lock(${buildLock})"))) {
                 return false;
             }
-            try {
+            // This also ends the query's snapshot, which a concurrent build would wait for.
+            holder.execute("SET LOCAL idle_in_transaction_session_timeout = 0");
+            try (Session session = site.server().background()) {
                 if (session.isTrue(scope.fill("SELECT NOT built AND layout = ${layout} FROM ${move}.move"))) {
                     move.transplant().indexes().forEach(index -> build(session, index));
                     List<String> tables =
                             Installed.read(session, site.names()).orElseThrow().tables();
                     session.execute("ANALYZE " + String.join(", ", tables));
-                    session.execute(scope.fill("UPDATE ${move}.move SET built = true WHERE layout = ${layout}"));
+                    holder.commit(scope.fill("UPDATE ${move}.move SET built = true WHERE layout = ${layout};"));
                 }
                 return true;
-            } finally {
-                session.execute(scope.fill("SELECT pg_advisory_unlock(${buildLock})"));
             }
         }
     }

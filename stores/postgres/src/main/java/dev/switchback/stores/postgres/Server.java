@@ -7,6 +7,7 @@ import dev.switchback.stores.api.StoreException;
 import java.net.ConnectException;
 import java.net.URLDecoder;
 import java.nio.charset.StandardCharsets;
+import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -54,13 +55,23 @@ final class Server implements AutoCloseable {
                 knock(pool);
             }
             try {
-                return new Session(pool.getConnection());
+                return open(pool.getConnection());
             } catch (SQLException e) {
                 Throwable reason = Objects.requireNonNullElse(e.getCause(), e);
                 refusing = reason.getCause() instanceof ConnectException;
                 if (waits == WAITS_FOR_A_CONNECTION) {
                     throw unreachable(reason);
                 }
+            }
+        }
+    }
+
+    private static Session open(Connection connection) throws SQLException {
+        try {
+            return new Session(connection, SessionSettings.of(connection));
+        } catch (StoreException | SQLException e) {
+            try (connection) {
+                throw unreachable(e);
             }
         }
     }
@@ -101,10 +112,8 @@ final class Server implements AutoCloseable {
         config.addDataSourceProperty("loginTimeout", "3");
         config.addDataSourceProperty("tcpKeepAlive", "true");
         config.addDataSourceProperty("logServerErrorDetail", "false");
-        // Our functions rely on a fresh snapshot after each lock, whatever the database's default is.
-        // Our small tables are never analyzed, so their estimates would have each look compiled, for 0.3 s.
-        config.setConnectionInitSql(
-                "SET default_transaction_isolation = 'read committed'; SET statement_timeout = 0; SET jit = off");
+        // Until SessionSettings knows that no pooler is in between.
+        config.addDataSourceProperty("prepareThreshold", "0");
         config.setMaximumPoolSize(size);
         config.setMinimumIdle(0);
         config.setIdleTimeout(idleTimeout.toMillis());

@@ -9,14 +9,22 @@ import java.sql.Statement;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** One connection, with failures as {@link StoreException}s. */
 final class Session implements AutoCloseable {
+    /** Behind a pooler these run under the role's defaults. */
+    private static final Pattern NEVER_IN_A_TRANSACTION =
+            Pattern.compile("\\s*(VACUUM|(CREATE|CREATE UNIQUE|DROP) INDEX CONCURRENTLY)\\b");
+
     private final Connection connection;
+    private final SessionSettings settings;
     private boolean began;
 
-    Session(Connection connection) {
+    Session(Connection connection, SessionSettings settings) {
+        this.settings = settings;
         this.connection = connection;
     }
 
@@ -29,9 +37,9 @@ final class Session implements AutoCloseable {
     Session begin(String mode) {
         began = true;
         // The timeout frees the locks of an agent that is paused or cut off in the middle.
-        execute("BEGIN " + mode
-                + "; SET LOCAL idle_in_transaction_session_timeout = '3s'; SET LOCAL lock_timeout = '2s';"
-                + " SET LOCAL statement_timeout = 0; SET LOCAL client_min_messages = error");
+        execute(opening(mode)
+                + "SET LOCAL idle_in_transaction_session_timeout = '3s'; SET LOCAL lock_timeout = '2s';"
+                + " SET LOCAL client_min_messages = error");
         return this;
     }
 
@@ -50,33 +58,82 @@ final class Session implements AutoCloseable {
         }
     }
 
+    boolean isPooled() {
+        return settings.isPooled();
+    }
+
     void execute(String statements) {
-        try (Statement statement = connection.createStatement()) {
-            statement.setEscapeProcessing(false);
-            statement.execute(statements);
-        } catch (SQLException e) {
-            throw Errors.translate(e);
-        }
+        run(statements, text -> {
+            try (Statement statement = connection.createStatement()) {
+                statement.setEscapeProcessing(false);
+                return statement.execute(text);
+            }
+        });
     }
 
     /** For SQL that may hold a user's question marks or braces, which the driver must leave alone. */
     <T> List<T> plainQuery(String sql, Row<T> reader) {
-        try (Statement statement = connection.createStatement()) {
-            statement.setEscapeProcessing(false);
-            return readAll(statement.executeQuery(sql), reader);
+        return run(sql, text -> {
+            try (Statement statement = connection.createStatement()) {
+                statement.setEscapeProcessing(false);
+                statement.execute(text);
+                return readAll(resultOf(sql, statement), reader);
+            }
+        });
+    }
+
+    <T> List<T> query(String sql, Row<T> reader, @Nullable Object... parameters) {
+        return run(sql, text -> {
+            try (PreparedStatement statement = connection.prepareStatement(text)) {
+                for (int i = 0; i < parameters.length; i++) {
+                    statement.setObject(i + 1, parameters[i]);
+                }
+                statement.execute();
+                return readAll(resultOf(sql, statement), reader);
+            }
+        });
+    }
+
+    private interface Call<T> {
+        T with(String text) throws SQLException;
+    }
+
+    /** Behind a pooler, lone statements go out in a transaction that carries our settings, still in one round trip. */
+    private <T> T run(String sql, Call<T> call) {
+        boolean wrapped = needsTransaction(sql);
+        try {
+            return call.with(wrapped ? opening("") + sql + "\n;COMMIT" : sql);
         } catch (SQLException e) {
+            if (wrapped) {
+                rollBackAfter(e);
+            }
             throw Errors.translate(e);
         }
     }
 
-    <T> List<T> query(String sql, Row<T> reader, @Nullable Object... parameters) {
-        try (PreparedStatement statement = connection.prepareStatement(sql)) {
-            for (int i = 0; i < parameters.length; i++) {
-                statement.setObject(i + 1, parameters[i]);
-            }
-            return readAll(statement.executeQuery(), reader);
-        } catch (SQLException e) {
-            throw Errors.translate(e);
+    private boolean needsTransaction(String sql) {
+        return isPooled() && !began && !NEVER_IN_A_TRANSACTION.matcher(sql).lookingAt();
+    }
+
+    /** Of two isolation levels, the later one counts. */
+    private String opening(String mode) {
+        return "BEGIN ISOLATION LEVEL READ COMMITTED " + mode + ";\n" + settings.eachTransaction();
+    }
+
+    private ResultSet resultOf(String sql, Statement executed) throws SQLException {
+        if (needsTransaction(sql)) {
+            // Past those of the opening's two statements.
+            executed.getMoreResults();
+            executed.getMoreResults();
+        }
+        return Objects.requireNonNull(executed.getResultSet(), "the statement is no query");
+    }
+
+    private void rollBackAfter(SQLException failure) {
+        try (Statement statement = connection.createStatement()) {
+            statement.execute("ROLLBACK");
+        } catch (SQLException broken) {
+            failure.addSuppressed(broken);
         }
     }
 

@@ -35,16 +35,18 @@ CREATE FUNCTION ${code}.capture(_keys ${code}.key[]) RETURNS void LANGUAGE plpgs
 DECLARE
   _open ${move}.fences[] := ${code}.enter_slices(true, ARRAY(SELECT DISTINCT ${sliceOfK} FROM unnest(_keys) k));
   _wrapped text := coalesce(current_setting(${wrapped}, true), '');
-  _second text;
+  _who text;
+  _lately timestamptz;
 BEGIN
   IF _wrapped = '' THEN
     IF NOT ${isOld} AND EXISTS (SELECT FROM unnest(_open) WHERE NOT alone) THEN
       RAISE SQLSTATE 'SB421' USING MESSAGE = 'switchback: until contract, SQL may write this store only through the DataSource wrapper';
     END IF;
-    _second := date_trunc('second', clock_timestamp());
-    IF _second IS DISTINCT FROM current_setting(${listedAt}, true) THEN
-      INSERT INTO ${move}.writers VALUES (session_user || coalesce(' (' || nullif(current_setting('application_name'), '') || ')', ''), clock_timestamp());
-      PERFORM set_config(${listedAt}, _second, false);
+    _who := session_user || coalesce(' (' || nullif(current_setting('application_name'), '') || ')', '');
+    _lately := clock_timestamp() - interval '1 second';
+    -- The session cannot remember this, because a pooler hands it on. Serializable writers that read the list would fail each other.
+    IF current_setting('transaction_isolation') = 'serializable' OR NOT EXISTS (SELECT FROM ${move}.writers WHERE at > _lately AND who = _who) THEN
+      INSERT INTO ${move}.writers VALUES (_who, clock_timestamp());
     END IF;
   ELSIF _wrapped <> 'all' AND EXISTS (SELECT FROM unnest(_open) WHERE link::text <> _wrapped AND NOT alone) THEN
     RAISE SQLSTATE 'SB421' USING MESSAGE = 'switchback: the transaction began for a placement value of another shard';

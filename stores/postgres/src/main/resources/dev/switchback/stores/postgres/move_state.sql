@@ -78,6 +78,7 @@ CREATE TABLE ${move}.ranges (
 
 -- Sessions that have just written by unwrapped SQL.
 CREATE UNLOGGED TABLE ${move}.writers (who text NOT NULL, at timestamptz NOT NULL);
+CREATE INDEX ON ${move}.writers (at);
 
 INSERT INTO ${move}.links (link, doubt) SELECT unnest(ARRAY[${links}]), true;
 INSERT INTO ${move}.fences (slice, link, bucket, epoch, authority, alone, stamp, boot)

@@ -20,6 +20,7 @@ final class Database implements AutoCloseable {
     private static final AtomicInteger COUNT = new AtomicInteger();
 
     private final String name = "case_" + COUNT.incrementAndGet();
+    private final Hosting hosting = Hosting.current();
     private final LoneServer server;
     private final Connection owner;
     private final Connection application;
@@ -51,6 +52,7 @@ final class Database implements AutoCloseable {
         this.server = server;
         asSuperuser(server, "CREATE DATABASE " + name + " OWNER " + server.owner() + " " + options);
         owner = connect(server, name, server.owner(), server.ownerPassword());
+        alter(hosting.setDefaults(name));
         application = connectApplication();
         alter(
                 "ALTER DEFAULT PRIVILEGES IN SCHEMA public GRANT SELECT, INSERT, UPDATE, DELETE, TRUNCATE ON TABLES TO application");
@@ -59,12 +61,15 @@ final class Database implements AutoCloseable {
 
     String url() {
         return "postgresql://%s@%s/%s?password=%s"
-                .formatted(server.owner(), server.address(), name, server.ownerPassword());
+                .formatted(server.owner(), hosting.address(server), name, server.ownerPassword());
     }
 
     /** Its settings are unusual, because nothing may depend on them. */
     Connection connectApplication() throws SQLException {
-        Connection connection = connect(server, name, "application", server.ownerPassword());
+        Connection connection = DriverManager.getConnection(
+                "jdbc:postgresql://" + hosting.address(server) + "/" + name + hosting.applicationOptions(),
+                "application",
+                server.ownerPassword());
         execute(
                 connection,
                 "SET timezone = 'Asia/Kathmandu'; SET intervalstyle = 'iso_8601'; SET extra_float_digits = -3");

@@ -1,0 +1,22 @@
+-- What an agent's statements assume of their session.
+
+-- name: settings
+-- Each row overrides a default that a server, a database or a role may have. A setting that this release of the server
+-- lacks is left out. default_transaction_read_only stays, because that is how an operator closes a server to writes.
+SELECT name, coalesce(wanted, reset_val) AS value
+FROM pg_settings JOIN (VALUES
+  -- Our functions rely on a fresh snapshot after each lock.
+  ('default_transaction_isolation', 'read committed'),
+  -- Our steps set their own limits. Validating a key or building an index takes as long as it takes.
+  ('statement_timeout', '0'), ('lock_timeout', '0'), ('transaction_timeout', '0'),
+  -- An acknowledged write, and a raised fence, must be on disk.
+  ('synchronous_commit', (SELECT CASE reset_val WHEN 'off' THEN 'on' END FROM pg_settings WHERE name = 'synchronous_commit')),
+  -- Our small tables are never analyzed, so their estimates would have each look compiled, for 0.3 s.
+  ('jit', 'off'),
+  -- How our SQL is read, and how names and values are printed.
+  ('standard_conforming_strings', 'on'), ('array_nulls', 'on'), ('transform_null_equals', 'off'),
+  ('quote_all_identifiers', 'off'), ('check_function_bodies', 'on'), ('xmloption', 'content'),
+  ('IntervalStyle', 'postgres'), ('extra_float_digits', '1'), ('bytea_output', 'hex'),
+  -- The default stands, but not what another client of a pooler has left behind.
+  ('search_path', NULL)
+) ours(name, wanted) USING (name)

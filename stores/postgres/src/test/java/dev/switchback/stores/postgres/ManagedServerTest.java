@@ -1,0 +1,129 @@
+package dev.switchback.stores.postgres;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.switchback.fleet.LonePooler;
+import dev.switchback.protocol.Json;
+import dev.switchback.protocol.data.Operation;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+import tools.jackson.databind.JsonNode;
+
+/** Splits and moves behind a real PgBouncer, and under the defaults that old servers have. */
+class ManagedServerTest {
+    private static final JsonNode NOTES = Json.MAPPER.readTree("{\"notes\": [\"id\"]}");
+    private static final String SCHEMA = """
+            CREATE TABLE notes (id int PRIMARY KEY, body text);
+            CREATE INDEX notes_by_body ON notes (body);
+            INSERT INTO notes SELECT i, 'note' FROM generate_series(1, 50) i""";
+
+    @ParameterizedTest(name = "{0} {1}")
+    @CsvSource({
+        "POOLED, json-to-table",
+        "REPEATABLE_READ, json-to-table",
+        "OLD_DEFAULTS, many-types",
+        "POOLED_OLD_DEFAULTS, many-types",
+        "POOLED_OLD_DEFAULTS, awkward-names"
+    })
+    void aSplitGoesThereAndBack(Hosting hosting, String name) throws Throwable {
+        hosting.run(() -> new LadderTest().everyStepKeepsEveryRecord(name));
+    }
+
+    @ParameterizedTest(name = "{0} {1}")
+    @CsvSource({"REPEATABLE_READ, json-to-table", "OLD_DEFAULTS, many-types", "POOLED_OLD_DEFAULTS, json-to-table"})
+    void aMoveGoesThereAndBack(Hosting hosting, String name) throws Throwable {
+        hosting.run(() -> new MoveLadderTest().reshaped(name));
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"OLD_DEFAULTS", "POOLED_OLD_DEFAULTS"})
+    void aRoutedWriteIsDurableAndReadCommittedWhateverTheDefaults(Hosting hosting) throws Throwable {
+        hosting.run(() -> {
+            try (Rig rig = new Rig(SCHEMA + """
+                    ; CREATE TABLE seen (settings text);
+                    CREATE FUNCTION see() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+                      INSERT INTO seen VALUES (concat_ws(', ', current_setting('synchronous_commit'),
+                        current_setting('transaction_isolation'), current_setting('statement_timeout')));
+                      RETURN NULL;
+                    END $$;
+                    CREATE TRIGGER see AFTER UPDATE ON notes FOR EACH ROW EXECUTE FUNCTION see()""", NOTES)) {
+                rig.adopt().patch("1", "{\"body\": \"routed\"}");
+                rig.database.write("UPDATE notes SET body = 'plain' WHERE id = 1");
+                assertThat(rig.database.texts("SELECT settings FROM seen"))
+                        .containsExactly("on, read committed, 0", "off, serializable, 1min");
+            }
+        });
+    }
+
+    @Test
+    void nothingOfOursStaysInAPooledSession() throws Throwable {
+        Hosting.POOLED_OLD_DEFAULTS.run(() -> {
+            try (MoveRig rig = new MoveRig(SCHEMA, NOTES)) {
+                rig.start().fill();
+                for (int i = 0; i < 20; i++) {
+                    Rig.served(rig.send(Operation.Kind.PATCH, "1", "{\"body\": \"" + i + "\"}"));
+                }
+                rig.cutOver();
+                Rig.served(rig.wrapped("UPDATE notes SET body = 'wrapped' WHERE id = 2"));
+                Database next = rig.next.getFirst();
+                assertThat(next.texts("SELECT indisvalid FROM pg_index WHERE indexrelid = 'notes_by_body'::regclass"))
+                        .containsExactly("t");
+                assertThat(leftInTheAgentsPool(rig.old)).isEmpty();
+                assertThat(leftInTheAgentsPool(next)).isEmpty();
+            }
+        });
+    }
+
+    @Test
+    void everyPlainWriterIsListedThoughTheyShareASession() throws SQLException {
+        try (MoveRig rig = new MoveRig(SCHEMA, NOTES)) {
+            rig.start();
+            rig.old.alter("""
+                    BEGIN;
+                    SET LOCAL application_name = payroll; UPDATE notes SET body = 'a' WHERE id = 1;
+                    SET LOCAL application_name = billing; UPDATE notes SET body = 'b' WHERE id = 1""");
+            assertThat(rig.old.texts(
+                            "SELECT who FROM " + Names.of(Fixtures.DATASET).move() + ".writers"))
+                    .anyMatch(who -> who.endsWith("(payroll)"))
+                    .anyMatch(who -> who.endsWith("(billing)"));
+        }
+    }
+
+    /** Holds every session of the pool at once, as the agents' next neighbours would get them. */
+    private static List<String> leftInTheAgentsPool(Database database) throws SQLException {
+        String url = database.url().replaceFirst("^postgresql://(.*?)@(.*)", "jdbc:postgresql://$2&user=$1");
+        List<Connection> held = new ArrayList<>();
+        List<String> left = new ArrayList<>();
+        try {
+            while (held.size() < LonePooler.POOL_SIZE) {
+                held.add(DriverManager.getConnection(url + "&prepareThreshold=0"));
+                held.getLast().setAutoCommit(false);
+                // The pooler itself sets the excepted ones, for each client.
+                ResultSet rows = held.getLast().createStatement().executeQuery("""
+                        SELECT name FROM pg_settings WHERE source = 'session'
+                          AND name NOT IN ('application_name', 'client_encoding', 'DateStyle', 'TimeZone')
+                        UNION ALL SELECT statement FROM pg_prepared_statements
+                        UNION ALL SELECT locktype FROM pg_locks WHERE locktype = 'advisory' AND pid = pg_backend_pid()
+                        UNION ALL SELECT relname FROM pg_class WHERE relnamespace = pg_my_temp_schema()
+                        UNION ALL SELECT pg_listening_channels()
+                        UNION ALL SELECT 'our name' WHERE current_setting('application_name') = 'switchback'""");
+                while (rows.next()) {
+                    left.add(rows.getString(1));
+                }
+            }
+        } finally {
+            for (Connection connection : held) {
+                connection.close();
+            }
+        }
+        return left;
+    }
+}
