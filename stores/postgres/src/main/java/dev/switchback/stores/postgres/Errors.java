@@ -5,6 +5,8 @@ import dev.switchback.stores.api.StoreException.Kind;
 import java.sql.SQLException;
 import java.util.Objects;
 import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.postgresql.util.PSQLException;
 import org.postgresql.util.ServerErrorMessage;
 
@@ -25,7 +27,30 @@ final class Errors {
             "0A", "0B", "0L", "0P", "24", "25", "26", "28", "2B", "2D", "34", "3B", "3D", "3F", "40", "42", "53", "55",
             "57", "58", "72", "F0", "HV", "SB", "XX");
 
+    /** The classes in which a function says that it will not or cannot run, however often it is asked. */
+    private static final Pattern LASTING = Pattern.compile("(0A|28|3F|42)...|55000");
+
+    private static final Pattern INNERMOST_FUNCTION = Pattern.compile("(?m)^(?:PL/pgSQL|SQL) function (.*)");
+
     private Errors() {}
+
+    /**
+     * A write that lacks a privilege, or that one of the user's functions fails, is refused for good. The same codes from our own
+     * statements pass, once the agent has followed a change of the tables.
+     */
+    static StoreException ofWrite(StoreException failure) {
+        if (failure.kind() != Kind.FAILED
+                || !LASTING.matcher(failure.code()).matches()
+                || !(failure.getCause() instanceof PSQLException cause)
+                || cause.getServerErrorMessage() == null) {
+            return failure;
+        }
+        Matcher function = INNERMOST_FUNCTION.matcher(
+                String.valueOf(cause.getServerErrorMessage().getWhere()));
+        boolean lasting = failure.code().equals("42501")
+                || (function.find() && !function.group(1).matches("\"?switchback(fn|old|ix)_.*"));
+        return lasting ? new StoreException(Kind.REJECTED, "refused_by_store", failure.getMessage(), cause) : failure;
+    }
 
     static StoreException translate(SQLException error) {
         String state = Objects.requireNonNullElse(error.getSQLState(), "08000");

@@ -92,16 +92,20 @@ final class PostgresAuthority implements Authority {
     }
 
     private List<Row> callWrite(List<Operation> writes, boolean atomic, Duration rowWait) {
-        return call(
-                write,
-                texts(writes, each -> each.kind().name()),
-                keyParts(writes),
-                epochs(writes),
-                texts(writes, Operation::body),
-                texts(writes, each -> tags(each.ifMatch())),
-                texts(writes, each -> tags(each.ifNoneMatch())),
-                atomic,
-                (int) rowWait.toMillis());
+        try {
+            return call(
+                    write,
+                    texts(writes, each -> each.kind().name()),
+                    keyParts(writes),
+                    epochs(writes),
+                    texts(writes, Operation::body),
+                    texts(writes, each -> tags(each.ifMatch())),
+                    texts(writes, each -> tags(each.ifNoneMatch())),
+                    atomic,
+                    (int) rowWait.toMillis());
+        } catch (StoreException e) {
+            throw Errors.ofWrite(e);
+        }
     }
 
     private List<Row> call(String sql, @Nullable Object... parameters) {

@@ -14,7 +14,8 @@ record RoutedCode(Blueprint blueprint, LayoutCode layouts) {
         Scope scope = blueprint.scope().with("loadOld", layouts.loadOne(old.query()));
         Blueprint.Migration migration = blueprint.migration();
         boolean moving = blueprint.move() != null;
-        return scope.with("fieldNames", Sql.textArray(Table.names(old.fields())))
+        return scope.with("firstEpoch", old.layout().firstEpoch())
+                .with("fieldNames", Sql.textArray(Table.names(old.fields())))
                 .with(
                         "keyAsJson",
                         Sql.each(", ", keyFields.size(), i -> Sql.literal(keyFields.get(i)) + ", k.k" + (i + 1)))

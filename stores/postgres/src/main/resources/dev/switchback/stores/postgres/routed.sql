@@ -117,7 +117,7 @@ ${beforeWrite}
                 FROM unnest(_operations) k
                 LEFT JOIN LATERAL (SELECT epoch, counter FROM ${state}.versions t WHERE ${versionMatches} OFFSET 0) v ON true,
                 LATERAL (SELECT (SELECT true FROM ${root} t WHERE ${rootMatches}) IS NOT NULL AS present,
-                                ARRAY['*', concat(coalesce(v.epoch, 0), '.', coalesce(v.counter, 0))] AS tags OFFSET 0) s
+                                ARRAY['*', concat(coalesce(nullif(v.epoch, 0), ${firstEpoch}), '.', coalesce(v.counter, 0))] AS tags OFFSET 0) s
                 WHERE k.round = _round OFFSET 0) decided) k;
 
     IF _refused IS NOT NULL THEN
@@ -163,7 +163,7 @@ DECLARE
 BEGIN
   RETURN QUERY
     SELECT n::integer, CASE WHEN stale THEN 'STALE' WHEN record IS NULL THEN 'NOT_FOUND' ELSE 'FOUND' END,
-           coalesce(epoch, 0), coalesce(counter, 0), record, NULL::text[]
+           coalesce(nullif(epoch, 0), ${firstEpoch}), coalesce(counter, 0), record, NULL::text[]
     FROM (SELECT k.n, k.asked IS DISTINCT FROM ${epochOfK} AS stale, v.epoch, v.counter, to_json(${loadAuthority})::text AS record
           FROM unnest(_keys, _epochs) WITH ORDINALITY k(${keyNames}, asked, n)
           LEFT JOIN LATERAL (SELECT epoch, counter FROM ${state}.versions t WHERE ${versionMatches} OFFSET 0) v ON true
@@ -181,7 +181,7 @@ BEGIN
   PERFORM pg_advisory_xact_lock_shared(${structureLock});
 ${beforeList}
   FOREACH _key IN ARRAY ${code}.keys_between((${code}.keys_of(_after))[1], NULL, _limit) LOOP
-    SELECT 1, 'FOUND', coalesce(v.epoch, 0), coalesce(v.counter, 0), to_json(${loadAuthority})::text, ${code}.parts_of(_key)
+    SELECT 1, 'FOUND', coalesce(nullif(v.epoch, 0), ${firstEpoch}), coalesce(v.counter, 0), to_json(${loadAuthority})::text, ${code}.parts_of(_key)
     INTO _result
     FROM (SELECT (_key).*) k LEFT JOIN LATERAL (SELECT epoch, counter FROM ${state}.versions t WHERE ${versionMatches} OFFSET 0) v ON true;
     CONTINUE WHEN _result.record IS NULL;
