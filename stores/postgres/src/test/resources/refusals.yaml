@@ -16,10 +16,32 @@ refusals:
   - {says: has no column nope, dataset: {people: [nope]}}
   - {says: primary key on its record_key, dataset: {people: [name]}}
   - {says: is not a table, setup: CREATE VIEW v AS TABLE people, dataset: {v: [id]}}
-  - {says: is partitioned, setup: CREATE TABLE p (id integer PRIMARY KEY) PARTITION BY HASH (id), dataset: {p: [id]}}
+  - says: p1 is a partition of p
+    setup: CREATE TABLE p (id integer PRIMARY KEY) PARTITION BY LIST (id); CREATE TABLE p1 PARTITION OF p DEFAULT
+    dataset: {p1: [id]}
+  - says: p has the partition p1, which is unlogged
+    setup: CREATE TABLE p (id integer PRIMARY KEY) PARTITION BY LIST (id); CREATE UNLOGGED TABLE p1 PARTITION OF p DEFAULT
+    dataset: {p: [id]}
+  - says: put every column of the primary key of p in its record_key
+    setup: CREATE TABLE p (id integer, day date, PRIMARY KEY (id, day)) PARTITION BY RANGE (day)
+    dataset: {p: [id]}
+  - says: p.day, by which its table is partitioned
+    setup: CREATE TABLE p (id integer, day date, PRIMARY KEY (id, day)) PARTITION BY RANGE (day)
+    dataset: {people: [id], p: [id]}
+    to: {keep: [people, p], drop_at_contract: [p.day]}
+  - says: homes_1_id_fkey on the partition
+    to:
+      create: |
+        CREATE TABLE homes (id integer PRIMARY KEY, city text) PARTITION BY LIST (id);
+        CREATE TABLE homes_1 PARTITION OF homes (FOREIGN KEY (id) REFERENCES people) DEFAULT
   - {says: is unlogged, setup: ALTER TABLE people SET UNLOGGED}
   - {says: uses inheritance, setup: CREATE TABLE heirs () INHERITS (people)}
-  - {says: row-level security, setup: ALTER TABLE people FORCE ROW LEVEL SECURITY}
+  - {says: forces row-level security, setup: 'ALTER TABLE people ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY'}
+  - says: forces row-level security
+    setup: |
+      ALTER TABLE people ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY;
+      CREATE POLICY everything ON people USING (true);
+      CREATE POLICY but_one ON people AS RESTRICTIVE FOR DELETE USING (id <> 1)
   - {says: has rules, setup: CREATE RULE keep AS ON DELETE TO people DO INSTEAD NOTHING}
   - {says: pets has no primary key, setup: CREATE TABLE pets (owner integer), dataset: {people: [id], pets: [owner]}}
   - {says: the record's key is bigint, setup: CREATE TABLE pets (owner numeric PRIMARY KEY), dataset: {people: [id], pets: [owner]}}

@@ -54,8 +54,14 @@ record Doomed(String table, @Nullable String column) {
                         "drop_at_contract names " + entry + ", which is not a column of a kept table",
                         "write it as table.column");
             }
-            doomed.add(new Doomed(
-                    table.name(), table.column(entry.substring(dot + 1)).name()));
+            String column = table.column(entry.substring(dot + 1)).name();
+            if (table.partitionColumns().contains(column)) {
+                throw ProblemException.refused(
+                        "unsupported_table",
+                        "drop_at_contract names " + entry + ", by which its table is partitioned",
+                        "keep the column, or replace the whole table");
+            }
+            doomed.add(new Doomed(table.name(), column));
         }
         return doomed.stream().distinct().toList();
     }

@@ -82,11 +82,13 @@ record Expansion(
                     each -> "ALTER TABLE " + table.name() + " DROP CONSTRAINT " + Sql.identifier(each.name()) + ";"));
             forTheCopy.append(table.indexIfMissing(key));
             // Autovacuum would start on the fresh rows just as the foreign keys need their lock.
-            if (!session.isTrue(
-                    "SELECT coalesce(reloptions::text, '') LIKE '%autovacuum_enabled%' FROM pg_class WHERE oid = ?::regclass",
-                    table.name())) {
-                unvacuumed.add(table.name());
-                forTheCopy.append("ALTER TABLE " + table.name() + " SET (autovacuum_enabled = off);");
+            for (String leaf : table.leaves()) {
+                if (!session.isTrue(
+                        "SELECT coalesce(reloptions::text, '') LIKE '%autovacuum_enabled%' FROM pg_class WHERE oid = ?::regclass",
+                        leaf)) {
+                    unvacuumed.add(leaf);
+                    forTheCopy.append("ALTER TABLE " + leaf + " SET (autovacuum_enabled = off);");
+                }
             }
         }
         refusals.throwIfAny();
@@ -123,6 +125,11 @@ record Expansion(
                         "unsupported_table",
                         "the constraint " + name + " is checked at commit, where a misfit would fail a valid write",
                         "make it INITIALLY IMMEDIATE"));
+        session.texts(new Scope().render("partitions#own_rules"), table.name())
+                .forEach(rule -> refusals.add(
+                        "unsupported_table",
+                        "the constraint " + rule + " is a foreign key or is checked at commit",
+                        "declare it on " + spec.name() + ", INITIALLY IMMEDIATE"));
         if (session.isTrue("SELECT EXISTS (SELECT FROM " + table.name() + ")")) {
             refusals.add(
                     "no_round_trip",

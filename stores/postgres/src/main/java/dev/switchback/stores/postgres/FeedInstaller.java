@@ -79,6 +79,7 @@ record FeedInstaller(Site site) {
                                             guarded,
                                             table -> "DROP TRIGGER IF EXISTS switchbackix_truncate ON " + table + ";")
                                     + scope.fill("DROP FUNCTION IF EXISTS ${feed}.ticket;"))
+                    + Partitions.installed(scope).cover()
                     + scope.with("epoch", orders.epoch())
                             .with("released", orders.releasing())
                             .render("feed#record_orders"));

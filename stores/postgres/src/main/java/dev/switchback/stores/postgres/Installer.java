@@ -228,13 +228,16 @@ final class Installer {
     private void startMirroring(Installed installed, Expansion expansion, MigrationOrders migration) {
         site.step(installed.tables(), LockMode.WRITERS, session -> {
             if (site.beginFrom(installed, session, READ_COMMITTED)) {
+                boolean keysFirst = Partitions.needKeysBeforeCopy(
+                        expansion.newTables().stream().map(name -> Table.require(session, name)), expansion);
                 Blueprint blueprint = site.blueprint(session, installed, dataset.layout(), List.of())
-                        .beside(session, migration.layout(), expansion, false);
+                        .beside(session, migration.layout(), expansion, keysFirst);
                 PlanCheck.require(session, blueprint);
                 code.prepare(session, blueprint);
                 session.commit(scope.with("layout", expansion.layout())
                                 .fill("INSERT INTO ${state}.mirror (layout) VALUES (${layout});")
                         + site.lock(blueprint.tableNames(), LockMode.WRITERS, attempt)
+                        + (keysFirst ? PostgresMirror.attachKeys(scope, expansion, true) : "")
                         + code.activate(blueprint)
                         + code.dropOld()
                         + code.seal()

@@ -189,7 +189,7 @@ final class LayoutCode {
                                 table -> scopeOf(table)
                                         .render(
                                                 mayLoseRows.contains(table)
-                                                        ? "layout#store_delete"
+                                                        ? byPlace("layout#store_delete", table)
                                                         : "layout#store_refuse_delete")))
                 .with(
                         "updates",
@@ -212,7 +212,11 @@ final class LayoutCode {
                 ? ""
                 : scopeOf(table)
                         .with("assignments", Sql.list(assigned, column -> column.quoted() + " = r." + column.quoted()))
-                        .render("layout#store_update");
+                        .render(byPlace("layout#store_update", table));
+    }
+
+    private static String byPlace(String template, MappedTable table) {
+        return table.table().partitioned() ? template + "_partitioned" : template;
     }
 
     private Scope scopeOf(MappedTable table) {

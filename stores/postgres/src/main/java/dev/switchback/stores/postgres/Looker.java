@@ -98,6 +98,7 @@ record Looker(Site site) {
             return OptionalLong.empty();
         }
         Installed.requireKnownFormat(session, names);
+        Partitions.follow(session, names);
         return OptionalLong.of(session.number(names.scope()
                 .with("looks", Sql.literal(names.state() + ".looks"))
                 .render("shard#begin_look")));

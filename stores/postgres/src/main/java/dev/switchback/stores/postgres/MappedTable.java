@@ -24,8 +24,13 @@ record MappedTable(Table table, TableSpec.Source source, List<String> key, List<
 
     /** The columns that tell one row from every other: the record's key, then the rest of the table's own. */
     List<String> identity() {
-        List<String> own = table.isUniqueOn(key) ? List.of() : ownKey(table);
+        List<String> own = hasOneRowPerRecord(table, source, key) ? List.of() : ownKey(table);
         return Stream.concat(key.stream(), own.stream()).distinct().toList();
+    }
+
+    /** Where partitioning keeps the key from being unique, a mapping that copies the record's fields still gives one row. */
+    static boolean hasOneRowPerRecord(Table table, TableSpec.Source source, List<String> key) {
+        return table.isUniqueOn(key) || (source == TableSpec.Source.COLUMNS && table.isUniqueInEachPartitionOn(key));
     }
 
     static String asOids(List<MappedTable> tables) {

@@ -48,6 +48,12 @@ record Origin(
         List<Doomed> doomed = Doomed.of(session, request.layout(), request.plan());
         Refusals refusals = new Refusals();
         PlanCheck.oldColumnsAreInTheRecord(old, (_, _) -> true, refusals);
+        old.tables().stream()
+                .filter(table -> table.table().partitioned())
+                .forEach(table -> refusals.add(
+                        "unsupported_table",
+                        table.name() + " is partitioned, and cannot be moved",
+                        "migrate it within its store"));
         refusals.throwIfAny();
         List<Definition.Address> fieldTypes = old.fields().stream()
                 .flatMap(field -> Definitions.usedBy(session, field).stream())

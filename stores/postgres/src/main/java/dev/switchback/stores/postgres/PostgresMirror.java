@@ -36,12 +36,7 @@ final class PostgresMirror implements Mirror {
         Installed installed = site.installed().orElseThrow();
         Expansion expansion = installed.expansion();
         if (expansion != null && !installed.attached()) {
-            armTriggers(
-                    installed,
-                    orders,
-                    attempt,
-                    Sql.lines(expansion.heldBack(), PostgresMirror::addNotValid)
-                            + scope.fill("UPDATE ${state}.mirror SET attached = true;"));
+            armTriggers(installed, orders, attempt, attachKeys(scope, expansion, false));
         }
     }
 
@@ -56,10 +51,11 @@ final class PostgresMirror implements Mirror {
             List<String> newTables = expansion.newTables();
             session.execute("ANALYZE " + String.join(", ", newTables));
             expansion.heldBack().forEach(key -> validateOrRefit(session, expansion, key));
-            session.execute(
-                    Sql.lines(expansion.unvacuumed(), table -> "ALTER TABLE " + table + " RESET (autovacuum_enabled);")
-                            + scope.with("layout", expansion.layout())
-                                    .fill("UPDATE ${state}.mirror SET built = true WHERE layout = ${layout}"));
+            session.execute(Sql.lines(
+                            expansion.unvacuumed(),
+                            table -> "ALTER TABLE IF EXISTS " + table + " RESET (autovacuum_enabled);")
+                    + scope.with("layout", expansion.layout())
+                            .fill("UPDATE ${state}.mirror SET built = true WHERE layout = ${layout}"));
         }
     }
 
@@ -114,8 +110,18 @@ final class PostgresMirror implements Mirror {
         call("SELECT ${code}.finish_round()");
     }
 
+    /** While the new tables are {@code empty}, their keys are valid at no cost. */
+    static String attachKeys(Scope scope, Expansion expansion, boolean empty) {
+        return Sql.lines(expansion.heldBack(), key -> empty ? add(key) + ";" : addNotValid(key))
+                + scope.fill("UPDATE ${state}.mirror SET attached = true;");
+    }
+
     static String addNotValid(ForeignKey key) {
-        return "ALTER TABLE %s ADD CONSTRAINT %s %s NOT VALID;"
+        return add(key) + " NOT VALID;";
+    }
+
+    private static String add(ForeignKey key) {
+        return "ALTER TABLE %s ADD CONSTRAINT %s %s"
                 .formatted(
                         key.table(),
                         Sql.identifier(key.name()),

@@ -32,18 +32,24 @@ record PostgresRemnant(Site site, Predicate<Moving> isMeant) implements Remnant 
                 String drop =
                         moving.isOld() ? dropOldTables(session, installed, moving) : Expansion.drop(moving.objects());
                 session.commit(site.lockExisting(session, installed.tables(), LockMode.EVERYONE, attempt)
-                        + (moving.isOld() ? names.scope().render("move_fences#require_same_shape") : "")
+                        + (moving.isOld() ? requireNothingNew() : "")
                         + names.dropSchemas()
                         + drop);
             }
         });
     }
 
+    private String requireNothingNew() {
+        Scope scope = site.names().scope();
+        return scope.render("move_fences#require_same_shape")
+                + Partitions.installed(scope).requireNoUnknownRows();
+    }
+
     private String dropOldTables(Session session, Installed installed, Moving moving) {
         List<Doomed> doomed = Doomed.tables(installed.tables());
         Doomed.requireNoDependents(session, site.names(), doomed);
         // Asked first without the locks, so that a blocked contract does not keep stopping the application.
-        session.execute(site.names().scope().render("move_fences#require_same_shape"));
+        session.execute(requireNothingNew());
         if (session.isTrue("SELECT " + moving.strays())) {
             throw ProblemException.refused(
                     "dependents",

@@ -18,10 +18,14 @@ record ReshapeOutline(Plan plan, Rehearsal.Outcome rehearsal) {
                 .newTables()
                 .forEach(table -> copy.add("INSERT INTO " + table.name() + " (" + String.join(", ", table.storedNames())
                         + ")\n" + table.rows()));
-        migration
-                .expansion()
-                .heldBack()
-                .forEach(key -> copy.add(PostgresMirror.addNotValid(key) + "\n" + PostgresMirror.validate(key)));
+        boolean keysFirst = Partitions.needKeysBeforeCopy(
+                blueprint.newTables().stream().map(MappedTable::table), migration.expansion());
+        if (!keysFirst) {
+            migration
+                    .expansion()
+                    .heldBack()
+                    .forEach(key -> copy.add(PostgresMirror.addNotValid(key) + "\n" + PostgresMirror.validate(key)));
+        }
         return List.of(
                 step(
                         "expand",
@@ -33,8 +37,10 @@ record ReshapeOutline(Plan plan, Rehearsal.Outcome rehearsal) {
                                 .toList()),
                 step(
                         "backfill",
-                        "copies the records in short chunks, then adds and validates the foreign keys",
-                        "SHARE ROW EXCLUSIVE for a moment, to add the foreign keys",
+                        keysFirst
+                                ? "copies the records in short chunks, with the foreign keys in place, as a partitioned table needs"
+                                : "copies the records in short chunks, then adds and validates the foreign keys",
+                        keysFirst ? "none" : "SHARE ROW EXCLUSIVE for a moment, to add the foreign keys",
                         true,
                         copy),
                 step(

@@ -33,10 +33,19 @@ record Resolver(Session session, Names names, List<String> keyFields, List<Doome
                 .filter(each -> each.spec().source() != TableSpec.Source.ARRAY
                         && each.table().isUniqueOn(each.key()))
                 .findFirst()
+                .or(() -> found.stream()
+                        .filter(each -> layout.record() != null
+                                && MappedTable.hasOneRowPerRecord(
+                                        each.table(), each.spec().source(), each.key()))
+                        .findFirst())
                 .orElseThrow(() -> ProblemException.refused(
                         "no_key",
                         "no table of the layout has exactly one row for each record",
-                        "give " + found.getFirst().table().shortName() + " a primary key on its record_key"));
+                        found.getFirst().table().partitioned()
+                                ? "put every column of the primary key of "
+                                        + found.getFirst().table().shortName()
+                                        + " in its record_key; a new table may leave out its partition columns if it has no rows query"
+                                : "give " + found.getFirst().table().shortName() + " a primary key on its record_key"));
         String query = recordQuery(layout, found, root);
         List<Column> fields = new Probe(session, names, "record", query).columns();
         List<MappedTable> tables = found.stream()
@@ -48,8 +57,9 @@ record Resolver(Session session, Names names, List<String> keyFields, List<Doome
 
     private Found find(TableSpec spec) {
         Table table = Table.require(session, spec.name()).without(doomed);
-        if (table.unsupported() != null) {
-            throw ProblemException.refused("unsupported_table", table.shortName() + " " + table.unsupported(), "");
+        Table.Flaw flaw = table.unsupported();
+        if (flaw != null) {
+            throw ProblemException.refused("unsupported_table", table.shortName() + " " + flaw.why(), flaw.next());
         }
         if (spec.recordKey().size() != keyFields.size()) {
             throw ProblemException.refused(

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,13 +15,18 @@ import org.jspecify.annotations.Nullable;
  *
  * @param name qualified and quoted for SQL
  * @param unsupported why it cannot be part of a layout, if so
+ * @param partitions at any depth, each after its parent
+ * @param partitionColumns those that decide a row's partition
  * @param rows an estimate
  */
 record Table(
         String name,
         String schema,
         String shortName,
-        @Nullable String unsupported,
+        @Nullable Flaw unsupported,
+        boolean partitioned,
+        List<Partition> partitions,
+        List<String> partitionColumns,
         List<Column> columns,
         List<Index> indexes,
         List<ForeignKey> foreignKeys,
@@ -75,6 +81,10 @@ record Table(
         }
     }
 
+    record Flaw(String why, String next) {}
+
+    record Partition(String name, boolean leaf) {}
+
     /** A {@code key} is unique, over columns that are never null. */
     record Index(List<String> columns, boolean key) {}
 
@@ -108,6 +118,9 @@ record Table(
                 schema,
                 shortName,
                 unsupported,
+                partitioned,
+                partitions,
+                partitionColumns,
                 staying,
                 indexes,
                 foreignKeys,
@@ -148,6 +161,22 @@ record Table(
 
     boolean isUniqueOn(List<String> names) {
         return indexes.stream().anyMatch(index -> index.key() && names.containsAll(index.columns()));
+    }
+
+    /** As near to unique as a partitioned table can be: each of its keys must take in its partition columns. */
+    boolean isUniqueInEachPartitionOn(List<String> names) {
+        return isUniqueOn(
+                Stream.concat(names.stream(), partitionColumns.stream()).toList());
+    }
+
+    /** The table itself, or the partitions that hold its rows. */
+    List<String> leaves() {
+        return partitioned
+                ? partitions.stream()
+                        .filter(Partition::leaf)
+                        .map(Partition::name)
+                        .toList()
+                : List.of(name);
     }
 
     boolean isIndexedOn(List<String> names) {

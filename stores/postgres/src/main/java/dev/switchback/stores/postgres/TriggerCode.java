@@ -24,16 +24,12 @@ final class TriggerCode {
     }
 
     String functions(Session session, LayoutCode layouts) {
-        List<String> parts = new ArrayList<>();
+        List<String> parts = new ArrayList<>(List.of(Partitions.installed(scope).functions()));
         for (MappedTable table : blueprint.old().tables()) {
-            parts.add(written(
-                    table,
-                    migration != null
-                            ? oldTableWritten(table)
-                            : scope.render(
-                                    blueprint.move() == null
-                                            ? "triggers#only_layout_written"
-                                            : "move_outbox#written")));
+            String body = migration != null
+                    ? oldTableWritten(table)
+                    : scope.render(blueprint.move() == null ? "triggers#only_layout_written" : "move_outbox#written");
+            parts.add(written(table, body, body));
             if (!referencedColumns(table).isEmpty()) {
                 parts.add(scopeOf(table)
                         .with("key", blueprint.keys().of("OLD.", table.key()))
@@ -51,7 +47,8 @@ final class TriggerCode {
                     .forEach(table -> parts.add(written(
                             table,
                             scope.with("keyChangeCheck", keyChangeCheck(table, blueprint.droppedTables()))
-                                    .render("triggers#new_table_written"))));
+                                    .render("triggers#new_table_written"),
+                            scope.render("partitions#new_partition_written"))));
             if (!filledColumns().isEmpty()) {
                 parts.add(fill(session, layouts, migration.next()));
             }
@@ -100,9 +97,11 @@ final class TriggerCode {
                         table, "switchback_statement", ANY_WRITE, STATEMENT, NOT_STORING, "before_new_table()"));
             } else {
                 all.add(trigger(table, "switchback_statement", ANY_WRITE, STATEMENT, NOT_STORING, "closed()"));
+                all.add(inLaterPartitions(table, "closed()"));
             }
         }
-        return String.join("\n", all);
+        return String.join("\n", all)
+                + Partitions.of(scope, blueprint.tableNames()).cover();
     }
 
     /** Closes new tables in the transaction that creates them. {@link #triggers} replaces these triggers. */
@@ -116,7 +115,8 @@ final class TriggerCode {
                                 ANY_WRITE,
                                 STATEMENT,
                                 "true",
-                                "refuse_unmirrored()"));
+                                "refuse_unmirrored()"))
+                + Partitions.of(scope, newTables).cover();
     }
 
     private String afterWrites(MappedTable table) {
@@ -141,7 +141,15 @@ final class TriggerCode {
                         "AFTER DELETE",
                         "REFERENCING OLD TABLE AS old_rows " + STATEMENT,
                         NOT_STORING,
-                        function);
+                        function)
+                + inLaterPartitions(table, "row_" + function);
+    }
+
+    /** The one kind of trigger that a partition has from its first moment. partitions.sql takes over from it. */
+    private String inLaterPartitions(MappedTable table, String function) {
+        return table.table().partitioned()
+                ? trigger(table, "switchback_row", "AFTER INSERT OR UPDATE OR DELETE", ROW, NOT_STORING, function)
+                : "";
     }
 
     private String noTruncate(MappedTable table) {
@@ -175,16 +183,25 @@ final class TriggerCode {
                 + filled.fill("\nALTER TABLE ${table} ENABLE ALWAYS TRIGGER ${name};\n");
     }
 
-    private String written(MappedTable table, String body) {
+    private String written(MappedTable table, String body, String bodyForOneRow) {
         // A row with a null key is part of no record. In a new table it is refused, by the version row that it cannot
         // have.
         String belongs =
                 blueprint.old().has(table.name()) ? "(" + Sql.columns("t.", table.key()) + ") IS NOT NULL" : "true";
-        return scopeOf(table)
+        Scope filled = scopeOf(table)
                 .with("key", blueprint.keys().of("t.", table.key()))
-                .with("belongs", belongs)
-                .with("body", body)
-                .render("triggers#written");
+                .with("belongs", belongs);
+        String forStatements = filled.with("level", "").with("body", body).render("triggers#written");
+        if (!table.table().partitioned()) {
+            return forStatements;
+        }
+        // A row trigger has no transition tables, so its one row stands in for them.
+        return forStatements + "\n"
+                + filled.with("level", "row_")
+                        .with("body", bodyForOneRow)
+                        .render("triggers#written")
+                        .replace("FROM new_rows t", "FROM (SELECT NEW.*) t")
+                        .replace("FROM old_rows t", "FROM (SELECT OLD.*) t");
     }
 
     /** The three conditions say whether the statement wrote something that only the old layout has. */

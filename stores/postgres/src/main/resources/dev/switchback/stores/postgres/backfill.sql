@@ -108,7 +108,7 @@ FROM (SELECT ARRAY(SELECT DISTINCT ${key} FROM ${table} t
 CREATE FUNCTION ${code}.cut_keys(OUT _records bigint, OUT _bounds ${code}.key[]) LANGUAGE plpgsql STABLE AS $switchback$
 #variable_conflict use_column
 DECLARE
-  _percent float8 := least(100, 100.0 * 256 * 8192 / greatest(pg_relation_size(${rootName}), 1));
+  _percent float8 := least(100, 100.0 * 256 * 8192 / greatest(pg_relation_size(${rootName}), (SELECT sum(pg_relation_size(relid)) FROM pg_partition_tree(${rootName})), 1));
   _sample ${code}.key[];
   _last ${code}.key;
 BEGIN

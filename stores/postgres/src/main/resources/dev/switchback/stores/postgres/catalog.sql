@@ -5,15 +5,32 @@ SELECT json_build_object(
   'name', format('%I.%I', n.nspname, c.relname),
   'schema', n.nspname,
   'short_name', c.relname,
-  'unsupported', CASE
-    WHEN c.relkind = 'p' OR c.relispartition THEN 'is partitioned, which is not supported yet'
-    WHEN c.relkind <> 'r' THEN 'is not a table'
-    WHEN c.relpersistence <> 'p' THEN 'is unlogged or temporary, so a crash would empty it'
-    WHEN EXISTS (SELECT FROM pg_inherits WHERE c.oid IN (inhrelid, inhparent)) THEN 'uses inheritance, which is not supported'
-    WHEN c.relforcerowsecurity THEN 'forces row-level security, which would hide rows from the copy'
-    WHEN c.relhasrules AND EXISTS (SELECT FROM pg_rewrite WHERE ev_class = c.oid) THEN 'has rules, which are not supported'
-    WHEN NOT pg_has_role(c.relowner, 'USAGE') THEN format('is owned by %s, which the role %s is not a member of', c.relowner::regrole, current_user)
-    END,
+  'unsupported', (
+    SELECT json_build_object('why', concat(CASE WHEN m.oid <> c.oid THEN format('has the partition %s, which ', m.oid::regclass) END, flaw.why), 'next', flaw.next)
+    FROM pg_class m, LATERAL (VALUES
+      (1, m.oid = c.oid AND m.relispartition, format('is a partition of %s', pg_partition_root(m.oid)), 'name the partitioned table instead'),
+      (2, m.relkind NOT IN ('r', 'p'), 'is not a table', 'name the tables that hold the rows, on this server'),
+      (3, m.relpersistence <> 'p', 'is unlogged or temporary, so a crash would empty it', format('run ALTER TABLE %s SET LOGGED', m.oid::regclass)),
+      (4, c.relkind = 'r' AND EXISTS (SELECT FROM pg_inherits WHERE m.oid IN (inhrelid, inhparent)), 'uses inheritance, which is not supported',
+       'attach the children as partitions of a partitioned table, or part them with NO INHERIT'),
+      (5, m.oid = c.oid AND row_security_active(m.oid) AND NOT (
+            SELECT bool_or(polpermissive AND polcmd = '*' AND lets_all_through) AND bool_and(polpermissive OR lets_all_through)
+            FROM pg_policy, LATERAL (SELECT pg_get_expr(polqual, polrelid) IS NOT DISTINCT FROM 'true' AND coalesce(pg_get_expr(polwithcheck, polrelid), 'true') = 'true') p(lets_all_through)
+            WHERE polrelid = m.oid AND EXISTS (SELECT FROM unnest(polroles) role WHERE role = 0 OR pg_has_role(role, 'USAGE'))) IS TRUE
+          AND pg_has_role(m.relowner, 'USAGE'),
+       'forces row-level security, which would hide rows from the copy',
+       format('run CREATE POLICY switchback ON %s TO %I USING (true) and keep restrictive policies off that role, or give it BYPASSRLS', m.oid::regclass, current_user)),
+      (6, m.relhasrules AND EXISTS (SELECT FROM pg_rewrite WHERE ev_class = m.oid), 'has rules, which are not supported', 'replace them with triggers'),
+      (7, NOT pg_has_role(m.relowner, 'USAGE'), format('is owned by %s, which the role %s is not a member of', m.relowner::regrole, current_user),
+       format('run GRANT %s TO %I', m.relowner::regrole, current_user))) flaw(n, found, why, next)
+    WHERE m.oid = ANY (tree.members || c.oid) AND flaw.found ORDER BY m.oid <> c.oid, flaw.n, m.oid LIMIT 1),
+  'partitioned', c.relkind = 'p',
+  'partitions', (
+    SELECT coalesce(json_agg(json_build_object('name', format('%s.%I', m.relnamespace::regnamespace, m.relname), 'leaf', m.relkind <> 'p') ORDER BY u.n), '[]')
+    FROM unnest(tree.members) WITH ORDINALITY u(id, n) JOIN pg_class m ON m.oid = u.id),
+  'partition_columns', ARRAY(
+    SELECT DISTINCT a.attname FROM pg_depend d JOIN pg_attribute a ON (a.attrelid, a.attnum) = (d.objid, d.objsubid)
+    WHERE c.relkind = 'p' AND d.classid = 'pg_class'::regclass AND d.objid = ANY (tree.members || c.oid) AND d.refobjid = d.objid AND d.deptype = 'i'),
   'columns', (
     SELECT coalesce(json_agg(json_build_object(
       'name', a.attname,
@@ -50,11 +67,12 @@ SELECT json_build_object(
       'parent', (SELECT format('%I.%I', pn.nspname, p.relname) FROM pg_class p JOIN pg_namespace pn ON pn.oid = p.relnamespace WHERE p.oid = f.confrelid),
       'parent_columns', (SELECT array_agg(attname ORDER BY array_position(f.confkey, attnum)) FROM pg_attribute WHERE attrelid = f.confrelid AND attnum = ANY (f.confkey))
       ) ORDER BY f.oid), '[]')
-    FROM pg_constraint f WHERE f.conrelid = c.oid AND f.contype = 'f'),
+    FROM pg_constraint f WHERE f.conrelid = c.oid AND f.contype = 'f' AND f.conparentid = 0),
   'deferred_constraints', ARRAY(SELECT conname FROM pg_constraint WHERE conrelid = c.oid AND condeferred),
   'triggers', ARRAY(SELECT tgname FROM pg_trigger WHERE tgrelid = c.oid AND NOT tgisinternal ORDER BY 1),
-  'rows', greatest(c.reltuples::bigint, pg_stat_get_live_tuples(c.oid)))
-FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace
+  'rows', (SELECT coalesce(sum(greatest(reltuples::bigint, pg_stat_get_live_tuples(oid))), 0) FROM pg_class WHERE oid = ANY (tree.members || c.oid) AND relkind <> 'p'))
+FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace,
+     LATERAL (SELECT ARRAY(SELECT relid::oid FROM pg_partition_tree(c.oid) WHERE level > 0 ORDER BY level, relid::text COLLATE "C") AS members OFFSET 0) tree
 WHERE c.oid = coalesce(to_regclass(?), to_regclass(quote_ident(?)))
 
 -- name: columns_used
@@ -97,8 +115,9 @@ ORDER BY o.id DESC
 
 -- name: doomed
 WITH doomed AS (
-  SELECT to_regclass(p.table)::oid AS id, (SELECT attnum FROM pg_attribute WHERE attrelid = to_regclass(p.table) AND attname = p.column) AS part
-  FROM json_to_recordset(?::json) p("table" text, "column" text)),
+  SELECT t.id, (SELECT attnum FROM pg_attribute WHERE attrelid = t.id AND attname = p.column) AS part
+  FROM json_to_recordset(?::json) p("table" text, "column" text),
+       LATERAL (SELECT to_regclass(p.table)::oid UNION ALL SELECT inhrelid FROM pg_inherits WHERE pg_partition_root(inhrelid) = to_regclass(p.table)) t(id)),
 uses AS (
   SELECT d.*, doomed.part IS NOT NULL AS on_column FROM doomed, pg_depend d
   WHERE d.refclassid = 'pg_class'::regclass AND d.refobjid = doomed.id AND d.refobjsubid = coalesce(doomed.part, d.refobjsubid))
@@ -113,7 +132,7 @@ FROM (SELECT classid, objid, objsubid, deptype, on_column FROM uses
       UNION ALL
       SELECT classid, objid, objsubid, deptype, false FROM doomed, pg_class c, pg_depend d
       WHERE doomed.part IS NULL AND c.oid = doomed.id AND d.refclassid = 'pg_type'::regclass AND d.refobjid = c.reltype) u
-WHERE NOT EXISTS (SELECT FROM ${code}.triggers g WHERE u.classid = 'pg_trigger'::regclass AND g.oid = u.objid)
+WHERE NOT EXISTS (SELECT FROM pg_trigger g WHERE u.classid = 'pg_trigger'::regclass AND g.oid = u.objid AND g.tgname LIKE '%switchback\_%')
   AND NOT EXISTS (SELECT FROM pg_rewrite r JOIN pg_class v ON v.oid = r.ev_class
                   WHERE u.classid = 'pg_rewrite'::regclass AND r.oid = u.objid AND v.relnamespace = ${codeName}::regnamespace)
   AND CASE WHEN u.deptype = 'n'
@@ -136,7 +155,7 @@ JOIN pg_depend draw ON draw.refobjid = s.oid AND draw.classid = 'pg_attrdef'::re
 JOIN pg_attrdef d ON d.oid = draw.objid
 JOIN pg_class t ON t.oid = d.adrelid
 JOIN pg_attribute a ON a.attrelid = d.adrelid AND a.attnum = d.adnum
-WHERE NOT EXISTS (SELECT FROM doomed WHERE id = d.adrelid AND coalesce(part, d.adnum) = d.adnum)
+WHERE NOT t.relispartition AND NOT EXISTS (SELECT FROM doomed WHERE id = d.adrelid AND coalesce(part, d.adnum) = d.adnum)
 
 -- name: holders
 -- The transactions that hold our advisory locks, or one of the tables in a mode that is in the way.
@@ -146,4 +165,4 @@ SELECT DISTINCT coalesce(l.pid, 0) AS pid, l.virtualtransaction AS transaction,
 FROM pg_locks l LEFT JOIN pg_stat_activity a USING (pid)
 WHERE l.granted AND l.pid IS DISTINCT FROM pg_backend_pid() AND l.database = (SELECT oid FROM pg_database WHERE datname = current_database())
   AND (l.locktype = 'advisory' AND l.objsubid = 2 AND (l.classid::bigint, l.objid::bigint) IN ((${fenceLock}), (${structureLock}))
-       OR l.relation IN (SELECT to_regclass(name) FROM unnest(?::text[]) name) AND (? OR l.mode NOT IN ('AccessShareLock', 'RowShareLock')))
+       OR coalesce(pg_partition_root(l.relation), l.relation) IN (SELECT to_regclass(name) FROM unnest(?::text[]) name) AND (? OR l.mode NOT IN ('AccessShareLock', 'RowShareLock')))

@@ -119,7 +119,8 @@ made(keyword, owner, acl, defaults, sql, body) AS (
        'STATISTICS ' || nullif(a.attstattarget, -1),
        '(' || array_to_string(a.attoptions, ', ') || ')']) setting WHERE setting IS NOT NULL),
     E'\nALTER TABLE ' || c.oid::regclass || ' REPLICA IDENTITY ' || CASE c.relreplident WHEN 'f' THEN 'FULL;' WHEN 'n' THEN 'NOTHING;' END,
-    CASE WHEN c.relrowsecurity THEN format(E'\nALTER TABLE %s ENABLE ROW LEVEL SECURITY;', c.oid::regclass) END), NULL
+    CASE WHEN c.relrowsecurity THEN format(E'\nALTER TABLE %s ENABLE ROW LEVEL SECURITY;', c.oid::regclass) END,
+    CASE WHEN c.relforcerowsecurity THEN format(E'\nALTER TABLE %s FORCE ROW LEVEL SECURITY;', c.oid::regclass) END), NULL
   FROM own_class c WHERE EXISTS (SELECT FROM own_column))
 SELECT named.type, named.identity, named.schema, found.object_names AS names, found.object_args AS arguments,
        o.class = 'pg_class'::regclass AND named.type <> 'sequence' AS holds_rows,

@@ -2,9 +2,17 @@
 
 -- name: shared
 CREATE FUNCTION ${code}.shape() RETURNS text LANGUAGE sql STABLE AS $switchback$
-  SELECT md5(string_agg(concat_ws(' ', t.name, a.attname, format_type(a.atttypid, a.atttypmod), a.attgenerated),
+  SELECT md5(string_agg(concat_ws(' ', t.name, a.attname, format_type(a.atttypid, a.atttypmod), a.attgenerated, c.blind_spots),
                         ',' ORDER BY t.n, a.attnum))
-  FROM ${state}.state s, unnest(s.tables) WITH ORDINALITY t(name, n), pg_attribute a
+  FROM ${state}.state s, unnest(s.tables) WITH ORDINALITY t(name, n), pg_attribute a,
+       -- What could hide rows from us: a parent or child through which writes pass our triggers by, or a policy that binds our role.
+       LATERAL (SELECT nullif(concat(
+                  CASE WHEN relispartition OR relkind = 'r' AND EXISTS (SELECT FROM pg_inherits WHERE c.oid IN (inhrelid, inhparent)) THEN 'inherits' END,
+                  CASE WHEN row_security_active(c.oid) THEN ARRAY(
+                    SELECT ROW(polcmd, polpermissive, polroles, pg_get_expr(polqual, polrelid), pg_get_expr(polwithcheck, polrelid))::text
+                    FROM pg_policy WHERE polrelid = c.oid AND EXISTS (SELECT FROM unnest(polroles) role WHERE role = 0 OR pg_has_role(role, 'USAGE'))
+                      AND (NOT polpermissive OR pg_get_expr(polqual, polrelid) = 'true') ORDER BY polname) END), '') AS blind_spots
+                FROM pg_class c WHERE c.oid = to_regclass(t.name) OFFSET 0) c
   WHERE a.attrelid = to_regclass(t.name) AND a.attnum > 0 AND NOT a.attisdropped
 $switchback$;
 
@@ -14,10 +22,11 @@ CREATE VIEW ${code}.triggers AS
   WHERE g.tgrelid = to_regclass(t.name) AND g.tgname LIKE '%switchback\_%';
 
 -- A trigger that was disabled and enabled again has a new xmin, so a verdict from before it does not match.
-CREATE FUNCTION ${code}.fingerprint() RETURNS text LANGUAGE sql STABLE AS $switchback$
-  SELECT md5(concat(${code}.shape(), string_agg(concat_ws(' ', oid, changed_by, armed), ',' ORDER BY oid)))
-  FROM ${code}.triggers
-$switchback$;
+CREATE FUNCTION ${code}.fingerprint() RETURNS text LANGUAGE plpgsql STABLE AS $switchback$
+BEGIN
+  RETURN (SELECT md5(concat(${code}.shape(), string_agg(concat_ws(' ', oid, changed_by, armed), ',' ORDER BY oid), ${code}.partitions_fingerprint()))
+          FROM ${code}.triggers);
+END $switchback$;
 
 -- The one function that applications call, so it has a schema that lasts and that any role may use.
 CREATE SCHEMA IF NOT EXISTS ${sql};

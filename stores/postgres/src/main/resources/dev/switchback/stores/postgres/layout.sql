@@ -98,6 +98,21 @@ END $switchback$;
     DELETE FROM ${table} WHERE ctid = ANY (ARRAY(SELECT (SELECT t.ctid FROM ${table} t WHERE ${sameRow}) FROM unnest(_gone${n}) r));
   END IF;
 
+-- name: store_delete_partitioned
+-- A ctid is unique only within one partition.
+IF _gone${n} IS NOT NULL THEN
+  DELETE FROM ${table} t
+  USING (SELECT p.* FROM unnest(_gone${n}) r, LATERAL (SELECT t.tableoid AS _partition, t.ctid AS _place FROM ${table} t WHERE ${sameRow} OFFSET 0) p OFFSET 0) r
+  WHERE t.ctid = r._place AND t.tableoid = r._partition;
+END IF;
+
+-- name: store_update_partitioned
+IF _changed${n} IS NOT NULL THEN
+  UPDATE ${table} t SET ${assignments}
+  FROM (SELECT * FROM unnest(_changed${n}) r, LATERAL (SELECT t.tableoid AS _partition, t.ctid AS _place FROM ${table} t WHERE ${sameRow} OFFSET 0) p OFFSET 0) r
+  WHERE t.ctid = r._place AND t.tableoid = r._partition;
+END IF;
+
 -- name: store_refuse_delete
   -- The new layout shares this table, so its rows are not the mirror's to delete.
   IF _gone${n} IS NOT NULL THEN

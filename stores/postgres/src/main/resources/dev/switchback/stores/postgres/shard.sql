@@ -112,7 +112,7 @@ BEGIN
   RETURN json_build_object(
     'records', cardinality(_keys),
     'seconds', extract(epoch FROM clock_timestamp() - _began),
-    'bytes', (SELECT sum(pg_total_relation_size(name) - 8192) FROM unnest(${newTables}) name),
+    'bytes', (SELECT coalesce(sum(greatest(pg_total_relation_size(coalesce(relid, name)) - 8192, 0)), 0) FROM unnest(${newTables}) name LEFT JOIN pg_partition_tree(name) ON true),
     'misfits', ARRAY(SELECT label FROM ${state}.misfits ORDER BY ${keyNames}),
     'reasons', ARRAY(SELECT DISTINCT reason FROM ${state}.misfits LIMIT 3),
     'unstable', ARRAY(SELECT ${code}.label_of(key) FROM (SELECT unnest(_keys) AS key) k WHERE ${code}.diagnose(key) IS NOT NULL));

@@ -13,7 +13,7 @@ WHEN (${condition}) EXECUTE FUNCTION ${code}.${function};
 current_setting('switchback.storing', true) IS DISTINCT FROM pg_trigger_depth()::text
 
 -- name: written
-CREATE FUNCTION ${code}.written_${n}() RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER ${pinned} AS $switchback$
+CREATE FUNCTION ${code}.${level}written_${n}() RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER ${pinned} AS $switchback$
 #variable_conflict use_column
 DECLARE
   _keys ${code}.key[];
@@ -125,9 +125,9 @@ CREATE FUNCTION ${code}.require_no_delete_action(_mirrored regclass[]) RETURNS v
 DECLARE
   _key pg_constraint;
 BEGIN
-  SELECT * INTO _key FROM pg_constraint
-  WHERE confrelid = ANY (_mirrored) AND confdeltype IN ('c', 'n', 'd')
-    AND (conrelid <> ALL (_mirrored) OR conrelid = confrelid AND conrelid <> ALL (${newTables})) LIMIT 1;
+  SELECT k.* INTO _key FROM pg_constraint k, coalesce(pg_partition_root(conrelid), conrelid) child, coalesce(pg_partition_root(confrelid), confrelid) parent
+  WHERE confdeltype IN ('c', 'n', 'd') AND conparentid = 0 AND parent = ANY (_mirrored)
+    AND (child <> ALL (_mirrored) OR child = parent AND child <> ALL (${newTables})) LIMIT 1;
   IF FOUND THEN
     RAISE feature_not_supported USING
       MESSAGE = format('switchback: mirroring this write would set off the ON DELETE action of %I on %s', _key.conname, _key.conrelid::regclass),

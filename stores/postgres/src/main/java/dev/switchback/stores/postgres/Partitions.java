@@ -1,0 +1,71 @@
+package dev.switchback.stores.postgres;
+
+import dev.switchback.stores.api.StoreException;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** Fills in partitions.sql, which keeps our triggers on every partition of a dataset's tables. */
+final class Partitions {
+    private final Scope scope;
+
+    private Partitions(Scope names, String tables) {
+        Scope base = names.with("tables", tables).with("codeName", Sql.literal(names.get("code")));
+        Scope members = base.with("members", base.render("partitions#members"));
+        Scope rolls = members.with("rolls", members.render("partitions#rolls"));
+        this.scope = rolls.with("repairs", rolls.render("partitions#repairs"));
+    }
+
+    /** Of the tables that the shard's state lists when the SQL runs. */
+    static Partitions installed(Scope names) {
+        return new Partitions(names, names.fill("(SELECT tables FROM ${state}.state)"));
+    }
+
+    static Partitions of(Scope names, List<String> tables) {
+        return new Partitions(names, Sql.textArray(tables));
+    }
+
+    /** Statements to follow any that change our triggers on the tables. */
+    String cover() {
+        return "\n" + scope.render("partitions#void_indexes") + "\n" + scope.render("partitions#cover") + "\n";
+    }
+
+    String functions() {
+        return scope.render("partitions#functions");
+    }
+
+    /** A statement that fails if a partition which no agent has seen holds rows. */
+    String requireNoUnknownRows() {
+        return "\n" + scope.render("partitions#require_no_unknown_rows");
+    }
+
+    /** Covers the partitions that have come, and lets go of those that have left. It locks only those. */
+    static void follow(Session session, Names names) {
+        if (!session.isTrue(names.scope().render("partitions#any"))) {
+            return;
+        }
+        Scope scope = installed(names.scope()).scope;
+        if (!session.plainQuery(scope.fill("SELECT EXISTS (${repairs})"), row -> row.getBoolean(1))
+                .getFirst()) {
+            return;
+        }
+        session.execute(scope.render("partitions#void_indexes"));
+        try {
+            session.execute(scope.fill(
+                            "SELECT set_config('lock_timeout', '25ms', true); SELECT FROM ${state}.state FOR UPDATE;")
+                    + installed(names.scope()).cover());
+        } catch (StoreException e) {
+            // If a lock was in the way, the row trigger goes on capturing, and the next look tries again.
+            if (e.kind() != StoreException.Kind.CONTENDED) {
+                throw e;
+            }
+        }
+    }
+
+    /** Before release 18, a partitioned table takes no NOT VALID foreign key, so it must get its keys while it is empty. */
+    static boolean needKeysBeforeCopy(Stream<Table> newTables, Expansion expansion) {
+        return newTables
+                .filter(Table::partitioned)
+                .anyMatch(table -> expansion.heldBack().stream()
+                        .anyMatch(key -> key.table().equals(table.name())));
+    }
+}
