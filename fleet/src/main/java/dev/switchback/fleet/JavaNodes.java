@@ -15,6 +15,9 @@ final class JavaNodes implements Launcher {
     private static final String MAIN_CLASS = "dev.switchback.cli.Main";
     private static final List<String> AGENTS_FILES = List.of("SWITCHBACK_SEARCH_PASSFILE", "SWITCHBACK_SEARCH_CA");
 
+    /** With fewer, seven nodes' optimising compilers take a third of the machine for minutes, and requests time out. */
+    private static final int FEWEST_CORES_TO_OPTIMISE = 5;
+
     private final Folder folder;
     private final FleetFile fleet;
 
@@ -81,6 +84,9 @@ final class JavaNodes implements Launcher {
                                 "-XX:ParallelGCThreads=4");
                     default -> List.of("-Xms64m", "-Xmx512m", "-Xmn32m", "-XX:+UseSerialGC");
                 });
+        if (Runtime.getRuntime().availableProcessors() < FEWEST_CORES_TO_OPTIMISE) {
+            options.add("-XX:TieredStopAtLevel=1");
+        }
         ManagementFactory.getRuntimeMXBean().getInputArguments().stream()
                 .filter(option -> option.startsWith("-XX:AOTCache="))
                 .forEach(options::add);
