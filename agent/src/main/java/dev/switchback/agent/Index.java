@@ -8,9 +8,9 @@ import dev.switchback.stores.api.Feed;
 import dev.switchback.stores.api.SearchStore;
 import dev.switchback.stores.api.StoreException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
@@ -85,12 +85,17 @@ final class Index {
         return layouts().map(layout -> courier(shard, layout));
     }
 
+    void create(IndexLayout layout) {
+        store.create(
+                layout,
+                () -> IntStream.range(0, slicing.shards())
+                        .allMatch(shard -> feed(shard).predates(layout.id())));
+    }
+
     /** Returns once the layout has all that these shards have committed. */
     void drain(IndexLayout layout, IntStream shards, Duration patience) {
         try {
-            CompletableFuture.allOf(
-                            shards.mapToObj(shard -> courier(shard, layout).settle(patience))
-                                    .toArray(CompletableFuture<?>[]::new))
+            IndexCourier.settleAll(shards.mapToObj(shard -> courier(shard, layout)), List.of(), patience)
                     .join();
         } catch (CompletionException late) {
             throw new StoreException(

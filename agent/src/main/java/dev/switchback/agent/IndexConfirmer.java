@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 
 /** Holds back an ordinary shard's acknowledgements until every attached index has the writes. */
 record IndexConfirmer(Supplier<List<IndexCourier>> couriers) implements Confirmer {
@@ -20,14 +21,18 @@ record IndexConfirmer(Supplier<List<IndexCourier>> couriers) implements Confirme
 
     @Override
     public List<CompletableFuture<DataReply>> confirm(List<Pending> group, Answers answers) {
-        List<CompletableFuture<DataReply>> replies = Confirmer.NONE.confirm(group, answers);
+        List<CompletableFuture<DataReply>> replies = IntStream.range(0, group.size())
+                .mapToObj(i -> CompletableFuture.completedFuture(
+                        outsideAMove(answers, i, group.get(i).isWrite())))
+                .toList();
         List<IndexCourier> attached = group.getFirst().isWrite() ? couriers.get() : List.of();
         if (attached.isEmpty()) {
             return replies;
         }
-        CompletableFuture<Void> settled = settle(
-                attached,
-                group.stream().flatMap(pending -> pending.keys().stream()).toList());
+        CompletableFuture<Void> settled = IndexCourier.settleAll(
+                attached.stream(),
+                group.stream().flatMap(pending -> pending.keys().stream()).toList(),
+                Pending.PATIENCE);
         return replies.stream()
                 .map(reply -> reply.thenCompose(given -> once(settled, given)))
                 .toList();
@@ -35,18 +40,30 @@ record IndexConfirmer(Supplier<List<IndexCourier>> couriers) implements Confirme
 
     @Override
     public CompletableFuture<DataReply> confirm(ListRequest request, Answers answers) {
-        return Confirmer.NONE.confirm(request, answers);
+        return CompletableFuture.completedFuture(outsideAMove(answers, 0, false));
     }
 
-    /** For an SQL transaction that has committed. One that wrote nothing only learns whether a write could be settled. */
+    /** For an SQL transaction that has committed, or that asks first whether it should. A reader waits for no index. */
     CompletableFuture<DataReply> settle(SettleRequest request) {
         DataReply done = new DataReply.Served(List.of());
-        return request.transaction() == 0
-                ? CompletableFuture.completedFuture(done)
-                : settle(couriers.get(), List.of())
-                        .handle((_, late) -> late == null
-                                ? done
-                                : DataReply.failed(503, LinkWork.MIRROR_UNAVAILABLE, unconfirmed()));
+        if (!request.concernsWrites()) {
+            return CompletableFuture.completedFuture(done);
+        }
+        if (request.probe()) {
+            return CompletableFuture.completedFuture(refusalOfWrites().orElse(done));
+        }
+        return IndexCourier.settleAll(couriers.get().stream(), List.of(), Pending.PATIENCE)
+                .handle((_, late) ->
+                        late == null ? done : DataReply.failed(503, LinkWork.MIRROR_UNAVAILABLE, unconfirmed()));
+    }
+
+    /** A store that speaks of a mirror is ahead of this agent's orders. */
+    private static DataReply outsideAMove(Answers answers, int i, boolean write) {
+        DataReply reply = answers.replies().get(i);
+        return answers.mirrored() == null || reply instanceof DataReply.Stale
+                ? reply
+                : DataReply.failed(
+                        write ? 504 : 503, write ? "outcome_unknown" : "no_orders", "the shard takes part in a move");
     }
 
     /** A 404 or 412 waits too: it may be how a client that retries learns that its first try took effect. */
@@ -61,13 +78,6 @@ record IndexConfirmer(Supplier<List<IndexCourier>> couriers) implements Confirme
                     late == null ? given : DataReply.failed(503, LinkWork.MIRROR_UNAVAILABLE, unconfirmed()));
         }
         return CompletableFuture.completedFuture(given);
-    }
-
-    /** With no keys, it waits for all that has been committed. */
-    private static CompletableFuture<Void> settle(List<IndexCourier> attached, List<List<String>> keys) {
-        return CompletableFuture.allOf(attached.stream()
-                .map(courier -> courier.settle(keys, Pending.PATIENCE))
-                .toArray(CompletableFuture<?>[]::new));
     }
 
     private Optional<String> trouble() {

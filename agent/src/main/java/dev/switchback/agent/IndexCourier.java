@@ -15,6 +15,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
 
 /** Carries one shard's writes to one layout of an index. */
 final class IndexCourier {
@@ -37,14 +38,14 @@ final class IndexCourier {
         this.rounds = new Rounds<>("the index " + layout.concreteIndex(), threads, this::carry);
     }
 
-    /** Completes once the layout has all that is in its outbox now. It fails only by timing out. */
-    CompletableFuture<Done> settle(Duration patience) {
-        return rounds.next(patience);
-    }
-
-    /** The same for these records alone, which then go ahead of a backlog. */
-    CompletableFuture<Done> settle(List<List<String>> keys, Duration patience) {
-        return rounds.next(keys, patience);
+    /**
+     * Completes once each layout has all that is in its outbox now. If keys are given it may be for those alone, which
+     * then go ahead of a backlog. It fails only by timing out.
+     */
+    static CompletableFuture<Void> settleAll(
+            Stream<IndexCourier> couriers, List<List<String>> keys, Duration patience) {
+        return CompletableFuture.allOf(
+                couriers.map(courier -> courier.rounds.next(keys, patience)).toArray(CompletableFuture<?>[]::new));
     }
 
     Optional<String> trouble() {

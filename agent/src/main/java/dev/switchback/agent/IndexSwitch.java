@@ -26,7 +26,7 @@ final class IndexSwitch {
     private static final Duration FIRST_HOLD = Duration.ofMillis(300);
     private static final Duration LONGEST_HOLD = Duration.ofMillis(2_400);
 
-    /** A slow agent's late move of the alias is no fence's concern, so it is put right now and then. */
+    /** A slow agent's late move of the alias, or making of an index, is no fence's concern, so it is put right now and then. */
     private static final Duration ALIAS_INTERVAL = Duration.ofSeconds(10);
 
     private final Index index;
@@ -70,7 +70,19 @@ final class IndexSwitch {
             serving = wanted;
             aliasDueNanos = System.nanoTime() + ALIAS_INTERVAL.toNanos();
             hold = FIRST_HOLD;
+            dropUnfinished();
         }
+    }
+
+    /** A layout that was added before these orders, and is not attached in them, never will be. */
+    private void dropUnfinished() {
+        IndexOrders orders = index.orders();
+        index.store()
+                .dropUnfinished(
+                        orders.name(),
+                        id -> id.value() <= orders.epoch().value()
+                                && orders.attached().stream()
+                                        .noneMatch(each -> each.layout().id().equals(id)));
     }
 
     void removeLayouts() {

@@ -167,13 +167,11 @@ final class IndexWorker implements AutoCloseable {
         // The index first, so that a store which cannot be reached stops no write.
         orders.attached().stream()
                 .filter(layout -> progressOf(seen, layout).isEmpty())
-                .forEach(layout -> index.store().create(layout.layout()));
-        new PatientStep(
-                        feed,
-                        trouble::waitFor,
-                        () -> !loops.closed() && index.orders().epoch().equals(orders.epoch()),
-                        () -> false)
-                .run(attempt -> feed.apply(orders, attempt));
+                .forEach(layout -> index.create(layout.layout()));
+        patiently(
+                trouble,
+                () -> !loops.closed() && index.orders().epoch().equals(orders.epoch()),
+                attempt -> feed.apply(orders, attempt));
         awaitFreshLook();
     }
 
@@ -194,6 +192,7 @@ final class IndexWorker implements AutoCloseable {
             feed.divide(layout);
             streams.run(name, Pace.Work.INDEX, trouble.following(fill::copy), wanted);
         } else {
+            patiently(trouble, wanted, feed::armTriggers);
             feed.beginRound(layout, due.verifyRound());
             CompletableFuture<Boolean> scanned =
                     CompletableFuture.supplyAsync(() -> fill.scanForExtras(wanted), Thread::startVirtualThread);
@@ -209,13 +208,16 @@ final class IndexWorker implements AutoCloseable {
         awaitFreshLook();
     }
 
+    private void patiently(Trouble trouble, BooleanSupplier wanted, PatientStep.Step step) throws InterruptedException {
+        new PatientStep(feed.sessions(), trouble::waitFor, wanted, () -> false).run(step);
+    }
+
     /** Settles what plain SQL has written, and what a writer or an agent left behind when it crashed. */
     private void tend() {
         List<IndexCourier> couriers = index.couriers(shard).toList();
-        couriers.stream()
-                .map(courier -> courier.settle(AgentReport.INTERVAL).handle((_, _) -> true))
-                .toList()
-                .forEach(CompletableFuture::join);
+        IndexCourier.settleAll(couriers.stream(), List.of(), AgentReport.INTERVAL)
+                .exceptionally(_ -> null)
+                .join();
         couriers.forEach(IndexCourier::compactIfDue);
     }
 

@@ -41,7 +41,7 @@ final class Settler {
                     part.shard(),
                     (link, running) -> running != null && !running.failure().isDone()
                             ? running
-                            : new Probe(System.nanoTime(), settleLater(ticket, part, 0)));
+                            : new Probe(System.nanoTime(), settleLater(request(ticket, part, 0, true))));
             if (!Background.await(probe.failure(), PROBE_WAIT.minusNanos(System.nanoTime() - probe.startNanos()))) {
                 throw SqlFailures.runAgain("writes are not reaching both stores", null);
             }
@@ -57,11 +57,11 @@ final class Settler {
         List<SqlTicket.Part> parts = ticket.parts();
         List<CompletableFuture<Optional<SwitchbackException>>> others = parts.stream()
                 .skip(1)
-                .map(part -> settleLater(ticket, part, transaction))
+                .map(part -> settleLater(request(ticket, part, transaction, false)))
                 .toList();
         List<SwitchbackException> failures = new ArrayList<>();
         if (!parts.isEmpty()) {
-            settleNow(ticket, parts.get(0), transaction).ifPresent(failures::add);
+            settleNow(request(ticket, parts.get(0), transaction, false)).ifPresent(failures::add);
         }
         others.forEach(other -> other.join().ifPresent(failures::add));
         if (failures.isEmpty()) {
@@ -77,21 +77,27 @@ final class Settler {
         throw SqlFailures.unknown(first.getMessage(), first);
     }
 
-    private CompletableFuture<Optional<SwitchbackException>> settleLater(
-            SqlTicket ticket, SqlTicket.Part part, long transaction) {
-        return CompletableFuture.supplyAsync(() -> settleNow(ticket, part, transaction), Background.CALLS);
+    private SettleRequest request(SqlTicket ticket, SqlTicket.Part part, long transaction, boolean probe) {
+        return new SettleRequest(dataset.name(), ticket.layout(), ticket.mark(), part, transaction, probe);
     }
 
-    private Optional<SwitchbackException> settleNow(SqlTicket ticket, SqlTicket.Part part, long transaction) {
+    private CompletableFuture<Optional<SwitchbackException>> settleLater(SettleRequest request) {
+        return CompletableFuture.supplyAsync(() -> settleNow(request), Background.CALLS);
+    }
+
+    private Optional<SwitchbackException> settleNow(SettleRequest request) {
+        int link = request.part().shard();
         try {
-            dataset.settle(new SettleRequest(dataset.name(), ticket.layout(), ticket.mark(), part, transaction));
-            failingLinks.remove(part.shard());
+            dataset.settle(request);
+            if (request.concernsWrites()) {
+                failingLinks.remove(link);
+            }
             return Optional.empty();
         } catch (SwitchbackException failure) {
             if (isVerdict(failure)) {
-                failingLinks.remove(part.shard());
+                failingLinks.remove(link);
             } else {
-                failingLinks.add(part.shard());
+                failingLinks.add(link);
             }
             return Optional.of(failure);
         }

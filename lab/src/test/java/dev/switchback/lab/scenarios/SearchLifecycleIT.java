@@ -1,6 +1,7 @@
 package dev.switchback.lab.scenarios;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.switchback.lab.history.Snapshot.Layouts;
 import dev.switchback.lab.job.Operator;
@@ -50,6 +51,36 @@ class SearchLifecycleIT extends SearchScenario {
                         .expect(400)
                         .body())
                 .contains("macth");
+    }
+
+    @Test
+    void whileTheIndexIsDownWrappedSqlReadsAndAllButItsFirstWriteCanBeRunAgain() {
+        SearchRelay relay = relay();
+        buildIndex();
+        WrappedSql wrapped = closedAtTheEnd(new WrappedSql(cluster, DATASET, Side.OLD));
+        String both = "SELECT id FROM employees WHERE id IN (%d, %d)".formatted(ANN, BOB);
+
+        try (SearchRelay.Rule _ = relay.answer(call -> call.is(".*", "_bulk"), _ -> SearchRelay.UNAVAILABLE)) {
+            assertThatThrownBy(() -> wrapped.inTransaction(ANN, insert(ANN, history(1))))
+                    .hasMessageStartingWith("08007");
+            assertThat(wrapped.inTransaction(ANN, both)).containsExactly("" + ANN);
+            assertThatThrownBy(() -> wrapped.inTransaction(BOB, insert(BOB, history(1))))
+                    .hasMessageStartingWith(SqlSession.SERIALIZATION_FAILURE);
+            assertThat(sql.texts(both)).containsExactly("" + ANN);
+        }
+        await("the first has landed", () -> !nameFound(ANN).isEmpty());
+        await("the second can be run again", () -> commits(() -> wrapped.inTransaction(BOB, insert(BOB, "[]"))));
+        assertThat(nameFound(BOB)).containsExactly("Ann");
+    }
+
+    private static boolean commits(Runnable transaction) {
+        try {
+            transaction.run();
+            return true;
+        } catch (SqlSession.Failure failure) {
+            assertThat(failure).hasMessageStartingWith(SqlSession.SERIALIZATION_FAILURE);
+            return false;
+        }
     }
 
     @Test

@@ -7,6 +7,7 @@ import dev.switchback.lab.scenarios.SearchRelay.Answer;
 import dev.switchback.lab.scenarios.SearchRelay.Call;
 import dev.switchback.lab.scenarios.SearchRelay.Rule;
 import dev.switchback.protocol.Json;
+import dev.switchback.protocol.operator.MigrationStatus;
 import dev.switchback.protocol.operator.MigrationStatus.Phase;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -85,6 +86,34 @@ class SearchRaceIT extends SearchScenario {
     }
 
     @Test
+    void anIndexThatIsDeletedBeforeTheLastShardAttachesItIsNotMadeAgain() {
+        try (Rule late = relay.hold(first(1, SearchRaceIT::makesALayout))) {
+            start();
+            late.awaitCalls(1);
+            awaitStatus("the other shard has copied", status -> status.copiedRecords() > 0);
+            openSearch.call("DELETE", "/" + concreteIndex(migration), "");
+        }
+        MigrationStatus status = awaitStatus(
+                "it has given up or gone on",
+                now -> now.phase() != Phase.EXPAND || now.blockers().toString().contains("deleted"));
+        assertThat(status.phase()).isEqualTo(Phase.EXPAND);
+        assertThat(indexes("*")).containsExactly(concreteIndex(first));
+    }
+
+    @Test
+    void anIndexThatADeadAgentsLateCallMakesAfterItsRemovalIsRemovedToo() {
+        try (Rule late = relay.hold(SearchRaceIT::makesALayout)) {
+            start();
+            late.awaitCalls(1);
+            run("rollback", "--all", "--no-wait");
+            cluster.kill("agent-0", "agent-1");
+            cluster.restartWhatIsDown();
+            awaitRestAt(Phase.ROLLED_BACK);
+        }
+        await("only the first layout is left", () -> indexes("*").equals(List.of(concreteIndex(first))));
+    }
+
+    @Test
     void theCopyDoesNotPassWhileAnIndexShardIsDown() {
         String rebuilt = startPaused();
         Runnable bringBack = takeShardAway(rebuilt);
@@ -139,6 +168,10 @@ class SearchRaceIT extends SearchScenario {
             assertThat(records.put(ANN, named("Anna")).expect(504).body()).contains("i_o_exception");
         }
         await("it has landed after all", () -> nameFound(ANN).equals(List.of("Anna")));
+    }
+
+    private static boolean makesALayout(Call call) {
+        return call.method().equals("PUT") && call.path().matches("/" + INDEX + "-\\d+");
     }
 
     /** Takes away the files of an index's first shard, as the loss of its node would. It gives the step that returns them. */

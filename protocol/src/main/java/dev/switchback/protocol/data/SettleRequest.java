@@ -14,7 +14,14 @@ import dev.switchback.protocol.LayoutId;
  * </ul>
  *
  * @param transaction {@code pg_current_xact_id_if_assigned()}, or 0 if it wrote nothing
+ * @param probe it comes before a commit, with no transaction, and asks whether a write could be settled now
  */
-public record SettleRequest(String dataset, LayoutId layout, long mark, SqlTicket.Part part, long transaction) {
+public record SettleRequest(
+        String dataset, LayoutId layout, long mark, SqlTicket.Part part, long transaction, boolean probe) {
     public static final String PATH = "/v1/settle";
+
+    /** Reads wait for no search index, so the answer for a reader says nothing of writes. */
+    public boolean concernsWrites() {
+        return probe || transaction != 0;
+    }
 }

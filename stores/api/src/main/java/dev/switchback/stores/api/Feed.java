@@ -14,7 +14,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** One shard's part of a search index: its documents, outbox and progress. Every call may fail with a {@link StoreException}. */
-public interface Feed extends Sessions {
+public interface Feed {
 
     /**
      * A record's document at its version.
@@ -64,10 +64,15 @@ public interface Feed extends Sessions {
     /** Some documents as a plan would make them, and an estimate of the dataset's records. */
     record Sample(long records, List<Entry> entries, double seconds) {}
 
+    Sessions sessions();
+
     Seen look();
 
     /** Starts and stops feeding layouts, unless the shard has these orders or later ones. */
     void apply(IndexOrders orders, LockAttempt attempt);
+
+    /** Whether the shard holds the dataset, and has applied no orders since the layout was added. */
+    boolean predates(LayoutId layout);
 
     /** The documents of up to {@code limit} of the keys in the layout's outbox. None if it is not attached here. */
     List<Entry> take(LayoutId layout, int limit);
@@ -101,6 +106,9 @@ public interface Feed extends Sessions {
 
     /** False if the range has moved on. */
     boolean advance(LayoutId layout, Ranges.Pass pass, Ranges.Range range, @Nullable List<String> ends, int records);
+
+    /** Turns on again any of our triggers that someone has turned off. */
+    void armTriggers(LockAttempt attempt);
 
     void beginRound(LayoutId layout, long round);
 

@@ -1,11 +1,14 @@
 package dev.switchback.stores.api;
 
+import dev.switchback.protocol.LayoutId;
 import dev.switchback.protocol.operator.PlanPreview;
 import dev.switchback.protocol.search.IndexDesign;
 import dev.switchback.protocol.search.IndexLayout;
 import dev.switchback.protocol.search.IndexPlan;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,8 +54,16 @@ public interface SearchStore {
     /** Leaves nothing behind. Fails with a {@code ProblemException} that names each obstacle. */
     Rehearsed rehearse(IndexPlan plan, boolean first, List<Document> sample);
 
-    /** Makes the layout ready for writes, unless it is. An adopted index's aliases start to hide tombstones. */
-    void create(IndexLayout layout);
+    /**
+     * Makes the layout ready for writes, unless it is. An adopted index's aliases start to hide tombstones.
+     *
+     * @param unfed whether no shard has yet begun to feed the layout. An index takes writes only if that held at some
+     *     moment after it was made, so however late this call is, no empty one replaces one that was deleted.
+     */
+    void create(IndexLayout layout, BooleanSupplier unfed);
+
+    /** Removes what a {@link #create} that was cut short has left of these layouts of an index. */
+    void dropUnfinished(String index, Predicate<LayoutId> gone);
 
     /** Durable when it returns. The refusals are by position. */
     Map<Integer, Refusal> write(IndexLayout layout, List<Document> documents);

@@ -1,7 +1,6 @@
 package dev.switchback.stores.opensearch;
 
 import dev.switchback.protocol.search.IndexLayout;
-import dev.switchback.stores.api.StoreException;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.Map;
@@ -44,11 +43,11 @@ final class Indexes {
     }
 
     /** The index comes with its alias or not at all. */
-    Reply make(String name, JsonNode settings, ObjectNode mappings, String ownAlias) {
+    Reply make(String name, JsonNode settings, ObjectNode mappings, String alias) {
         ObjectNode body = Reply.JSON.createObjectNode();
         body.set("settings", settings);
         body.set("mappings", Tombstones.mapped(mappings.deepCopy()));
-        body.putObject("aliases").set(ownAlias, hiding(Reply.JSON.createObjectNode()));
+        body.putObject("aliases").set(alias, hiding(Reply.JSON.createObjectNode()));
         return change("PUT", Call.path(name, ""), body.toString());
     }
 
@@ -59,43 +58,22 @@ final class Indexes {
         }
     }
 
-    void create(IndexLayout layout) {
-        String name = layout.concreteIndex();
-        JsonNode index = describe(name).path(name);
-        if (layout.design().adopted() != null) {
-            adopt(layout, index);
-            return;
-        }
-        if (index.isMissingNode()) {
-            Reply made = make(
-                    name, object(layout.plan().settings()), object(layout.plan().mappings()), ownAlias(layout));
-            if (made.status() == 400 && !made.fault().type().equals("resource_already_exists_exception")) {
-                throw new StoreException(
-                        StoreException.Kind.FAILED,
-                        "search_failed",
-                        "cannot make " + name + ": " + made.fault().reason(),
-                        null);
-            }
-            // Each shard's agent makes it, so another may have been first.
-            if (made.status() != 400) {
-                made.requireAcknowledged();
-            }
-            index = describe(name).path(name);
-        }
-        if (!isOurs(layout, index)) {
-            throw new StoreException(
-                    StoreException.Kind.FAILED,
-                    "index_name_taken",
-                    "the search cluster has an index " + name + " that lacks our alias " + ownAlias(layout)
-                            + "; remove it, or roll back and start again",
-                    null);
+    /** Gives the index our own alias in place of another, unless it no longer has that one. */
+    void claim(IndexLayout layout, String inPlaceOf) {
+        ArrayNode actions = Reply.JSON.createArrayNode();
+        actions.addObject()
+                .putObject("remove")
+                .put("index", layout.concreteIndex())
+                .put("alias", inPlaceOf)
+                .put("must_exist", true);
+        add(actions, layout.concreteIndex(), ownAlias(layout), hiding(Reply.JSON.createObjectNode()));
+        Reply reply = attempt(actions);
+        if (reply.status() != 404) {
+            reply.requireAcknowledged();
         }
     }
 
-    private void adopt(IndexLayout layout, JsonNode index) {
-        if (isOurs(layout, index)) {
-            return;
-        }
+    void adopt(IndexLayout layout, JsonNode index) {
         String name = layout.concreteIndex();
         change(
                         "PUT",
@@ -176,7 +154,7 @@ final class Indexes {
         return json == null ? Reply.JSON.createObjectNode() : Reply.JSON.readValue(json, ObjectNode.class);
     }
 
-    private static boolean isOurs(IndexLayout layout, JsonNode index) {
+    static boolean isOurs(IndexLayout layout, JsonNode index) {
         return index.path("aliases").has(ownAlias(layout));
     }
 
@@ -190,11 +168,14 @@ final class Indexes {
     }
 
     private void apply(ArrayNode actions) {
-        change(
-                        "POST",
-                        "/_aliases",
-                        Reply.JSON.createObjectNode().set("actions", actions).toString())
-                .requireAcknowledged();
+        attempt(actions).requireAcknowledged();
+    }
+
+    private Reply attempt(ArrayNode actions) {
+        return change(
+                "POST",
+                "/_aliases",
+                Reply.JSON.createObjectNode().set("actions", actions).toString());
     }
 
     private Reply change(String method, String path, String body) {

@@ -1,11 +1,14 @@
 package dev.switchback.stores.opensearch;
 
+import dev.switchback.protocol.LayoutId;
 import dev.switchback.protocol.search.IndexLayout;
 import dev.switchback.protocol.search.IndexPlan;
 import dev.switchback.stores.api.SearchStore;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -16,10 +19,12 @@ final class OpenSearchStore implements SearchStore {
 
     private final Cluster cluster;
     private final Indexes indexes;
+    private final Creation creation;
 
     OpenSearchStore(Cluster cluster) {
         this.cluster = cluster;
         this.indexes = new Indexes(cluster);
+        this.creation = new Creation(cluster, indexes);
     }
 
     @Override
@@ -28,8 +33,13 @@ final class OpenSearchStore implements SearchStore {
     }
 
     @Override
-    public void create(IndexLayout layout) {
-        indexes.create(layout);
+    public void create(IndexLayout layout, BooleanSupplier unfed) {
+        creation.create(layout, unfed);
+    }
+
+    @Override
+    public void dropUnfinished(String index, Predicate<LayoutId> gone) {
+        creation.dropUnfinished(index, gone);
     }
 
     @Override
@@ -88,6 +98,7 @@ final class OpenSearchStore implements SearchStore {
     @Override
     public void drop(IndexLayout layout) {
         indexes.drop(layout);
+        creation.dropUnfinished(layout.plan().index(), layout.id()::equals);
     }
 
     @Override

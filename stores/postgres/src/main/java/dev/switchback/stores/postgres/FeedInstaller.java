@@ -15,9 +15,6 @@ import java.util.stream.Stream;
 /** Starts and stops feeding an index's layouts from one shard. */
 record FeedInstaller(Site site) {
 
-    /** The version of feed.sql's schema. */
-    static final int FORMAT = 1;
-
     private static final int SAMPLE = 200;
     private static final LayoutId REHEARSED = new LayoutId(0);
 
@@ -38,8 +35,7 @@ record FeedInstaller(Site site) {
             }
             Scope scope =
                     prepare(session).with("index", Sql.literal(orders.name())).with("shard", site.index());
-            long applied = session.number(
-                    scope.fill("SELECT coalesce(max(epoch), 0) FROM ${feed}.indexes WHERE name = ?"), orders.name());
+            long applied = session.number(scope.render("feed#applied"), orders.name());
             if (applied > orders.epoch().value()) {
                 return;
             }
@@ -127,10 +123,8 @@ record FeedInstaller(Site site) {
                 .with("pinned", Blueprint.PINNED)
                 .with("dataErrors", Errors.DATA_ERRORS)
                 .with("reasonOfError", new Scope().render("layout#reason_of_error"));
-        if (exists(session, site.names())) {
-            Installed.requireFormat(session, site.names().feed(), "format", FORMAT);
-        } else {
-            session.execute(scope.with("format", FORMAT)
+        if (!exists(session, site.names())) {
+            session.execute(scope.with("format", FeedFormat.FIRST)
                     .with("keyOfNew", Sql.columns("NEW.", keys.parts()))
                     .with(
                             "rangesJoinUp",
@@ -139,6 +133,7 @@ record FeedInstaller(Site site) {
                                     .render("verify#ranges_join_up"))
                     .render("feed#schema"));
         }
+        FeedFormat.upgrade(session, site.names());
         return scope;
     }
 

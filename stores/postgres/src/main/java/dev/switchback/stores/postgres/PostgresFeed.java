@@ -7,9 +7,9 @@ import dev.switchback.protocol.Version;
 import dev.switchback.protocol.orders.MirrorFacts;
 import dev.switchback.protocol.search.IndexOrders;
 import dev.switchback.stores.api.Feed;
-import dev.switchback.stores.api.Holder;
 import dev.switchback.stores.api.LockAttempt;
 import dev.switchback.stores.api.Ranges;
+import dev.switchback.stores.api.Sessions;
 import dev.switchback.stores.api.StoreException;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -33,6 +33,8 @@ final class PostgresFeed implements Feed {
     private final Scope scope;
     private final PostgresShard shard;
     private volatile boolean installed;
+
+    private record Disarmed(String table, String arm) {}
 
     private record Counted(
             LayoutId layout,
@@ -86,12 +88,10 @@ final class PostgresFeed implements Feed {
             if (number.isEmpty() || !FeedInstaller.exists(session, site.names())) {
                 return new Seen(number.orElse(0), Epoch.NONE, Epoch.NONE, false, List.of(), Duration.ZERO);
             }
-            Installed.requireFormat(session, site.names().feed(), "format", FeedInstaller.FORMAT);
-            session.execute(scope.render("feed#void_if_disarmed"));
+            FeedFormat.upgrade(session, site.names());
+            session.execute(scope.render("feed_rounds#void_if_tampered"));
             // The epoch first, so that it is never ahead of the layouts that are reported with it.
-            Epoch epoch = new Epoch(session.number(
-                    scope.fill("SELECT coalesce(max(epoch), 0) FROM ${feed}.indexes WHERE name = ? AND NOT released"),
-                    index));
+            Epoch epoch = new Epoch(session.number(scope.render("feed#applied") + " AND NOT released", index));
             String ofLayout = " WHERE layout = l.layout";
             List<Counted> layouts = session.records(
                     scope.with(
@@ -124,6 +124,32 @@ final class PostgresFeed implements Feed {
     @Override
     public void apply(IndexOrders orders, LockAttempt attempt) {
         new FeedInstaller(site).apply(orders, attempt);
+    }
+
+    @Override
+    public boolean predates(LayoutId layout) {
+        try (Session session = site.server().brief()) {
+            return FeedInstaller.exists(session, site.names())
+                    ? session.number(scope.render("feed#applied"), index) < layout.value()
+                    : Installed.exists(session, site.names());
+        }
+    }
+
+    @Override
+    public void armTriggers(LockAttempt attempt) {
+        List<Disarmed> disarmed;
+        try (Session session = site.server().background()) {
+            disarmed = session.records(scope.render("feed_rounds#disarmed"), Disarmed.class);
+        }
+        List<String> tables = disarmed.stream().map(Disarmed::table).distinct().toList();
+        if (!tables.isEmpty()) {
+            site.step(
+                    tables,
+                    Site.LockMode.WRITERS,
+                    session -> session.begin("")
+                            .commit(site.lock(tables, Site.LockMode.WRITERS, attempt)
+                                    + Sql.lines(disarmed, Disarmed::arm)));
+        }
     }
 
     @Override
@@ -296,13 +322,8 @@ final class PostgresFeed implements Feed {
     }
 
     @Override
-    public List<Holder> stillRunning(List<Holder> holders) {
-        return shard.stillRunning(holders);
-    }
-
-    @Override
-    public void cancel(Holder holder) {
-        shard.cancel(holder);
+    public Sessions sessions() {
+        return shard;
     }
 
     /** Traffic comes as soon as an agent has the orders, which may be before the shard has the schema. */

@@ -162,14 +162,6 @@ BEGIN
   END IF;
 END $switchback$;
 
-CREATE FUNCTION ${feed}.begin_round(_layout bigint, _round bigint) RETURNS void LANGUAGE plpgsql AS $switchback$
-BEGIN
-  UPDATE ${feed}.layouts SET round = _round WHERE layout = _layout AND round < _round;
-  IF FOUND THEN
-    UPDATE ${feed}.ranges SET verified_to = NULL, verified = false, verified_records = 0 WHERE layout = _layout;
-  END IF;
-END $switchback$;
-
 CREATE FUNCTION ${feed}.finish_round(_layout bigint, _round bigint) RETURNS void LANGUAGE plpgsql AS $switchback$
 BEGIN
   PERFORM FROM ${feed}.layouts WHERE layout = _layout FOR UPDATE;
@@ -251,8 +243,8 @@ INSERT INTO ${feed}.indexes (name, epoch, released) VALUES (${index}, ${epoch}, 
 ON CONFLICT (name) DO UPDATE SET epoch = excluded.epoch, released = excluded.released;
 UPDATE ${feed}.indexes SET turn = turn + 1, open = false, serving = NULL WHERE name = ${index} AND released;
 
--- name: void_if_disarmed
-UPDATE ${feed}.layouts SET void_round = round WHERE void_round < round AND EXISTS (SELECT FROM ${code}.triggers WHERE NOT armed)
+-- name: applied
+SELECT coalesce(max(epoch), 0) FROM ${feed}.indexes WHERE name = ?
 
 -- name: look
 SELECT l.layout, l.round, l.verified_round, l.total_records, l.verified_round > 0 AND l.verified_round <= l.void_round AS verdict_void,

@@ -3,6 +3,7 @@ package dev.switchback.stores.postgres;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.switchback.protocol.Blocker;
 import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.LayoutId;
 import dev.switchback.protocol.Route;
@@ -24,6 +25,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class FeedTest {
     private static final String DOCUMENT = "SELECT note, 10 / (id - 3) AS share FROM record WHERE note <> 'hidden'";
@@ -111,6 +114,61 @@ class FeedTest {
         assertThat(facts().faults()).isEmpty();
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"orders", "switchback_" + Fixtures.DATASET + ".versions"})
+    void aTriggerThatWasOffBetweenTwoLooksVoidsTheVerdictUntilTheNextRound(String table) throws SQLException {
+        attach(1);
+        feed.divide(LAYOUT);
+        pass(Ranges.Pass.COPY);
+        verify(1);
+        assertThat(facts().faults()).isEmpty();
+
+        long round = 1;
+        for (String enable : List.of("ENABLE ALWAYS", "ENABLE")) {
+            for (String trigger : rig.database.texts(
+                    "SELECT quote_ident(tgname) FROM pg_trigger WHERE NOT tgisinternal AND tgrelid = '%s'::regclass"
+                            .formatted(table))) {
+                rig.database.alter("ALTER TABLE %s DISABLE TRIGGER %s".formatted(table, trigger));
+                rig.database.alter("ALTER TABLE %s %s TRIGGER %s".formatted(table, enable, trigger));
+                assertThat(facts().faults()).extracting(Blocker::code).containsExactly("verdict_void");
+                verify(++round);
+                assertThat(facts().faults()).isEmpty();
+            }
+        }
+        assertThat(round).isGreaterThan(1);
+    }
+
+    @Test
+    void aSchemaOfTheFirstFormatKeepsItsVerdictAndItsOutbox() throws SQLException {
+        attach(1);
+        feed.divide(LAYOUT);
+        pass(Ranges.Pass.COPY);
+        verify(1);
+        rig.patch("1", "{\"note\": \"waiting\"}");
+        rig.database.alter(rig.site().names().scope().fill("""
+                DROP VIEW ${feed}.triggers;
+                ALTER TABLE ${feed}.layouts DROP altered;
+                UPDATE ${feed}.format SET format = 1"""));
+
+        assertThat(facts().verifiedRound()).isOne();
+        assertThat(facts().faults()).isEmpty();
+        assertThat(keysOf(feed.take(LAYOUT, 10))).containsExactly("1");
+        verify(2);
+        assertThat(facts().verifiedRound()).isEqualTo(2);
+    }
+
+    @Test
+    void aShardPredatesALayoutOnlyUntilItHasHeardOfItAndWhileItHoldsTheDataset() {
+        assertThat(feed.predates(LAYOUT)).isTrue();
+        attach(1);
+        assertThat(feed.predates(LAYOUT)).isFalse();
+        feed.apply(orders(2, List.of()), Rig.PATIENT);
+        assertThat(feed.predates(LAYOUT)).isFalse();
+        assertThat(feed.predates(new LayoutId(3))).isTrue();
+        rig.release();
+        assertThat(feed.predates(new LayoutId(3))).isFalse();
+    }
+
     @Test
     void tellsAbsentKeysFromIdsThatAreNoKeys() {
         attach(1);
@@ -132,6 +190,9 @@ class FeedTest {
         attach(1);
         rig.patch("1", "{\"note\": \"before\"}");
         feed.clear(LAYOUT, feed.take(LAYOUT, 10));
+        feed.divide(LAYOUT);
+        pass(Ranges.Pass.COPY);
+        verify(1);
 
         rig.migrate(Fixtures.plan(
                         Fixtures.yaml("cases/serial-to-bigint/plan.yaml").get("to")))
@@ -139,6 +200,7 @@ class FeedTest {
         assertThat(feed.take(LAYOUT, 10)).as("the copy is no write").isEmpty();
         assertThat(feed.look().outdated()).isTrue();
         attach(1);
+        assertThat(facts().faults()).as("our own changes to triggers").isEmpty();
 
         rig.database.alter("UPDATE purchases SET note = 'after' WHERE id = 1");
         assertThat(feed.take(LAYOUT, 10).getFirst().source()).contains("after");
@@ -185,6 +247,13 @@ class FeedTest {
         try (Session session = rig.site().server().background()) {
             return new FeedInstaller(rig.site()).sample(session, plan(document));
         }
+    }
+
+    private void verify(long round) {
+        feed.armTriggers(Rig.PATIENT);
+        feed.beginRound(LAYOUT, round);
+        pass(Ranges.Pass.VERIFY);
+        feed.finishRound(LAYOUT, round);
     }
 
     private void pass(Ranges.Pass pass) {

@@ -250,7 +250,8 @@ final class MoveRig implements AutoCloseable {
                     ticket.layout(),
                     ticket.mark(),
                     ticket.parts().getFirst(),
-                    row.getLong(2));
+                    row.getLong(2),
+                    false);
             Database.execute(connection, sql);
             connection.commit();
             long deadline = System.nanoTime() + PATIENCE.toNanos();

@@ -1,0 +1,84 @@
+package dev.switchback.stores.opensearch;
+
+import static dev.switchback.stores.opensearch.Fixtures.document;
+import static dev.switchback.stores.opensearch.Fixtures.layout;
+
+import dev.switchback.fleet.LoneSearchServer;
+import dev.switchback.protocol.search.IndexLayout;
+import dev.switchback.protocol.search.SearchStoreSpec;
+import dev.switchback.stores.api.SearchStore;
+import dev.switchback.stores.api.SearchStore.Document;
+import java.net.http.HttpClient;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.extension.BeforeAllCallback;
+import org.junit.jupiter.api.extension.ExtendWith;
+import org.junit.jupiter.api.extension.ExtensionContext;
+
+/** Tests of the search store on a real server, which they all share. Each has indexes of its own. */
+@Timeout(300)
+@ExtendWith(OnAServer.Starter.class)
+abstract class OnAServer {
+    private static final OpenSearchDriver DRIVER = new OpenSearchDriver(Map.of());
+
+    static LoneSearchServer server;
+    static SearchStore store;
+    static Fixtures behind;
+
+    /** The server stops when the last class has run. */
+    static final class Starter implements BeforeAllCallback {
+        @Override
+        public void beforeAll(ExtensionContext context) throws Exception {
+            if (server != null) {
+                return;
+            }
+            Path dir = Files.createTempDirectory("switchback-search-test");
+            HttpClient http =
+                    HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+            server = new LoneSearchServer(dir);
+            store = open(server.url());
+            behind = new Fixtures(server.url(), http);
+            AutoCloseable stop = () -> {
+                DRIVER.close();
+                http.close();
+                server.stop();
+                org.assertj.core.util.Files.delete(dir.toFile());
+            };
+            context.getRoot().getStore(ExtensionContext.Namespace.GLOBAL).put(Starter.class, stop);
+        }
+    }
+
+    static SearchStore open(String... urls) {
+        return DRIVER.open(new SearchStoreSpec("search", List.of(urls)));
+    }
+
+    static IndexLayout created(String index) {
+        IndexLayout layout = layout(index, 1);
+        store.create(layout, () -> true);
+        store.create(layout, () -> true);
+        return layout;
+    }
+
+    static List<Document> many(int count) {
+        return IntStream.range(0, count)
+                .mapToObj(i -> document("" + i, 1, "{'age':" + i + "}"))
+                .toList();
+    }
+
+    static List<String> scanned(SearchStore from, IndexLayout layout, int slices) {
+        List<String> ids = new ArrayList<>();
+        for (int slice = 0; slice < slices; slice++) {
+            try (SearchStore.Scan scan = from.scan(layout, slice, slices)) {
+                for (List<String> page = scan.next(); !page.isEmpty(); page = scan.next()) {
+                    ids.addAll(page);
+                }
+            }
+        }
+        return ids;
+    }
+}

@@ -1,0 +1,118 @@
+package dev.switchback.stores.opensearch;
+
+import static dev.switchback.stores.opensearch.Fixtures.MAPPINGS;
+import static dev.switchback.stores.opensearch.Fixtures.building;
+import static dev.switchback.stores.opensearch.Fixtures.document;
+import static dev.switchback.stores.opensearch.Fixtures.failure;
+import static dev.switchback.stores.opensearch.Fixtures.json;
+import static dev.switchback.stores.opensearch.Fixtures.layout;
+import static dev.switchback.stores.opensearch.Fixtures.tombstone;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.switchback.protocol.search.IndexLayout;
+import dev.switchback.stores.api.SearchStore.Document;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import org.junit.jupiter.api.Test;
+import tools.jackson.databind.JsonNode;
+
+/** Searches and scans. */
+class ReadingTest extends OnAServer {
+    @Test
+    void noSearchCountOrAggregationShowsATombstone() {
+        IndexLayout layout = created("hidden");
+        store.write(layout, List.of(document("a", 1, "{'team':'x'}"), tombstone("b", 1)));
+        store.pointAlias(layout);
+        store.refresh(layout);
+        String body = store.search(
+                        layout,
+                        Map.of(),
+                        json("{'fields':['*'],'aggs':{'all':{'global':{}},'none':{'missing':{'field':'team'}}}}"))
+                .body();
+        JsonNode found = Reply.JSON.readTree(body);
+        assertThat(body).doesNotContain(Tombstones.FIELD);
+        assertThat(found.findValuesAsString("_id")).containsExactly("a");
+        assertThat(found.at("/aggregations/all/doc_count").asInt()).isOne();
+        assertThat(found.at("/aggregations/none/doc_count").asInt()).isZero();
+        assertThat(behind.call("GET", "/hidden/_count", "").path("count").asInt())
+                .isOne();
+    }
+
+    @Test
+    void noCallPassesWhileAShardIsDown() {
+        IndexLayout layout = layout(
+                building("down", "{'number_of_shards':2,'routing.allocation.total_shards_per_node':1}", MAPPINGS), 1);
+        behind.call(
+                "PUT",
+                "/down-1?wait_for_active_shards=0",
+                "{'aliases':{'switchback-down-1':{}},'settings':"
+                        + layout.plan().settings() + "}");
+        behind.call("GET", "/_cluster/health/down-1?wait_for_active_shards=1", "");
+        List<Document> documents = many(20);
+        List<Runnable> calls = List.of(
+                () -> store.write(layout, documents),
+                () -> store.read(layout, documents.stream().map(Document::id).toList()),
+                () -> scanned(store, layout, 1),
+                () -> store.refresh(layout),
+                () -> store.search(layout, Map.of(), ""),
+                () -> store.search(layout, Map.of("filter_path", "hits"), ""));
+        try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
+            calls.stream()
+                    .map(call -> CompletableFuture.supplyAsync(() -> failure(call), threads))
+                    .toList()
+                    .forEach(CompletableFuture::join);
+        }
+        store.drop(layout);
+    }
+
+    @Test
+    void aScanThatMissedAPageDoesNotEnd() throws IOException {
+        IndexLayout layout = layout(building("paged", "{'max_result_window':10}", MAPPINGS), 1);
+        store.create(layout, () -> true);
+        store.write(layout, many(45));
+        assertThat(scanned(store, layout, 2)).hasSize(45).doesNotHaveDuplicates();
+        try (Proxy repeating = Proxy.plain(behind.direct, (_, body, forward) -> {
+            Reply first = forward.apply(body);
+            return body.contains("scroll_id") ? forward.apply(body) : first;
+        })) {
+            assertThat(failure(() -> scanned(open(repeating.url()), layout, 1)).code())
+                    .isEqualTo("search_incomplete");
+        }
+    }
+
+    @Test
+    void searchesKeepToTheAliasAndCoverEveryShard() throws IOException {
+        IndexLayout layout = created("asked");
+        store.write(layout, many(3));
+        store.refresh(layout);
+        for (String name :
+                List.of("scroll", "index", "ignore_unavailable", "allow_partial_search_results", "size=1&scroll")) {
+            assertThat(store.search(layout, Map.of(name, "true"), "").status())
+                    .as(name)
+                    .isEqualTo(400);
+        }
+        assertThat(store.search(layout, Map.of(), json("{'pit':{'id':'x'}}")).body())
+                .contains("search_after");
+        assertThat(store.search(layout, Map.of("q", "name:\"a&size=0 #\" OR age:1"), "")
+                        .body())
+                .contains(json("'_id':'1'"));
+        assertThat(store.search(layout, Map.of(), json("{'query':{'nonsense':{}}}"))
+                        .status())
+                .isEqualTo(400);
+        assertThat(store.search(layout, Map.of(), json("{'query':{'term':{'age':'x'}}}"))
+                        .status())
+                .isEqualTo(400);
+        for (String partial : List.of(
+                "{'timed_out':true,'hits':{}}", "{'_shards':{'total':2,'successful':1,'failed':1},'hits':{}}")) {
+            try (Proxy proxy = Proxy.plain(behind.direct, (_, _, _) -> Proxy.reply(200, json(partial)))) {
+                assertThat(failure(() -> open(proxy.url()).search(layout, Map.of(), ""))
+                                .code())
+                        .isEqualTo("search_incomplete");
+            }
+        }
+    }
+}

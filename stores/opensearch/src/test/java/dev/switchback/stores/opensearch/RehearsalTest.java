@@ -1,0 +1,126 @@
+package dev.switchback.stores.opensearch;
+
+import static dev.switchback.stores.opensearch.Fixtures.MAPPINGS;
+import static dev.switchback.stores.opensearch.Fixtures.adopting;
+import static dev.switchback.stores.opensearch.Fixtures.building;
+import static dev.switchback.stores.opensearch.Fixtures.document;
+import static dev.switchback.stores.opensearch.Fixtures.failure;
+import static dev.switchback.stores.opensearch.Fixtures.layout;
+import static dev.switchback.stores.opensearch.Fixtures.tombstone;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
+
+import dev.switchback.protocol.Blocker;
+import dev.switchback.protocol.LayoutId;
+import dev.switchback.protocol.ProblemException;
+import dev.switchback.protocol.search.IndexLayout;
+import dev.switchback.protocol.search.IndexPlan;
+import dev.switchback.stores.api.SearchStore;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import tools.jackson.databind.JsonNode;
+
+/** Plans, and the adoption of an index. */
+class RehearsalTest extends OnAServer {
+    @Test
+    void aRehearsalNamesMisfitsAndLeavesNothing() {
+        SearchStore.Rehearsed found = store.rehearse(
+                building("tried", "{}", MAPPINGS),
+                true,
+                List.of(document("a", 1, "{'town':'x'}"), document("b", 1, "{'age':'x'}")));
+        assertThat(found.rejected()).containsOnlyKeys("b");
+        assertThat(found.notes()).singleElement().asString().contains("town");
+        assertThat(behind.indexes("*tried*")).isEmpty();
+    }
+
+    @Test
+    void aRehearsalRefusesWhatCannotWork() {
+        assertRefused(building("bad", "{}", "{'_source':{'enabled':false}}"), "source_not_kept");
+        assertRefused(
+                building("bad", "{}", "{'_source':{'excludes':['pay']},'_routing':{'required':true}}"),
+                "source_not_kept",
+                "routing_required");
+        assertRefused(
+                building(
+                        "bad",
+                        "{'index':{'default_pipeline':'p','final_pipeline':'p','translog':{'durability':'async'}}}",
+                        "{}"),
+                "ingest_pipeline",
+                "ingest_pipeline",
+                "async_translog");
+        assertRefused(building("bad", "{'replication.type':'SEGMENT'}", "{}"), "segment_replication");
+        assertRefused(building("bad", "{}", "{'properties':{'a':{'type':'text','analyzer':'missing'}}}"), "bad_index");
+        assertRefused(building("bad", "[]", "{}"), "bad_index");
+        assertRefused(adopting("bad", "absent"), "no_such_index");
+        behind.call(
+                "PUT", "/_index_template/bad", "{'index_patterns':['bad-*'],'template':{'aliases':{'all-bad':{}}}}");
+        assertRefused(building("bad", "{}", "{}"), "template_alias");
+        assertThat(behind.indexes("*bad*")).isEmpty();
+
+        behind.call("PUT", "/taken-7", "{'aliases':{'both':{},'held':{}}}");
+        behind.call("PUT", "/plain", "{'aliases':{'both':{}}}");
+        assertRefused(building("taken", "{}", "{}"), "index_name_taken");
+        assertRefused(building("held", "{}", "{}"), "alias_taken");
+        assertRefused(adopting("both", "both"), "alias_of_several");
+        assertRefused(adopting("plain", "plain"), "alias_is_index");
+        behind.call("PUT", "/plain/_doc/1?routing=x", "{}");
+        assertRefused(adopting("other", "plain"), "routing_required");
+        behind.call("POST", "/plain/_close", "");
+        assertRefused(adopting("other", "plain"), "index_closed");
+    }
+
+    @Test
+    void anAdoptedIndexKeepsItsAliasesFiltersAndIsLeftAsItWas() {
+        String red = "{'filter':{'term':{'team':'red'}}}";
+        String notBlue = "{'filter':{'bool':{'must_not':{'term':{'team':'blue'}}}}}";
+        behind.call("PUT", "/staff_v1", """
+                {'settings':{'analysis':{'analyzer':{'own':{'tokenizer':'whitespace'}}}},
+                 'mappings':{'dynamic':'strict','properties':{'name':{'type':'text','analyzer':'own'},'team':{'type':'keyword'}}},
+                 'aliases':{'staff':%s,'red':%s,'everyone':{'is_write_index':true}}}""".formatted(notBlue, red));
+        JsonNode aliases = behind.call("GET", "/staff_v1/_alias/red,everyone", "");
+        long highest = (1L << 60) + 1;
+        behind.call("PUT", "/staff_v1/_doc/r?version_type=external&version=" + highest, "{'team':'red'}");
+        behind.call("PUT", "/staff_v1/_doc/b", "{'team':'blue'}");
+        IndexPlan plan = adopting("staff", "staff");
+        SearchStore.Rehearsed found = store.rehearse(plan, true, List.of(document("x", 1, "{'age':1}")));
+        assertThat(found.design().adopted()).isEqualTo("staff_v1");
+        assertThat(found.design().versionBase()).isGreaterThan(highest + 1_000_000);
+        assertThat(found.rejected()).containsOnlyKeys("x");
+
+        IndexLayout adopted = new IndexLayout(new LayoutId(1), plan, found.design());
+        store.create(adopted, () -> true);
+        store.create(adopted, () -> true);
+        assertRefused(adopting("again", "staff_v1"), "index_in_use");
+        store.write(adopted, List.of(tombstone("gone", 1)));
+        store.pointAlias(adopted);
+        assertThat(behind.visible("everyone")).containsExactlyInAnyOrder("r", "b");
+        assertThat(behind.visible("red")).containsExactly("r");
+        assertThat(behind.visible("staff")).containsExactly("r");
+
+        IndexLayout rebuilt = layout("staff", 2);
+        store.create(rebuilt, () -> true);
+        store.write(
+                rebuilt,
+                List.of(
+                        document("r2", 1, "{'team':'red'}"),
+                        document("b", 1, "{'team':'blue'}"),
+                        tombstone("gone", 1)));
+        store.pointAlias(rebuilt);
+        assertThat(behind.visible("staff")).containsExactly("r2");
+
+        store.pointAlias(adopted);
+        store.leave(adopted);
+        store.leave(adopted);
+        assertThat(behind.visible("staff_v1")).containsExactlyInAnyOrder("r", "b");
+        assertThat(behind.call("GET", "/staff_v1/_alias/*,-staff", "")).isEqualTo(aliases);
+        behind.call("PUT", "/staff/_doc/own", "{}");
+        failure(() -> store.write(adopted, List.of(tombstone("late", 1))));
+    }
+
+    private static void assertRefused(IndexPlan plan, String... codes) {
+        ProblemException refusal =
+                catchThrowableOfType(ProblemException.class, () -> store.rehearse(plan, true, List.of()));
+        assertThat(refusal).as("the refusal of " + plan).isNotNull();
+        assertThat(refusal.problem().blockers()).extracting(Blocker::code).containsExactly(codes);
+    }
+}
