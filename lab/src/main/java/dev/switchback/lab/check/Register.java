@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.LongStream;
 
 /**
  * Checks that one key's history is linearizable. The versions say in which order its states came, so there is nothing
@@ -72,7 +73,12 @@ final class Register {
 
     private List<State> statesSeen(long firstContent) {
         NavigableMap<Long, State> states = new TreeMap<>();
-        states.put(Versions.FIRST, new State(Versions.FIRST, firstContent));
+        long first = exchanges.stream()
+                .flatMapToLong(exchange -> LongStream.of(exchange.version(), exchange.condition()))
+                .filter(Versions::isUnwritten)
+                .min()
+                .orElse(Versions.FIRST);
+        states.put(first, new State(first, firstContent));
         List<Exchange> writesFirst = exchanges.stream()
                 .filter(Exchange::succeeded)
                 .sorted(Comparator.comparing(exchange -> !exchange.isWrite()))

@@ -5,7 +5,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A {@link Version} in one {@code long} that sorts as it does, so that a history holds no object for each. */
 public final class Versions {
-    /** The version of a record that nobody has written since adoption. */
+    /** The version of a record that nobody has written since its dataset's first adoption. */
     public static final long FIRST = 0;
 
     public static final long NONE = -1;
@@ -27,6 +27,11 @@ public final class Versions {
         }
         Version version = Version.parse(etag.replace("\"", ""));
         return of(version.epoch().value(), version.counter());
+    }
+
+    /** Nobody has written the record since adoption. In a dataset that was adopted before, that is not {@link #FIRST}. */
+    public static boolean isUnwritten(long version) {
+        return version >= FIRST && version == of(epoch(version), 0);
     }
 
     public static long epoch(long version) {

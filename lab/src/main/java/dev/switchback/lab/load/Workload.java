@@ -2,6 +2,7 @@ package dev.switchback.lab.load;
 
 import dev.switchback.lab.data.Employees;
 import dev.switchback.lab.history.Exchange;
+import dev.switchback.lab.history.Versions;
 import dev.switchback.protocol.data.Operation.Kind;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -24,6 +25,9 @@ final class Workload {
     private final AtomicLongArray newestVersions;
     private final Deque<Integer> deleted = new ArrayDeque<>();
     private int lastKey;
+    /** The condition for a record that has not been seen. */
+    private volatile long unwritten = Exchange.ALWAYS;
+
     private long requests;
 
     Workload(Employees employees) {
@@ -40,6 +44,9 @@ final class Workload {
     }
 
     void saw(Exchange exchange) {
+        if (Versions.isUnwritten(exchange.version())) {
+            unwritten = exchange.version();
+        }
         if (exchange.key() < newestVersions.length()) {
             newestVersions.accumulateAndGet(exchange.key(), exchange.version(), Math::max);
         }
@@ -64,7 +71,7 @@ final class Workload {
         } else if (percentile < 14 && !deleted.isEmpty()) {
             return put(deleted.removeLast(), Exchange.IF_ABSENT, stamp);
         } else if (percentile < 24) {
-            return put(key, newestVersions.get(key), stamp);
+            return put(key, newestVersions.get(key) == Versions.FIRST ? unwritten : newestVersions.get(key), stamp);
         } else if (percentile < 29) {
             return new Request(Kind.PATCH, key, Exchange.ALWAYS, () -> employees.namePatch(key, stamp));
         } else if (percentile < 54) {
