@@ -43,12 +43,28 @@ public record Layout(
         return new Layout(id, "original", dataset.store(), dataset.tables(), null, null, new Epoch(id.value() - 1));
     }
 
+    /** The plan maps nothing: each of its tables replaces one of these in this store, and it keeps the rest. */
+    public boolean isOnlyAlteredBy(Plan plan) {
+        return plan.store().equals(store)
+                && !plan.tables().isEmpty()
+                && plan.record() == null
+                && plan.normalize() == null
+                && plan.dropAtContract().isEmpty()
+                && plan.tables().stream().allMatch(made -> made.rows() == null && givesUpName(plan, made))
+                && tables.stream().allMatch(table -> plan.keeps(table) || plan.replaces(table));
+    }
+
+    /** Whether the plan's table takes the name of one of these. */
+    public boolean givesUpName(Plan plan, TableSpec made) {
+        return tables.stream().anyMatch(table -> plan.replaces(table) && table.isNamed(made.name()));
+    }
+
     /** The layout that the plan puts beside this one: the kept tables, then the new ones. */
     public Layout successor(LayoutId successorId, Plan plan) {
         List<TableSpec> all = Stream.concat(tables.stream().filter(plan::keeps), plan.tables().stream())
                 .toList();
-        return plan.keepsEverything()
-                ? new Layout(successorId, plan.migration(), plan.store(), all, record, normalize, firstEpoch)
+        return plan.keepsEverything() || isOnlyAlteredBy(plan)
+                ? new Layout(successorId, plan.migration(), plan.store(), tables, record, normalize, firstEpoch)
                 : new Layout(
                         successorId, plan.migration(), plan.store(), all, plan.record(), plan.normalize(), firstEpoch);
     }

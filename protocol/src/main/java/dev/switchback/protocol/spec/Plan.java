@@ -37,6 +37,11 @@ public record Plan(
         return keepsEverything() || keep.stream().anyMatch(table::isNamed);
     }
 
+    /** Whether a new table takes this old one's name. */
+    public boolean replaces(TableSpec table) {
+        return !keeps(table) && tables.stream().anyMatch(made -> table.isNamed(made.name()));
+    }
+
     /** It names no table, so it moves them all as they are. */
     public boolean keepsEverything() {
         return keep.isEmpty() && tables.isEmpty();

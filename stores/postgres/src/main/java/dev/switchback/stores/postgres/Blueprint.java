@@ -51,7 +51,7 @@ record Blueprint(
     Blueprint beside(Session session, Layout layout, Expansion expansion, boolean attached) {
         Mapping next = new Resolver(
                         session, keys.names(), keys.slicing().keyColumns(), expansion.doomed(), expansion.heldBack())
-                .resolve(layout, old.fields());
+                .resolve(Staging.staged(session, expansion.replacements(), layout, old), old.fields());
         return new Blueprint(keys, generation, old, fields, new Migration(next, expansion, attached), null);
     }
 

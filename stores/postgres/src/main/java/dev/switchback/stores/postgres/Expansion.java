@@ -33,7 +33,26 @@ record Expansion(
         List<ForeignKey> heldBack,
         List<String> unvacuumed,
         List<Doomed> doomed,
-        List<String> strayChecks) {
+        List<String> strayChecks,
+        List<Replacement> replacements) {
+    /** The first release stored no {@code replacements}. */
+    Expansion {
+        replacements = Objects.requireNonNullElse(replacements, List.of());
+    }
+
+    /** Of a move, where no name is contested. */
+    Expansion(
+            LayoutId layout,
+            List<CatalogChange.Added> objects,
+            Map<String, List<String>> recordKeys,
+            List<Doomed> addedColumns,
+            List<ForeignKey> heldBack,
+            List<String> unvacuumed,
+            List<Doomed> doomed,
+            List<String> strayChecks) {
+        this(layout, objects, recordKeys, addedColumns, heldBack, unvacuumed, doomed, strayChecks, List.of());
+    }
+
     /** When each kind of object can be dropped. Others go first. Functions and types use each other, so they go by age. */
     private static final Map<String, Integer> DROP_ORDER = Map.of(
             "table",
@@ -61,11 +80,13 @@ record Expansion(
      * @param lock sent just before that SQL. Holding back a foreign key needs ACCESS EXCLUSIVE on its parent, and working up to that from the weaker lock that creates it would deadlock with the application.
      */
     static Expansion run(Session session, Layout old, Plan plan, LayoutId layout, String lock) {
-        requireNewNames(session, plan);
+        requireNewNames(session, old, plan);
         List<Doomed> addedColumns = addToOld(session, old, plan, lock);
         List<Doomed> doomed = Doomed.of(session, old, plan);
         List<String> strayChecks = strayChecks(session, old, doomed);
-        CatalogChange created = create(session, lock, plan.create());
+        Staging staging = Staging.of(session, old, plan);
+        CatalogChange created = create(session, lock, staging.around(plan.create()));
+        staging.dress();
         Refusals refusals = new Refusals();
 
         List<ForeignKey> heldBack = new ArrayList<>();
@@ -73,7 +94,7 @@ record Expansion(
         Map<String, List<String>> recordKeys = new LinkedHashMap<>();
         StringBuilder forTheCopy = new StringBuilder();
         for (TableSpec spec : plan.tables()) {
-            Table table = newTable(session, spec, refusals);
+            Table table = newTable(session, Staging.staged(session, staging.replacements(), spec), refusals);
             List<String> key = table.recordKey(spec);
             recordKeys.put(table.name(), key);
             heldBack.addAll(table.foreignKeys());
@@ -94,7 +115,15 @@ record Expansion(
         refusals.throwIfAny();
         session.execute(forTheCopy.toString());
         return new Expansion(
-                layout, created.objects(), recordKeys, addedColumns, heldBack, unvacuumed, doomed, strayChecks);
+                layout,
+                created.objects(),
+                recordKeys,
+                addedColumns,
+                heldBack,
+                unvacuumed,
+                doomed,
+                strayChecks,
+                staging.replacements());
     }
 
     /** Runs SQL that may only add objects. */
@@ -139,8 +168,21 @@ record Expansion(
         return table;
     }
 
+    /** Within one store, a table may also take the name of an old one that is not kept. */
+    static void requireNewNames(Session session, Layout old, Plan plan) {
+        requireNewNames(
+                session,
+                plan.tables().stream()
+                        .filter(spec -> !old.givesUpName(plan, spec))
+                        .toList());
+    }
+
     static void requireNewNames(Session session, Plan plan) {
-        for (TableSpec spec : plan.tables()) {
+        requireNewNames(session, plan.tables());
+    }
+
+    private static void requireNewNames(Session session, List<TableSpec> tables) {
+        for (TableSpec spec : tables) {
             if (Table.find(session, spec.name()).isPresent()) {
                 throw ProblemException.refused(
                         "table_exists",
@@ -148,6 +190,15 @@ record Expansion(
                         "give the new table a new name, or list it under keep");
             }
         }
+    }
+
+    /** What contract drops with nothing to take its name. */
+    List<Doomed> dropped() {
+        return doomed.stream().filter(each -> !replaces(each.table())).toList();
+    }
+
+    boolean replaces(String oldTable) {
+        return replacements.stream().anyMatch(each -> each.table().equals(oldTable));
     }
 
     List<String> newTables() {

@@ -43,7 +43,7 @@ record Inspector(BiFunction<StoreSpec, Integer, Server> servers) {
     }
 
     /** Whatever goes wrong comes out as a refusal that names the shard. */
-    private <T> T onShard(StoreSpec store, int shard, BiFunction<Session, Integer, T> work) {
+    <T> T onShard(StoreSpec store, int shard, BiFunction<Session, Integer, T> work) {
         String where = store.shardName(shard) + ": ";
         try (Session session = servers.apply(store, shard).background()) {
             return work.apply(session, shard);

@@ -83,6 +83,9 @@ final class Installer {
             raiseFences(installed, "");
             installed = site.installed().orElseThrow();
         }
+        if (expansion == null) {
+            Handover.validate(site);
+        }
         if (expansion != null && expansion.layout().equals(base.id())) {
             contract(installed, expansion, base);
         } else if (!installed.layout().equals(base.id())) {
@@ -248,15 +251,25 @@ final class Installer {
     }
 
     private void contract(Installed installed, Expansion expansion, Layout next) {
-        site.step(installed.tables(), LockMode.EVERYONE, session -> {
+        List<String> locked = Handover.toLock(site, installed.tables(), expansion);
+        site.step(locked, LockMode.EVERYONE, session -> {
             if (site.beginFrom(installed, session, READ_COMMITTED)) {
                 String requireVerdict = scope.with("layout", next.id())
                         .with("strays", expansion.strays())
                         .render("shard#require_verdict");
                 // Asked first without the locks, so that a blocked contract does not keep stopping the application.
                 session.execute(requireVerdict);
-                Doomed.requireNoDependents(session, site.names(), expansion.doomed());
-                String drop = Doomed.drop(session, site.names(), expansion.doomed());
+                Doomed.requireNoDependents(session, site.names(), expansion.dropped());
+                String drop = Doomed.drop(session, site.names(), expansion.dropped());
+                if (!expansion.replacements().isEmpty()) {
+                    Handover.run(session, site, locked, attempt, expansion, requireVerdict + dropCode() + drop);
+                    Blueprint blueprint = site.blueprint(session, installed, next, List.of());
+                    code.prepare(session, blueprint);
+                    // The orders are not yet carried out: the next rung validates the foreign keys.
+                    session.commit(
+                            code.activate(blueprint) + code.dropOld() + forgetMirror(next) + fences() + code.seal());
+                    return;
+                }
                 Blueprint blueprint = site.blueprint(session, installed, next, expansion.doomed());
                 code.prepare(session, blueprint);
                 session.commit(site.lock(installed.tables(), LockMode.EVERYONE, attempt)
@@ -284,10 +297,7 @@ final class Installer {
                 // The columns go first, under the lock, because an adopted record is whatever columns there are.
                 String locks = site.lockExisting(session, before.tables(), LockMode.EVERYONE, attempt);
                 if (!unused.isEmpty()) {
-                    session.execute(locks
-                            + scope.fill("DROP SCHEMA ${code} CASCADE; CREATE SCHEMA ${code};")
-                            + expansion.dropObjects()
-                            + Doomed.dropStatements(unused));
+                    session.execute(locks + dropCode() + expansion.dropObjects() + Doomed.dropStatements(unused));
                     locks = "";
                 }
                 Blueprint blueprint = site.blueprint(session, before, old, List.of());
@@ -323,6 +333,11 @@ final class Installer {
                 .with("boot", orders.boot() == null ? "NULL" : Sql.literal(orders.boot()))
                 .with("close", close)
                 .fill("\nSELECT ${code}.raise_fences(ARRAY[${epochs}], ARRAY[${authorities}], ${boot}, ${close});");
+    }
+
+    /** For a step that must change the tables before it can generate their functions. */
+    private String dropCode() {
+        return scope.fill("\nDROP SCHEMA ${code} CASCADE; CREATE SCHEMA ${code};");
     }
 
     private String finish() {

@@ -106,7 +106,11 @@ record Looker(Site site) {
 
     private List<Blocker> contractBlockers(Session session, Seen seen, Plan plan) {
         Expansion expansion = Objects.requireNonNull(seen.installed().expansion());
-        List<Blocker> blockers = inTheWayOfDropping(session, site.names(), expansion.doomed(), expansion.strays());
+        List<Blocker> blockers = inTheWayOfDropping(session, site.names(), expansion.dropped(), expansion.strays());
+        if (!expansion.replacements().isEmpty()) {
+            blockers.addAll(HandoverCheck.of(session.begin(""), expansion.replacements(), expansion)
+                    .blockers());
+        }
         long quietSeconds =
                 Math.clamp(plan.reversibleFor().toSeconds(), SHORTEST_QUIET.toSeconds(), LONGEST_QUIET.toSeconds());
         if (seen.oldLayoutQuietMillis() < quietSeconds * 1000) {

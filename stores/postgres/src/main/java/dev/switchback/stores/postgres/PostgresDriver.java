@@ -1,6 +1,7 @@
 package dev.switchback.stores.postgres;
 
 import dev.switchback.protocol.ProblemException;
+import dev.switchback.protocol.operator.PlanDraft;
 import dev.switchback.protocol.operator.PlanPreview;
 import dev.switchback.protocol.orders.DatasetOrders;
 import dev.switchback.protocol.orders.Inspection;
@@ -19,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 
 /** The entry to PostgreSQL stores. It keeps the connections to each server for all the datasets on it. */
 public final class PostgresDriver implements StoreDriver {
@@ -48,15 +50,16 @@ public final class PostgresDriver implements StoreDriver {
             return new MovePlanner(inspector, request, target).preview();
         }
         Plan plan = request.plan();
-        if (plan.record() == null || plan.tables().isEmpty()) {
+        if ((plan.record() == null || plan.tables().isEmpty())
+                && !request.layout().isOnlyAlteredBy(plan)) {
             throw ProblemException.refused(
                     "no_round_trip",
                     "a plan within one store needs new tables and a record query",
-                    "add to.create, to.tables and to.record");
+                    "add to.create, to.tables and to.record; only a plan that keeps or replaces each table, with no rows, needs no record");
         }
         StoreSpec store = request.store();
         List<Long> estimates = inspector.onEveryShard(store, (session, shard) -> {
-            Expansion.requireNewNames(session, plan);
+            Expansion.requireNewNames(session, request.layout(), plan);
             return Table.require(
                             session,
                             Installed.require(session, Names.of(plan.dataset()))
@@ -77,11 +80,16 @@ public final class PostgresDriver implements StoreDriver {
                 .build(
                         outline.steps(),
                         rehearsals.stream()
-                                .flatMap(each -> each.dependents().stream())
+                                .flatMap(each ->
+                                        Stream.concat(each.dependents().stream(), each.handover().warnings().stream()))
                                 .distinct()
                                 .toList(),
                         outline.notes(),
                         null);
+    }
+
+    public PlanDraft draft(PlanDraft.Question question) {
+        return inspector.onShard(question.store(), 0, (session, _) -> new Drafter(session, question).draft());
     }
 
     @Override

@@ -5,6 +5,7 @@ import dev.switchback.protocol.Json;
 import dev.switchback.protocol.LayoutId;
 import dev.switchback.protocol.ProblemException;
 import dev.switchback.protocol.orders.Inspection;
+import dev.switchback.protocol.spec.Layout;
 import dev.switchback.protocol.spec.Plan;
 import dev.switchback.stores.api.StoreException;
 import java.util.List;
@@ -28,7 +29,8 @@ record Rehearsal(
             Blueprint blueprint,
             Optional<Blocker> dependents,
             String scratchSchema,
-            boolean lockedRealTables) {}
+            boolean lockedRealTables,
+            Remarks handover) {}
 
     static Outcome run(Session session, Inspection.OfPlan request) {
         String id = Shadows.freshSchema();
@@ -51,7 +53,14 @@ record Rehearsal(
         session.execute(Installer.createState(keys, request.layout().id()));
         Mapping old =
                 Resolver.plain(session, names, request.slicing().keyColumns()).resolve(request.layout(), null);
-        Optional<Blocker> dependents = Doomed.dependents(session, real, Doomed.of(session, request.layout(), plan));
+        List<Replacement> replacements =
+                Staging.of(session, request.layout(), plan).replacements();
+        Optional<Blocker> dependents = Doomed.dependents(
+                session,
+                real,
+                Doomed.of(session, request.layout(), plan).stream()
+                        .filter(each -> !Staging.stagedNames(replacements).containsKey(each.table()))
+                        .toList());
 
         boolean shadowed = Shadows.create(session, request.layout(), plan, id);
         if (shadowed) {
@@ -65,10 +74,26 @@ record Rehearsal(
                 plan,
                 nextId,
                 shadowed ? "" : "LOCK TABLE " + String.join(", ", old.tableNames()) + ";");
-        Blueprint blueprint = Blueprint.single(session, keys, 1, request.layout(), List.of(), List.of())
-                .beside(session, request.layout().successor(nextId, plan), expansion, false);
+        Layout next = request.layout().successor(nextId, plan);
+        Blueprint alone = Blueprint.single(session, keys, 1, request.layout(), List.of(), List.of());
+        Remarks handover = new Remarks();
+        if (!replacements.isEmpty()) {
+            // Of the real tables, because their copies have no views, triggers or keys that point at them.
+            HandoverCheck check = HandoverCheck.of(session, replacements, expansion);
+            check.require();
+            check.tryOut(id);
+            handover = check.remarks();
+            new Resolver(session, names, request.slicing().keyColumns(), expansion.doomed(), expansion.heldBack())
+                    .resolve(Staging.asAfterContract(session, expansion.replacements(), next, alone.old()), null);
+        }
+        Blueprint blueprint = alone.beside(session, next, expansion, false);
         return new Outcome(
-                of(session, blueprint, shadowed ? SAMPLE : SAMPLE_UNDER_LOCK), blueprint, dependents, id, !shadowed);
+                of(session, blueprint, shadowed ? SAMPLE : SAMPLE_UNDER_LOCK),
+                blueprint,
+                dependents,
+                id,
+                !shadowed,
+                handover);
     }
 
     /** Checks the blueprint's new layout, and stores the old one's first records in it. */

@@ -57,7 +57,10 @@ record ReshapeOutline(Plan plan, Rehearsal.Outcome rehearsal) {
                         List.of()),
                 step(
                         "contract",
-                        "stops mirroring, and drops what only the old layout has",
+                        "stops mirroring, and drops what only the old layout has"
+                                + (migration.expansion().replacements().isEmpty()
+                                        ? ""
+                                        : "; the new tables take the old ones' names"),
                         "ACCESS EXCLUSIVE for a moment",
                         false,
                         List.of(Doomed.dropStatements(migration.expansion().doomed()))));
@@ -93,8 +96,9 @@ record ReshapeOutline(Plan plan, Rehearsal.Outcome rehearsal) {
                 .filter(table -> !table.table().isIndexedOn(table.key()))
                 .forEach(table -> notes.add(table.table().shortName()
                         + " has no index on its record_key, so each read and write scans it."));
-        blueprint.droppedTables().forEach(table -> noteWhatGoesWith(table, notes));
         Blueprint.Migration migration = Objects.requireNonNull(blueprint.migration());
+        blueprint.droppedTables().forEach(table -> noteWhatGoesWith(table, migration.expansion(), notes));
+        notes.addAll(rehearsal.handover().notes());
         migration.expansion().heldBack().stream()
                 .filter(key -> !migration.next().has(key.parent()))
                 .forEach(key ->
@@ -111,10 +115,12 @@ record ReshapeOutline(Plan plan, Rehearsal.Outcome rehearsal) {
         return notes;
     }
 
-    private static void noteWhatGoesWith(MappedTable dropped, List<String> notes) {
+    private static void noteWhatGoesWith(MappedTable dropped, Expansion expansion, List<String> notes) {
         String name = dropped.table().shortName();
-        notes.add("The grants and triggers of " + name
-                + " are not copied. Its triggers fire for writes to either layout until contract.");
+        if (!expansion.replaces(dropped.name())) {
+            notes.add("The grants and triggers of " + name
+                    + " are not copied. Its triggers fire for writes to either layout until contract.");
+        }
         dropped.stored().stream()
                 .filter(column -> dropped.source() == TableSpec.Source.ARRAY
                         && column.baseType().equals("json"))

@@ -25,11 +25,17 @@ record Site(Server server, Names names, Slicing slicing, int index) {
 
     /** The statements that lock these tables. */
     String lock(List<String> tables, LockMode mode, LockAttempt attempt) {
+        return lock("", tables, mode, attempt);
+    }
+
+    /** The same, with statements that take other locks just before. */
+    String lock(String first, List<String> tables, LockMode mode, LockAttempt attempt) {
         // A transaction that holds a later table and wants an earlier one defeats us, so the order alternates.
         return names.scope()
                 .with("waitMillis", attempt.patience().toMillis())
                 .with("tables", String.join(", ", attempt.number() % 2 == 0 ? tables : tables.reversed()))
                 .with("mode", mode.sql)
+                .with("first", first)
                 .render("shard#lock_tables");
     }
 

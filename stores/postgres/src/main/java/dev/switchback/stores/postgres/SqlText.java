@@ -1,6 +1,10 @@
 package dev.switchback.stores.postgres;
 
+import java.util.HashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
@@ -21,6 +25,9 @@ final class SqlText {
     private static final Pattern CREATION = Pattern.compile(
             "(?i)\\bCREATE\\s+(?:OR\\s+REPLACE\\s+)?(?:FUNCTION|PROCEDURE|TYPE|DOMAIN|SEQUENCE|COLLATION|TABLE|VIEW)\\s+"
                     + "(?:IF\\s+NOT\\s+EXISTS\\s+)?(?:(?:%s)\\.)?(%1$s)".formatted(NAME));
+    private static final Pattern ALTERATION = Pattern.compile(
+            "(?is)\\b(?:ALTER\\s+TABLE(?:\\s+IF\\s+EXISTS)?|CREATE\\s+(?:UNIQUE\\s+)?INDEX\\b.*?\\sON)\\s+(?:ONLY\\s+)?"
+                    + "((?:(?:%s)\\s*\\.\\s*)?(?:%1$s))".formatted(NAME));
     private static final Set<String> SEQUENCE_FUNCTIONS = Set.of("nextval", "currval", "setval");
 
     /** A name as the catalog would spell it. It is {@code called} if a parenthesis follows. */
@@ -57,6 +64,26 @@ final class SqlText {
                 .results()
                 .map(match -> Table.spelled(match.group(1)))
                 .collect(Collectors.toSet());
+    }
+
+    /** The tables that ALTER TABLE and CREATE INDEX statements name, as they are written. */
+    static List<String> alteredTables(String sql) {
+        return ALTERATION.matcher(sql).results().map(match -> match.group(1)).toList();
+    }
+
+    /** Puts each value in the place of its key, which is a name with a schema. Strings and comments stay as they are. */
+    static String renamed(String sql, Map<String, String> names) {
+        Map<Mention, String> replacements = new HashMap<>();
+        names.forEach(
+                (name, other) -> replacements.put(mentions(name).iterator().next(), other));
+        return TOKEN.matcher(sql).replaceAll(token -> {
+            String other = token.group("schema") == null
+                    ? null
+                    : replacements.get(new Mention(
+                            Table.spelled(token.group("schema")), Table.spelled(token.group("name")), false));
+            return Matcher.quoteReplacement(
+                    other == null ? token.group() : other + Objects.requireNonNullElse(token.group("call"), ""));
+        });
     }
 
     /** A statement that the server wrote, with each quoted part blanked, so that a search finds only keywords. */

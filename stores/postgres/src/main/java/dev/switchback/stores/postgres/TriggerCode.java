@@ -228,6 +228,7 @@ final class TriggerCode {
         return scope.with(
                         "keyChangeCheck",
                         keyChangeCheck(table, blueprint.isDropped(table) ? blueprint.newTables() : List.of()))
+                .with("nameGoes", migration == null || !migration.expansion().replaces(table.name()))
                 .with("insertedOld", inserted)
                 .with("updatedOld", updated)
                 .with("deletedOld", deleted)

@@ -51,6 +51,7 @@ LOCK TABLE ${tables} IN SHARE UPDATE EXCLUSIVE MODE;
 SET LOCAL lock_timeout = ${waitMillis};
 -- Our own calls take the structure lock before any table, so none of them is left holding one table and wanting the next.
 SELECT pg_advisory_xact_lock(${structureLock});
+${first}
 LOCK TABLE ${tables} IN ${mode} MODE;
 
 -- name: describe_code

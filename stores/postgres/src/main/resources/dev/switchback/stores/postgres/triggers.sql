@@ -58,7 +58,7 @@ ${keyChangeCheck}
       PERFORM ${code}.new_layout_written(_keys);
       RETURN NULL;
     END IF;
-    IF _old_side THEN
+    IF _old_side AND ${nameGoes} THEN
       PERFORM setval(${oldWrittenAt}, (extract(epoch FROM clock_timestamp()) * 1000)::bigint);
     END IF;
   END IF;

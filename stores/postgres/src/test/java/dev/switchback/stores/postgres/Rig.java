@@ -3,12 +3,14 @@ package dev.switchback.stores.postgres;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.switchback.protocol.Epoch;
+import dev.switchback.protocol.Json;
 import dev.switchback.protocol.LayoutId;
 import dev.switchback.protocol.Route;
 import dev.switchback.protocol.data.DataReply;
 import dev.switchback.protocol.data.ListRequest;
 import dev.switchback.protocol.data.Operation;
 import dev.switchback.protocol.data.RecordResult;
+import dev.switchback.protocol.operator.PlanDraft;
 import dev.switchback.protocol.operator.PlanPreview;
 import dev.switchback.protocol.orders.DatasetOrders;
 import dev.switchback.protocol.orders.DatasetOrders.Stage;
@@ -32,6 +34,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
 
 /** Plays the controller and the agent for one shard, a step at a time. */
 final class Rig implements AutoCloseable {
@@ -71,6 +74,19 @@ final class Rig implements AutoCloseable {
 
     PlanPreview rehearse(Plan rehearsed) {
         return driver.rehearse(new Inspection.OfPlan(store, slicing, layout, rehearsed, null));
+    }
+
+    Plan draft(String alter) {
+        PlanDraft draft =
+                driver.draft(new PlanDraft.Question(store, layout, new PlanDraft.Request(dataset.name(), alter)));
+        ObjectNode to = Json.MAPPER.createObjectNode().put("create", draft.create());
+        draft.keep().forEach(to.putArray("keep")::add);
+        draft.tables()
+                .forEach(table -> table.recordKey()
+                        .forEach(to.withObjectProperty("tables")
+                                .putObject(table.name())
+                                .putArray("record_key")::add));
+        return Fixtures.plan(to);
     }
 
     PlanPreview rehearseMove(Plan rehearsed, Database target) {

@@ -1,0 +1,54 @@
+package dev.switchback.stores.postgres;
+
+import java.util.List;
+
+/**
+ * A new table that takes an old one's name at contract. Until then the name means the old table.
+ *
+ * @param table the old table, qualified and quoted
+ * @param staged the new one
+ * @param parts of the old table when the new one was made, so that a later change to them shows
+ */
+record Replacement(String table, String staged, List<Part> parts) {
+    static final Scope SCOPE = Definitions.scope()
+            .with("pair", new Scope().render("replace#pair"))
+            .with("reach", Definitions.scope().render("replace#reach"));
+
+    /** A column, default, constraint or index. An {@code arbiter} is one that ON CONFLICT can name. */
+    record Part(String label, String definition, boolean arbiter) {}
+
+    static List<Part> partsOf(Session session, String table) {
+        return session.records(SCOPE.render("replace#parts"), Part.class, table);
+    }
+
+    static String[] oldTables(List<Replacement> replacements) {
+        return replacements.stream().map(Replacement::table).toArray(String[]::new);
+    }
+
+    /** The triggers, policies and other attachments of these tables or views, with every name qualified. */
+    static List<Attachment> attachments(Session session, List<String> relations) {
+        Definitions definitions = new Definitions(session, List.of(), List.of());
+        List<Attachment> all = relations.stream()
+                .flatMap(relation -> definitions.attachments(relation).stream())
+                .toList();
+        definitions.restoreSearchPath();
+        return all;
+    }
+
+    /** The answers of a template in replace.sql that compares the two tables. */
+    List<String> ask(Session session, String template) {
+        return session.texts(SCOPE.render("replace#" + template), table, staged);
+    }
+
+    /** Statements that give the new table the old one's owner, settings and grants, and no policies. */
+    String likeness(Session session) {
+        return Sql.script(ask(session, "settings"))
+                + grants(session, table, staged)
+                + Sql.script(session.texts(SCOPE.render("replace#drop_policies"), (Object) new String[] {staged}));
+    }
+
+    /** Statements that give {@code target} exactly the grants that {@code source} has now. */
+    static String grants(Session session, String source, String target) {
+        return Sql.script(session.texts(SCOPE.render("replace#grants"), target, source));
+    }
+}

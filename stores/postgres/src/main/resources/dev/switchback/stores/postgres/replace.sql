@@ -1,0 +1,257 @@
+-- A new table that takes an old one's name. It waits in a schema of its own, and contract moves it into the old one's place.
+
+-- name: create
+CREATE SCHEMA ${staging};
+GRANT USAGE ON SCHEMA ${staging} TO PUBLIC;
+SELECT set_config('search_path', ${stagingName} || ', ' || ${path}, true);
+${create}
+;
+SELECT set_config('search_path', ${path}, true);
+${clear}
+
+-- name: clear
+-- Moves whatever else is in the staging schema to where an unqualified name would have put it.
+DO $replace$
+DECLARE
+  _move text;
+BEGIN
+  FOR _move IN
+    SELECT format('ALTER %s %s SET SCHEMA %I', replace(o.type, 'statistics object', 'statistics'), o.identity, current_schema())
+    FROM pg_depend d, pg_identify_object(d.classid, d.objid, 0) o
+    WHERE d.refclassid = 'pg_namespace'::regclass AND d.refobjid = ${stagingName}::regnamespace
+      AND NOT EXISTS (SELECT FROM pg_depend part WHERE (part.classid, part.objid) = (d.classid, d.objid) AND part.deptype IN ('i', 'e')
+                        AND part.refobjid <> part.objid)
+      AND NOT (o.type = 'sequence' AND EXISTS (SELECT FROM pg_depend own WHERE (own.classid, own.objid, own.deptype) = (d.classid, d.objid, 'a')))
+      AND NOT EXISTS (
+        SELECT FROM unnest(${staged}) name
+        WHERE to_regclass(name) = CASE o.type WHEN 'table' THEN coalesce(pg_partition_root(d.objid), d.objid)
+                                              WHEN 'statistics object' THEN (SELECT stxrelid FROM pg_statistic_ext WHERE oid = d.objid) END)
+  LOOP
+    EXECUTE _move;
+  END LOOP;
+END $replace$;
+
+-- name: pair
+WITH pair AS (SELECT ?::regclass AS old_id, ?::regclass AS new_id),
+family AS (SELECT c.* FROM pair, pg_class c WHERE c.oid = new_id OR c.oid IN (SELECT relid FROM pg_partition_tree(new_id))),
+namesake AS (
+  SELECT o.attname AS name, o.attnum, o.attidentity, o.atttypid AS old_type, n.atttypid AS new_type,
+         format_type(o.atttypid, o.atttypmod) AS was, format_type(n.atttypid, n.atttypmod) AS becomes
+  FROM pair JOIN pg_attribute o ON o.attrelid = old_id AND o.attnum > 0 AND NOT o.attisdropped
+  JOIN pg_attribute n ON n.attrelid = new_id AND n.attname = o.attname)
+
+-- name: at_expand
+-- Both tables draw from the old identity's sequence, and are stored in the same place.
+${pair}
+SELECT format('ALTER TABLE %s ALTER %I DROP IDENTITY IF EXISTS; ALTER TABLE %1$s ALTER %2$I SET DEFAULT nextval(%L);',
+              new_id, name, pg_get_serial_sequence(old_id::text, name))
+FROM pair, namesake WHERE attidentity <> ''
+UNION ALL
+SELECT format('ALTER TABLE %s SET TABLESPACE %I;', n.oid::regclass, s.spcname)
+FROM pair, pg_class o JOIN pg_tablespace s ON s.oid = o.reltablespace JOIN pg_class n ON n.relname = o.relname AND n.reltablespace = 0
+WHERE (o.oid = old_id OR o.oid IN (SELECT indexrelid FROM pg_index WHERE indrelid = old_id))
+  AND (n.oid = new_id OR n.oid IN (SELECT indexrelid FROM pg_index WHERE indrelid = new_id))
+
+-- name: settings
+-- The old table's owner, row security and settings. A storage option that the plan gave stays.
+${pair},
+old AS (SELECT c.* FROM pair, pg_class c WHERE c.oid = old_id)
+SELECT format('GRANT CREATE ON SCHEMA %s TO %s; ALTER TABLE %s OWNER TO %2$s;', f.relnamespace::regnamespace, old.relowner::regrole, f.oid::regclass)
+FROM old, family f WHERE f.relowner <> old.relowner
+UNION ALL
+SELECT format('ALTER TABLE %s %s ROW LEVEL SECURITY, %s ROW LEVEL SECURITY;', new_id,
+              CASE WHEN relrowsecurity THEN 'ENABLE' ELSE 'DISABLE' END, CASE WHEN relforcerowsecurity THEN 'FORCE' ELSE 'NO FORCE' END)
+FROM pair, old
+UNION ALL
+SELECT format('ALTER TABLE %s REPLICA IDENTITY %s;', f.oid::regclass, CASE old.relreplident WHEN 'f' THEN 'FULL' ELSE 'NOTHING' END)
+FROM old, family f WHERE old.relreplident IN ('f', 'n')
+UNION ALL
+SELECT format('ALTER TABLE %s SET (%s%I = %L);', f.oid::regclass, part.prefix, given.option_name, given.option_value)
+FROM old, family f, LATERAL (VALUES ('', old.oid, f.oid), ('toast.', old.reltoastrelid, f.reltoastrelid)) part(prefix, source, target),
+     pg_options_to_table((SELECT reloptions FROM pg_class WHERE oid = part.source)) given
+WHERE f.relkind = 'r'
+  AND given.option_name NOT IN (SELECT option_name FROM pg_options_to_table((SELECT reloptions FROM pg_class WHERE oid = part.target)))
+UNION ALL
+SELECT format('ALTER TABLE %s ALTER %I SET %s;', new_id, name, setting)
+FROM pair, namesake c JOIN pg_attribute a USING (attnum),
+     unnest(ARRAY['STATISTICS ' || nullif(a.attstattarget, -1), '(' || array_to_string(a.attoptions, ', ') || ')']) setting
+WHERE a.attrelid = old_id AND setting IS NOT NULL
+
+-- name: grants
+-- Gives the second relation exactly the grants of the first, whatever default privileges it was made with.
+WITH source AS (SELECT c.*, ?::text AS target FROM pg_class c WHERE c.oid = ?::regclass)
+SELECT format('DO %L;', format($do$
+  DECLARE _role text;
+  BEGIN
+    FOR _role IN SELECT DISTINCT CASE x.grantee WHEN 0 THEN 'PUBLIC' ELSE x.grantee::regrole::text END
+                 FROM pg_class c, LATERAL (SELECT c.relacl UNION ALL SELECT attacl FROM pg_attribute WHERE attrelid = c.oid) held(acl), aclexplode(held.acl) x
+                 WHERE c.oid = %L::regclass AND x.grantee <> c.relowner
+    LOOP
+      EXECUTE 'REVOKE ALL ON ' || %1$L || ' FROM ' || _role || ' CASCADE';
+    END LOOP;
+  END $do$, target))
+  || coalesce((
+    SELECT string_agg(format('GRANT %s%s ON %s TO %s%s;', x.privilege_type, ' (' || quote_ident(held.name) || ')', target,
+                             CASE x.grantee WHEN 0 THEN 'PUBLIC' ELSE x.grantee::regrole::text END,
+                             CASE WHEN x.is_grantable THEN ' WITH GRANT OPTION' END), E'\n')
+    FROM (SELECT relacl, NULL UNION ALL SELECT attacl, attname FROM pg_attribute WHERE attrelid = source.oid AND NOT attisdropped) held(acl, name),
+         aclexplode(held.acl) x
+    WHERE x.grantee <> relowner), '')
+FROM source
+
+-- name: comments
+WITH o AS (SELECT ?::regclass::oid AS id),
+piece(class, id, part) AS (SELECT 'pg_class'::regclass, id, n FROM o, generate_series(0, (SELECT relnatts FROM pg_class WHERE oid = o.id)) n)
+SELECT coalesce(${comments}, '')
+
+-- name: drop_policies
+SELECT format('DROP POLICY %I ON %s;', polname, polrelid::regclass) FROM pg_policy WHERE polrelid = ANY (?::text[]::regclass[])
+
+-- name: sequences
+-- The sequences that the old table owns or draws from. One that a column owns would go with the table, so it is let go
+-- before the drop, and taken over after. An identity's cannot be let go, and is made again where it stood.
+${pair},
+used AS (
+  SELECT DISTINCT ON (s.seqrelid) s.*, s.seqrelid::regclass AS sequence, c.*, d.deptype, 'switchback.position_' || s.seqrelid AS position,
+         CASE WHEN (SELECT typlen FROM pg_type WHERE oid = c.new_type AND typname IN ('int4', 'int8'))
+                 > (SELECT typlen FROM pg_type WHERE oid = s.seqtypid) THEN c.becomes END AS wider,
+         CASE s.seqtypid WHEN 'smallint'::regtype THEN 32767 WHEN 'integer'::regtype THEN 2147483647 ELSE 9223372036854775807 END AS most
+  FROM pair, namesake c,
+       LATERAL (SELECT objid, deptype FROM pg_depend
+                WHERE classid = 'pg_class'::regclass AND (refclassid, refobjid, refobjsubid) = ('pg_class'::regclass, old_id, c.attnum)
+                UNION ALL
+                SELECT refobjid, 'n' FROM pg_attrdef f JOIN pg_depend ON (classid, objid) = (f.tableoid, f.oid)
+                WHERE (adrelid, adnum) = (old_id, c.attnum) AND refclassid = 'pg_class'::regclass) d
+       JOIN pg_sequence s ON s.seqrelid = d.objid JOIN pg_class q ON q.oid = s.seqrelid
+  WHERE pg_has_role(q.relowner, 'USAGE')
+  ORDER BY s.seqrelid, d.deptype)
+SELECT sequence AS name, deptype = 'i' AS identity, format('ALTER SEQUENCE %s CACHE %s;', sequence, seqcache) AS lock,
+       CASE deptype
+         WHEN 'a' THEN format('ALTER SEQUENCE %s OWNED BY NONE;', sequence)
+         WHEN 'i' THEN format('ALTER SEQUENCE %s CACHE %s; SELECT set_config(%L, last_value || '' '' || is_called, true) FROM %1$s; ALTER TABLE %4$s ALTER %5$I DROP DEFAULT;',
+                              sequence, seqcache, position, new_id, name)
+         ELSE '' END AS release,
+       CASE deptype
+         WHEN 'i' THEN format('ALTER TABLE %s ALTER %I ADD GENERATED %s AS IDENTITY (SEQUENCE NAME %s START %s INCREMENT %s CACHE %s %s);', old_id, name,
+                              CASE attidentity WHEN 'a' THEN 'ALWAYS' ELSE 'BY DEFAULT' END, sequence, seqstart, seqincrement, seqcache,
+                              concat_ws(' ', 'MINVALUE ' || nullif(seqmin, -most - 1), 'MAXVALUE ' || nullif(seqmax, most), CASE WHEN seqcycle THEN 'CYCLE' END))
+                    || format('SELECT setval(%L, split_part(current_setting(%L), '' '', 1)::bigint, split_part(current_setting(%2$L), '' '', 2)::boolean);',
+                              sequence, position)
+         ELSE concat('ALTER SEQUENCE ' || sequence || ' AS ' || wider || ';',
+                     CASE deptype WHEN 'a' THEN format('ALTER SEQUENCE %s OWNED BY %s.%I;', sequence, old_id, name) END) END AS take
+FROM pair, used WHERE deptype <> 'n' OR wider IS NOT NULL
+
+-- name: move_in
+${pair}
+SELECT format('ALTER TABLE %s SET SCHEMA %s;', f.oid::regclass, old.relnamespace::regnamespace)
+FROM pair, family f, pg_class old WHERE old.oid = old_id AND f.relnamespace = (SELECT relnamespace FROM pg_class WHERE oid = new_id)
+
+-- name: reach
+-- The old tables, at depth 0, and the views over them.
+WITH RECURSIVE reach(id, depth) AS (
+  SELECT unnest(?::text[]::regclass[])::oid, 0
+  UNION
+  SELECT v.oid, depth + 1
+  FROM reach JOIN pg_depend d ON (d.refclassid, d.refobjid, d.classid) = ('pg_class'::regclass, reach.id, 'pg_rewrite'::regclass)
+  JOIN pg_rewrite r ON r.oid = d.objid AND r.rulename = '_RETURN' AND r.ev_class <> reach.id
+  JOIN pg_class v ON v.oid = r.ev_class AND v.relkind = 'v' AND v.relpersistence = 'p' JOIN pg_namespace n ON n.oid = v.relnamespace
+  WHERE n.nspname !~ ${ours} AND depth < 100)
+
+-- name: views
+-- Each after those that it reads. A view must be made afresh, because CREATE OR REPLACE cannot change a column's type.
+${reach}
+SELECT v.oid::regclass AS name, v.relowner::regrole AS owner,
+       format('CREATE VIEW %s (%s)%s AS %s', v.oid::regclass,
+              (SELECT string_agg(quote_ident(attname), ', ' ORDER BY attnum) FROM pg_attribute WHERE attrelid = v.oid),
+              ' WITH (' || array_to_string(v.reloptions, ', ') || ')', pg_get_viewdef(v.oid))
+       || coalesce((SELECT string_agg(format('ALTER VIEW %s ALTER %I SET DEFAULT %s;', v.oid::regclass, attname, pg_get_expr(adbin, adrelid)), '')
+                    FROM pg_attrdef JOIN pg_attribute ON (attrelid, attnum) = (adrelid, adnum) WHERE adrelid = v.oid), '') AS sql
+FROM (SELECT id, max(depth) AS depth FROM reach GROUP BY id) r JOIN pg_class v ON v.oid = r.id
+WHERE depth > 0 ORDER BY depth, v.oid
+
+-- name: foreign_keys
+-- From the old tables, and to them.
+WITH old AS (SELECT unnest(?::text[]::regclass[]) AS id)
+SELECT k.conrelid::regclass AS table, k.conname AS name, pg_get_constraintdef(k.oid) AS definition, k.confrelid::regclass AS parent,
+       k.convalidated AS valid, obj_description(k.oid, 'pg_constraint') AS comment,
+       (SELECT pg_has_role(relowner, 'USAGE') FROM pg_class WHERE oid = k.confrelid) AS owns_parent
+FROM pg_constraint k
+WHERE k.contype = 'f' AND k.conparentid = 0 AND (k.conrelid IN (SELECT id FROM old) OR k.confrelid IN (SELECT id FROM old))
+ORDER BY k.oid
+
+-- name: parts
+-- What a new table must have under the same name, because contract cannot add it in a moment.
+WITH t AS (SELECT ?::regclass AS id),
+own_column AS (SELECT a.*, row_number() OVER (ORDER BY attnum) AS place FROM t, pg_attribute a WHERE attrelid = id AND attnum > 0 AND NOT attisdropped)
+SELECT format('column %I in position %s', attname, place) AS label, format_type(atttypid, atttypmod) AS definition, false AS arbiter FROM own_column
+UNION ALL SELECT format('NOT NULL of %I', attname), '', false FROM own_column WHERE attnotnull
+UNION ALL SELECT format('default of %I', attname), pg_get_expr(adbin, adrelid), false FROM own_column JOIN pg_attrdef ON (adrelid, adnum) = (attrelid, attnum)
+UNION ALL SELECT format('constraint %I', conname), pg_get_constraintdef(oid), contype <> 'c' FROM t, pg_constraint WHERE conrelid = id AND contype IN ('c', 'p', 'u', 'x')
+UNION ALL SELECT format('index %I', c.relname), CASE WHEN indisunique THEN 'UNIQUE' ELSE '' END || substring(pg_get_indexdef(c.oid) FROM ' USING .*'), indisunique
+          FROM t, pg_index JOIN pg_class c ON c.oid = indexrelid
+          WHERE indrelid = id AND indisvalid AND NOT EXISTS (SELECT FROM pg_constraint WHERE conindid = c.oid AND conrelid = id AND contype <> 'f')
+
+-- name: uncarried
+-- What hangs on the old tables or on the views over them, and would stop their drop or silently go with it.
+${reach},
+going AS (SELECT id FROM reach UNION SELECT to_regclass(name) FROM unnest(?::text[]) name),
+needed(class, id) AS (
+  SELECT 'pg_class'::regclass, id FROM reach
+  UNION SELECT 'pg_type'::regclass, unnest(ARRAY[t.oid, t.typarray]) FROM reach JOIN pg_type t ON t.typrelid = reach.id
+  UNION SELECT d.classid, d.objid FROM reach JOIN pg_depend d ON (d.refclassid, d.refobjid, d.deptype) = ('pg_class'::regclass, reach.id, 'i')
+        JOIN pg_sequence s ON d.classid = 'pg_class'::regclass AND s.seqrelid = d.objid)
+SELECT CASE WHEN r.rulename = '_RETURN' THEN pg_describe_object('pg_class'::regclass, r.ev_class, 0) ELSE pg_describe_object(d.classid, d.objid, d.objsubid) END
+FROM needed JOIN pg_depend d ON (d.refclassid, d.refobjid) = (needed.class, needed.id)
+LEFT JOIN pg_rewrite r ON (r.tableoid, r.oid) = (d.classid, d.objid)
+WHERE CASE d.deptype
+  WHEN 'n' THEN NOT EXISTS (SELECT FROM pg_depend own, going
+                            WHERE (own.classid, own.objid, own.refclassid, own.refobjid) = (d.classid, d.objid, 'pg_class'::regclass, going.id) AND own.deptype <> 'n')
+            AND NOT EXISTS (SELECT FROM pg_constraint k WHERE (k.tableoid, k.oid) = (d.classid, d.objid) AND k.contype = 'f')
+            AND NOT EXISTS (SELECT FROM pg_class v JOIN pg_namespace n ON n.oid = v.relnamespace WHERE v.oid = r.ev_class AND n.nspname ~ ${ours})
+  WHEN 'a' THEN d.classid <> ALL ('{pg_class,pg_constraint,pg_trigger,pg_policy,pg_attrdef,pg_statistic_ext}'::regclass[]) END
+UNION SELECT format('the %s security label of %s', provider, id::regclass) FROM reach JOIN pg_seclabel ON (classoid, objoid) = ('pg_class'::regclass, id)
+UNION SELECT format('the subscription that writes %s', id::regclass) FROM reach JOIN pg_subscription_rel ON srrelid = id
+UNION SELECT format('the place of %s in an extension', id::regclass) FROM reach JOIN pg_depend ON (classid, objid, deptype) = ('pg_class'::regclass, id, 'e')
+ORDER BY 1
+
+-- name: beyond_our_rights
+${reach}
+SELECT format('%s is owned by %s', pg_describe_object(c.tableoid, c.oid, 0), c.relowner::regrole) FROM pg_class c
+WHERE (c.oid IN (SELECT id FROM reach) OR c.oid IN (SELECT conrelid FROM pg_constraint JOIN reach ON confrelid = id)) AND NOT pg_has_role(c.relowner, 'USAGE')
+UNION
+SELECT format('%s may not create %s in its schema', role::regrole, c.oid::regclass)
+FROM reach JOIN pg_class c ON c.oid = id, unnest(ARRAY[c.relowner, quote_ident(current_user)::regrole::oid]) role
+WHERE NOT has_schema_privilege(role, c.relnamespace, 'CREATE') AND (depth > 0 OR role = quote_ident(current_user)::regrole)
+ORDER BY 1
+
+-- name: clashes
+${pair}
+SELECT format('the name of %s is taken by %s', n.oid::regclass, pg_describe_object(taken.tableoid, taken.oid, 0))
+FROM pair, pg_class old, pg_class n, pg_class taken
+WHERE old.oid = old_id AND (n.oid IN (SELECT oid FROM family) OR n.oid IN (SELECT indexrelid FROM pg_index JOIN family f ON f.oid = indrelid))
+  AND (taken.relname, taken.relnamespace) = (n.relname, old.relnamespace)
+  AND taken.oid NOT IN (old_id, n.oid) AND taken.oid NOT IN (SELECT indexrelid FROM pg_index WHERE indrelid = old_id)
+UNION ALL
+SELECT format('the identity column %I cannot be %s', name, becomes) FROM namesake
+WHERE attidentity <> '' AND new_type <> ALL ('{smallint,integer,bigint}'::regtype[])
+
+-- name: retyped
+${pair}
+SELECT format('%I from %s to %s', name, was, becomes) FROM namesake WHERE was <> becomes ORDER BY attnum
+
+-- name: narrower_referrers
+-- Columns of tables that stay, which could not hold every value of the key that they refer to.
+${pair}
+SELECT format('%s.%I is %s', k.conrelid::regclass, a.attname, format_type(a.atttypid, a.atttypmod))
+FROM pair, pg_constraint k, unnest(k.conkey, k.confkey) u(own, parent), pg_attribute a, namesake c
+WHERE k.confrelid = old_id AND k.conrelid <> ALL (?::text[]::regclass[]) AND (a.attrelid, a.attnum) = (k.conrelid, u.own)
+  AND c.attnum = u.parent AND c.was <> c.becomes AND format_type(a.atttypid, a.atttypmod) = c.was
+ORDER BY 1
+
+-- name: remember_unvalidated
+CREATE TABLE IF NOT EXISTS ${state}.unvalidated (relation text NOT NULL, name text NOT NULL);
+INSERT INTO ${state}.unvalidated SELECT * FROM unnest(${relations}, ${keyNames});
+
+-- name: unvalidated
+SELECT format('ALTER TABLE %s VALIDATE CONSTRAINT %I', u.relation, u.name)
+FROM ${state}.unvalidated u JOIN pg_constraint k ON k.conrelid = to_regclass(u.relation) AND k.conname = u.name AND NOT k.convalidated

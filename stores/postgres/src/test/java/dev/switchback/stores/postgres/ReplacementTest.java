@@ -1,0 +1,212 @@
+package dev.switchback.stores.postgres;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.switchback.fleet.SchemaDump;
+import dev.switchback.protocol.Blocker;
+import dev.switchback.protocol.Json;
+import dev.switchback.protocol.ProblemException;
+import dev.switchback.protocol.spec.Plan;
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.postgresql.PGStatement;
+import tools.jackson.databind.JsonNode;
+
+/** A new table that takes an old one's name. */
+class ReplacementTest {
+    private static final JsonNode REFUSALS = Fixtures.yaml("replacement/refusals.yaml");
+    private static final String FURNISHED = Fixtures.text("replacement/furnished.sql");
+    private static final String WIDEN = REFUSALS.get("alter").asString();
+    private static final String WIDEN_FURNISHED = """
+            ALTER TABLE public.orders ALTER id TYPE bigint USING id::bigint, ALTER follows TYPE bigint;
+            alter table "Sales"."Order lines" alter "order" type bigint, alter number type bigint""";
+
+    private static Rig furnished() throws SQLException {
+        return new Rig(FURNISHED.replace("KEY_TYPE", "integer"), Json.MAPPER.readTree("""
+                        {"orders": ["id"], "\\"Sales\\".\\"Order lines\\"": ["order"]}"""));
+    }
+
+    private static Rig plain(String setup) throws SQLException {
+        return new Rig(REFUSALS.get("schema").asString() + setup, Json.MAPPER.readTree("{\"orders\": [\"id\"]}"));
+    }
+
+    @Test
+    void afterContractTheDatabaseIsAsIfItHadBeenMadeThatWay() throws Exception {
+        try (Rig rig = furnished();
+                Database twin = new Database(FURNISHED.replace("KEY_TYPE", "bigint"))) {
+            Plan plan = rig.adopt().draft(WIDEN_FURNISHED);
+            assertThat(rig.rehearse(plan).warnings())
+                    .extracting(Blocker::message)
+                    .anyMatch(message -> message.startsWith("payments.paid is integer"))
+                    .anyMatch(message -> message.contains("id from integer to bigint"));
+            List<Runnable> steps = List.of(
+                    () -> rig.expand(plan),
+                    () -> rig.copy().verify().cutOver(),
+                    rig::rollBack,
+                    () -> assertThat(rig.cutOver().verify().mirror().contractBlockers())
+                            .isEmpty(),
+                    rig::contract,
+                    rig::release);
+            for (int step = 0; step < steps.size(); step++) {
+                steps.get(step).run();
+                for (Database each : List.of(rig.database, twin)) {
+                    each.write("""
+                            INSERT INTO orders (customer, code) VALUES (1, 'c%d') RETURNING id;
+                            INSERT INTO "Sales"."Order lines" ("order") VALUES (currval('orders_id_seq'));
+                            INSERT INTO orders (code) VALUES ('a') ON CONFLICT ON CONSTRAINT one_code DO UPDATE SET code = 'a';
+                            SELECT FROM recent FOR UPDATE""".formatted(step));
+                    each.write("COPY \"Sales\".\"Order lines\" (\"order\", price) FROM STDIN\n10\t" + step);
+                }
+            }
+            assertThat(SchemaDump.of(rig.database.url())).isEqualTo(SchemaDump.of(twin.url()));
+            assertThat(rig.database.rowsOf(twin.tables())).isEqualTo(twin.rowsOf(twin.tables()));
+            assertThat(rig.database.schema()).noneMatch(object -> object.contains("switchbacknew"));
+        }
+    }
+
+    @Test
+    void rollingEverythingBackLeavesNoTrace() throws SQLException {
+        try (Rig rig = furnished()) {
+            List<String> found = rig.database.schema();
+            rig.adopt().migrate(rig.draft(WIDEN_FURNISHED)).rollBack().discard().release();
+            assertThat(rig.database.schema()).isEqualTo(found);
+        }
+    }
+
+    @Test
+    void theWaitingTableHidesWhatTheOldOneHides() throws SQLException {
+        try (Rig rig = furnished()) {
+            rig.adopt().migrate(rig.draft(WIDEN_FURNISHED));
+            rig.database.write("CREATE TEMP TABLE seen AS SELECT code FROM switchbacknew_things.orders;"
+                    + "SELECT 1 / (array_agg(code ORDER BY code) = '{a,b}')::integer FROM seen");
+            assertThatThrownBy(() -> rig.database.write("DELETE FROM switchbacknew_things.\"Order lines\""))
+                    .hasMessageContaining("permission denied");
+        }
+    }
+
+    @Test
+    void whatComesToTheOldTableDuringTheWindowIsCarriedOrBlocksContract() throws SQLException {
+        try (Rig rig = plain("")) {
+            rig.adopt().migrate(rig.draft(WIDEN));
+            rig.database.alter("""
+                    CREATE VIEW late AS SELECT id FROM orders; REVOKE DELETE ON orders FROM application;
+                    CREATE INDEX by_total ON orders (total); ALTER TABLE orders ALTER code SET DEFAULT '2'""");
+            assertThat(rig.mirror().contractBlockers())
+                    .extracting(Blocker::message)
+                    .contains(
+                            "the default of code of public.orders has changed since the migration began",
+                            "the table that replaces public.orders lacks its index by_total");
+            assertThatThrownBy(rig.verify()::contract).hasMessageContaining("by_total");
+
+            rig.database.alter("""
+                    CREATE INDEX by_total ON switchbacknew_things.orders (total);
+                    ALTER TABLE switchbacknew_things.orders ALTER code SET DEFAULT '2'""");
+            rig.verify().contract();
+            assertThat(rig.database.texts("SELECT pg_typeof(id) FROM late")).containsExactly("bigint");
+            assertThatThrownBy(() -> rig.database.write("DELETE FROM orders"))
+                    .hasMessageContaining("permission denied");
+        }
+    }
+
+    @Test
+    void aValueThatOnlyTheNewTypeHoldsWaitsForContractAndTheTableCanBeAlteredAgain() throws SQLException {
+        try (Rig rig = plain("")) {
+            rig.adopt()
+                    .migrate(rig.draft("ALTER TABLE orders ALTER total TYPE numeric(9, 2) USING total::numeric(9, 2)"));
+            assertThatThrownBy(() -> rig.database.write("UPDATE switchbacknew_things.orders SET total = 1.5"))
+                    .hasMessageContaining("does not fit the layout original");
+            rig.verify().contract();
+            assertThat(rig.patch("1", "{\"total\": 1.5}").record()).contains("1.50");
+
+            rig.migrate(rig.draft(WIDEN)).verify().contract();
+            assertThat(rig.put("2147483648", "{}").record()).contains("2147483648");
+        }
+    }
+
+    @Test
+    void aNewRuleNamesTheRowsThatBreakItAndHoldsFromCutover() throws SQLException {
+        try (Rig rig = plain("INSERT INTO orders (code) SELECT n FROM generate_series(1, 9) n")) {
+            rig.adopt()
+                    .expand(rig.draft("CREATE UNIQUE INDEX one_code ON orders (code)"))
+                    .copy()
+                    .verify();
+            assertThat(rig.faultyKeys("misfits")).containsExactly("2");
+            rig.database.write("UPDATE orders SET code = 'mended' WHERE id = 2");
+            rig.verify().cutOver();
+            assertThatThrownBy(() -> rig.database.write("INSERT INTO orders (code) VALUES ('1')"))
+                    .hasMessageContaining("one_code");
+        }
+    }
+
+    /** The server refuses to change the result type of a prepared statement, whatever changed the column. */
+    @Test
+    void aPreparedStatementGoesOnUnlessItReturnsARetypedColumn() throws SQLException {
+        try (Rig rig = plain("");
+                Connection session = rig.database.connectApplication()) {
+            session.setAutoCommit(false);
+            PreparedStatement byKey =
+                    preparedOnServer(session, "UPDATE orders SET total = 7 WHERE id = ? RETURNING total");
+            PreparedStatement ofKey = preparedOnServer(session, "SELECT id FROM orders WHERE id = ?");
+            rig.adopt().migrate(rig.draft(WIDEN)).rollBack().cutOver();
+            assertThat(List.of(answer(byKey), answer(ofKey))).containsExactly(7L, 1L);
+
+            rig.verify().contract();
+            assertThat(answer(byKey)).isEqualTo(7);
+            assertThatThrownBy(() -> answer(ofKey)).hasMessageContaining("cached plan must not change result type");
+            session.rollback();
+            assertThat(answer(ofKey)).isEqualTo(1);
+        }
+    }
+
+    private static PreparedStatement preparedOnServer(Connection session, String sql) throws SQLException {
+        PreparedStatement statement = session.prepareStatement(sql);
+        statement.unwrap(PGStatement.class).setPrepareThreshold(1);
+        statement.setInt(1, 1);
+        answer(statement);
+        return statement;
+    }
+
+    private static long answer(PreparedStatement statement) throws SQLException {
+        try (ResultSet rows = statement.executeQuery()) {
+            rows.next();
+            long answer = rows.getLong(1);
+            statement.getConnection().commit();
+            return answer;
+        }
+    }
+
+    static Stream<JsonNode> refusals() {
+        return REFUSALS.get("refusals").valueStream();
+    }
+
+    @ParameterizedTest
+    @MethodSource("refusals")
+    void whatCannotBeCarriedIsRefusedByName(JsonNode refusal) throws SQLException {
+        try (Rig rig = plain(refusal.path("setup").asString(""))) {
+            rig.database.alterAsSuperuser(refusal.path("as_superuser").asString(""));
+            rig.adopt();
+            List<String> before = rig.database.schema();
+            assertThatThrownBy(() -> rig.rehearse(planOf(refusal, rig)), "%s", refusal)
+                    .isInstanceOf(ProblemException.class)
+                    .hasMessageContaining(refusal.get("says").asString());
+            assertThat(rig.database.schema()).isEqualTo(before);
+        }
+    }
+
+    private static Plan planOf(JsonNode refusal, Rig rig) {
+        return refusal.has("create")
+                ? Fixtures.plan(Json.MAPPER
+                        .readTree("{\"tables\": {\"orders\": {\"record_key\": [\"id\"]}}}")
+                        .asObject()
+                        .set("create", refusal.get("create")))
+                : rig.draft(refusal.path("alter").asString(WIDEN));
+    }
+}
