@@ -1,3 +1,4 @@
+# yaml-language-server: $schema=../switchback.schema.json
 migration: parcels-to-shipments
 dataset: parcels
 reversible_for: 2 weeks

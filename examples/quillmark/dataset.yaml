@@ -1,3 +1,4 @@
+# yaml-language-server: $schema=../switchback.schema.json
 dataset: employees
 store: main
 tables:

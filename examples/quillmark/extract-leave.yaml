@@ -1,3 +1,4 @@
+# yaml-language-server: $schema=../switchback.schema.json
 migration: extract-leave
 dataset: leave_requests
 reversible_for: 14d

@@ -1,3 +1,4 @@
+# yaml-language-server: $schema=../switchback.schema.json
 migration: index-employees
 dataset: employees
 reversible_for: 14d

@@ -1,3 +1,4 @@
+# yaml-language-server: $schema=../switchback.schema.json
 dataset: leave_requests
 store: main
 tables:

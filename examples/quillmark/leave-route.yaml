@@ -1,3 +1,4 @@
+# yaml-language-server: $schema=../switchback.schema.json
 service: leave
 dataset: leave_requests
 path: /employees/{key}/leave

@@ -1,3 +1,4 @@
+# yaml-language-server: $schema=../switchback.schema.json
 migration: reshard
 dataset: employees
 reversible_for: 14d

@@ -1,3 +1,4 @@
+# yaml-language-server: $schema=../switchback.schema.json
 migration: split-pay-history
 dataset: employees
 reversible_for: 14d
