@@ -16,6 +16,34 @@ base:
 copies:
   plain tables: {}
 
+  partitions:
+    schema: |
+      CREATE TABLE things (id serial PRIMARY KEY, name text NOT NULL CHECK (name <> '')) PARTITION BY HASH (id);
+      CREATE TABLE things_0 PARTITION OF things FOR VALUES WITH (MODULUS 2, REMAINDER 0) WITH (fillfactor = 70);
+      CREATE SCHEMA attic;
+      CREATE TABLE attic."Things 1" (name text NOT NULL CONSTRAINT things_name_check CHECK (name <> ''), id integer CONSTRAINT own_name PRIMARY KEY);
+      ALTER TABLE things ATTACH PARTITION attic."Things 1" FOR VALUES WITH (MODULUS 2, REMAINDER 1);
+      CREATE FUNCTION tenth(integer) RETURNS integer LANGUAGE sql IMMUTABLE RETURN $1 / 10;
+      CREATE TABLE parts (thing_id integer REFERENCES things ON DELETE CASCADE, n integer, label text, PRIMARY KEY (thing_id, n)) PARTITION BY RANGE (n);
+      CREATE TABLE parts_low PARTITION OF parts FOR VALUES FROM (MINVALUE) TO (10) PARTITION BY LIST (thing_id);
+      CREATE TABLE parts_low_two PARTITION OF parts_low FOR VALUES IN (2);
+      CREATE TABLE parts_low_rest PARTITION OF parts_low DEFAULT;
+      CREATE TABLE parts_high PARTITION OF parts (label DEFAULT 'high', CHECK (tenth(n) > 0)) FOR VALUES FROM (10) TO (MAXVALUE);
+      CREATE INDEX labels ON parts (label);
+      ALTER INDEX parts_low_two_label_idx RENAME TO renamed;
+      CREATE UNIQUE INDEX only_here ON parts_high (label);
+      CREATE FUNCTION tidy() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN PERFORM FROM parts_high; RETURN NEW; END $$;
+      CREATE TRIGGER everywhere BEFORE INSERT ON parts FOR EACH ROW EXECUTE FUNCTION tidy();
+      CREATE TRIGGER here BEFORE UPDATE ON parts_high FOR EACH ROW EXECUTE FUNCTION tidy();
+      COMMENT ON TABLE parts_high IS 'a'; COMMENT ON INDEX renamed IS 'b';
+      GRANT REFERENCES ON parts_low TO application;
+
+  forced row-level security:
+    setup: |
+      ALTER TABLE things ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY;
+      CREATE POLICY own ON things USING (name = current_user);
+      CREATE POLICY switchback ON things TO CURRENT_USER USING (true);
+
   types:
     setup: |
       CREATE SCHEMA kinds;
@@ -284,6 +312,18 @@ remarks:
     has: [ON public.parts USING btree (thing_id)]
 
 refusals:
+  a key between records of a partitioned table:
+    dataset: {things: [id]}
+    schema: CREATE TABLE things (id integer PRIMARY KEY, parent integer REFERENCES things) PARTITION BY LIST (id);
+    on_shard: ['CREATE TABLE all_things PARTITION OF things DEFAULT']
+    says: things_parent_fkey on public.things joins different records
+  a trigger that is off in one partition:
+    dataset: {things: [id]}
+    schema: |
+      CREATE TABLE things (id integer PRIMARY KEY) PARTITION BY LIST (id);
+      CREATE TRIGGER quiet BEFORE UPDATE ON things FOR EACH ROW EXECUTE FUNCTION suppress_redundant_updates_trigger();
+    on_shard: ['CREATE TABLE all_things PARTITION OF things DEFAULT; ALTER TABLE all_things DISABLE TRIGGER quiet']
+    says: quiet on the partition all_things
   a missing extension:
     setup: CREATE EXTENSION citext; ALTER TABLE things ADD mail citext;
     says: run CREATE EXTENSION citext on each new shard

@@ -7,6 +7,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * A constraint, index, trigger, policy or statistics object of a table.
  *
+ * @param relation the table, or the partition of it, that it is on
+ * @param partitioned that relation has partitions
+ * @param partOf the index of a partitioned table to which this one belongs
  * @param after its comment and settings
  * @param valid false for a constraint that is NOT VALID, or an index whose build failed
  * @param roles that a policy names
@@ -18,6 +21,9 @@ import org.jspecify.annotations.Nullable;
 record Attachment(
         Kind kind,
         String table,
+        String relation,
+        boolean partitioned,
+        @Nullable String partOf,
         String name,
         String qualifiedName,
         String sql,
@@ -50,7 +56,7 @@ record Attachment(
     }
 
     String label() {
-        return kind.words + " " + name + " on " + table;
+        return kind.words + " " + name + " on " + relation;
     }
 
     String statements() {

@@ -50,7 +50,9 @@ record Crossings(Remarks remarks) {
 
     /** What stays and depends on the moving tables, or names them. */
     void incoming(Session session, Definitions definitions, List<Table> moved, List<Definition> carried) {
-        String[] names = moved.stream().map(Table::name).toArray(String[]::new);
+        String[] names = moved.stream()
+                .flatMap(table -> definitions.withPartitions(table.name()).stream())
+                .toArray(String[]::new);
         Set<String> labels = carried.stream().map(Definition::label).collect(Collectors.toSet());
         session.records(Definitions.scope().render("survey#dependents"), Dependent.class, (Object) names)
                 .forEach(dependent -> warnOf(dependent, labels.contains(dependent.label())));

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param owner null if it is our role
  * @param closedToPublic its kind is open to PUBLIC by default, but it has only {@code grants}
  * @param partOf the extension, table or type that makes it
+ * @param partitionOf the table at the top, if it is a partition
  */
 record Definition(
         String type,
@@ -31,7 +32,8 @@ record Definition(
         List<Grant> grants,
         boolean closedToPublic,
         @Nullable Address partOf,
-        List<Address> needs) {
+        List<Address> needs,
+        @Nullable String partitionOf) {
 
     /** Valid in one database only. */
     record Address(String catalog, long id) {}

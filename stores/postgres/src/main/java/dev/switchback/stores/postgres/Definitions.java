@@ -12,6 +12,7 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.SequencedSet;
 import java.util.Set;
@@ -102,8 +103,17 @@ final class Definitions {
         return found.stream().findFirst().map(this::of);
     }
 
+    /** The table, then its partitions, each after its parent. */
+    List<String> withPartitions(String table) {
+        return session.texts(SCOPE.render("definitions#with_partitions"), table);
+    }
+
+    /** Those of the table and its partitions, in that order. */
     List<Attachment> attachments(String table) {
-        return session.records(SCOPE.render("definitions#attachments"), Attachment.class, table);
+        return withPartitions(table).stream()
+                .flatMap(relation ->
+                        session.records(SCOPE.render("definitions#attachments"), Attachment.class, relation).stream())
+                .toList();
     }
 
     List<OwnedSequence> ownedSequences(String table) {
@@ -140,7 +150,7 @@ final class Definitions {
                         used.stream(),
                         closure(used.stream().filter(each -> !each.holdsRows()).toList()).stream())
                 .filter(Definition::holdsRows)
-                .map(Definition::identity)
+                .map(table -> Objects.requireNonNullElse(table.partitionOf(), table.identity()))
                 .distinct()
                 .sorted()
                 .toList();

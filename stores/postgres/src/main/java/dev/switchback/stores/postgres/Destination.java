@@ -77,6 +77,7 @@ record Destination(
         List<String> tables = List.copyOf(recordKeys.keySet());
         List<Attachment> attachments = tables.stream()
                 .flatMap(table -> definitions.attachments(table).stream())
+                .filter(each -> each.partOf() == null)
                 .toList();
         TriggerGuard triggers = TriggerGuard.of(definitions, tables, attachments);
         NewRules rules = new NewRules(slicing, recordKeys, planned.keySet(), blocks, SequenceState.Draw.all(session));

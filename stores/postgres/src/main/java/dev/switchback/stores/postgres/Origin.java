@@ -48,12 +48,14 @@ record Origin(
         List<Doomed> doomed = Doomed.of(session, request.layout(), request.plan());
         Refusals refusals = new Refusals();
         PlanCheck.oldColumnsAreInTheRecord(old, (_, _) -> true, refusals);
-        old.tables().stream()
-                .filter(table -> table.table().partitioned())
-                .forEach(table -> refusals.add(
-                        "unsupported_table",
-                        table.name() + " is partitioned, and cannot be moved",
-                        "migrate it within its store"));
+        for (MappedTable table : old.tables()) {
+            session.texts(new Scope().render("survey#triggers_set_apart"), table.name())
+                    .forEach(trigger -> refusals.add(
+                            "unsupported_table",
+                            "the trigger " + trigger + " is not enabled as it is on " + table.name()
+                                    + ", and a move would reset it",
+                            "enable it alike on every partition, and tell them apart by TG_TABLE_NAME"));
+        }
         refusals.throwIfAny();
         List<Definition.Address> fieldTypes = old.fields().stream()
                 .flatMap(field -> Definitions.usedBy(session, field).stream())
@@ -78,7 +80,9 @@ record Origin(
                         definitions,
                         old.tables().stream().map(MappedTable::table).toList(),
                         cargo.objects());
-        for (String table : kept) {
+        for (String table : kept.stream()
+                .flatMap(name -> definitions.withPartitions(name).stream())
+                .toList()) {
             session.texts(new Scope().render("survey#server_bound"), table)
                     .forEach(what -> remarks.warn(
                             "not_carried",

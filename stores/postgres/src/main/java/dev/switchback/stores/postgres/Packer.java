@@ -1,5 +1,6 @@
 package dev.switchback.stores.postgres;
 
+import dev.switchback.protocol.ProblemException;
 import dev.switchback.protocol.spec.Slicing;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -43,15 +44,21 @@ final class Packer {
                         + ", so its constraints, indexes, grants and triggers are not copied.");
                 continue;
             }
-            roots.add(definitions.ofTable(table));
-            for (Definitions.OwnedSequence owned : definitions.ownedSequences(table)) {
-                if (!doomed.contains(new Doomed(table, owned.column()))) {
-                    roots.add(definitions.of(owned.sequence()));
-                    ownerships.add(owned.sql());
+            for (String relation : definitions.withPartitions(table)) {
+                roots.add(definitions.ofTable(relation));
+                for (Definitions.OwnedSequence owned : definitions.ownedSequences(relation)) {
+                    if (!doomed.contains(new Doomed(table, owned.column()))) {
+                        roots.add(definitions.of(owned.sequence()));
+                        ownerships.add(owned.sql());
+                    }
                 }
             }
         }
-        attachments.stream().sorted(Comparator.comparing(Attachment::kind)).forEach(this::place);
+        attachments.stream()
+                .filter(each -> each.partOf() == null)
+                .sorted(Comparator.comparing(Attachment::kind))
+                .forEach(this::place);
+        attachments.stream().filter(each -> each.partOf() != null).forEach(this::placeBeforeItsWhole);
         // A foreign key needs only its tables and their keys.
         Stream.of(beforeCopy, afterCopy, atContract)
                 .flatMap(List::stream)
@@ -71,6 +78,14 @@ final class Packer {
             case FOREIGN_KEY -> placeKey(attachment);
             case STATISTICS, POLICY, TRIGGER -> beforeCopy.add(attachment);
         }
+    }
+
+    /** A partition's index must be there before its table's is made, or the server would build one under another name. */
+    private void placeBeforeItsWhole(Attachment part) {
+        Stream.of(beforeCopy, afterCopy)
+                .filter(stage ->
+                        stage.stream().anyMatch(each -> each.qualifiedName().equals(part.partOf())))
+                .forEach(stage -> stage.addFirst(part));
     }
 
     private boolean crosses(Attachment attachment) {
@@ -134,7 +149,9 @@ final class Packer {
         } else if (index.kind() == Attachment.Kind.UNIQUE
                 || (index.findsRowsBy(key)
                         && beforeCopy.stream()
-                                .noneMatch(each -> each.table().equals(index.table()) && each.findsRowsBy(key)))) {
+                                .noneMatch(each ->
+                                        List.of(index.table(), index.relation()).contains(each.relation())
+                                                && each.findsRowsBy(key)))) {
             beforeCopy.add(index);
         } else {
             afterCopy.add(index);
@@ -152,6 +169,13 @@ final class Packer {
             (key.valid() ? beforeCopy : atContract).add(key);
         } else if (target.shards() == 1
                 || key.joins(List.of(own.get(target.column())), List.of(parents.get(target.column())))) {
+            if (key.partitioned()) {
+                throw ProblemException.refused(
+                        "unsupported_table",
+                        "the " + key.label()
+                                + " joins different records, and a partitioned table cannot take it at contract without a scan",
+                        "declare it on each partition instead, or drop it for the move");
+            }
             atContract.add(key);
             remarks.note("The " + key.label()
                     + " joins different records, so the new store gets it at contract, as NOT VALID."

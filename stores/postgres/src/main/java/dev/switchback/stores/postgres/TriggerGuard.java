@@ -28,7 +28,7 @@ record TriggerGuard(List<Attachment> triggers) {
         return Sql.lines(
                 triggers,
                 trigger -> new Scope()
-                        .with("table", Sql.literal(trigger.table()))
+                        .with("table", Sql.literal(trigger.relation()))
                         .with("name", Sql.literal(trigger.name()))
                         .with("statements", replace(trigger, trigger.sql()))
                         .render("survey#if_trigger_exists"));
@@ -37,7 +37,7 @@ record TriggerGuard(List<Attachment> triggers) {
     /** Either way of replacing a trigger enables it, so its settings follow. */
     private static String replace(Attachment trigger, String create) {
         String replacing = create.startsWith("CREATE CONSTRAINT")
-                ? "DROP TRIGGER " + Sql.identifier(trigger.name()) + " ON " + trigger.table() + ";\n" + create
+                ? "DROP TRIGGER " + Sql.identifier(trigger.name()) + " ON " + trigger.relation() + ";\n" + create
                 : "CREATE OR REPLACE" + create.substring("CREATE".length());
         return (replacing + "\n" + trigger.after()).strip();
     }

@@ -29,8 +29,8 @@ SET LOCAL extra_float_digits = 1; SET LOCAL bytea_output = 'hex'; SET LOCAL stan
 WITH o AS (SELECT ?::regclass::oid AS class, ?::bigint::oid AS id),
 kept_column AS (
   SELECT a.* FROM pg_attribute a
-  WHERE a.attrelid = ANY (?::text[]::regclass[]) AND a.attnum > 0 AND NOT a.attisdropped
-    AND NOT EXISTS (SELECT FROM json_to_recordset(?::json) p("table" text, "column" text) WHERE to_regclass(p.table) = a.attrelid AND p.column = a.attname)),
+  WHERE a.attrelid = ANY (ARRAY(SELECT coalesce(relid, t) FROM unnest(?::text[]::regclass[]) t LEFT JOIN pg_partition_tree(t) ON true)) AND a.attnum > 0 AND NOT a.attisdropped
+    AND NOT EXISTS (SELECT FROM json_to_recordset(?::json) p("table" text, "column" text) WHERE to_regclass(p.table) = coalesce(pg_partition_root(a.attrelid), a.attrelid) AND p.column = a.attname)),
 own_type AS (SELECT t.* FROM o, pg_type t WHERE (t.tableoid, t.oid) = (o.class, o.id)),
 own_class AS (SELECT c.* FROM o, pg_class c WHERE (c.tableoid, c.oid) = (o.class, o.id)),
 own_column AS (
@@ -97,7 +97,7 @@ made(keyword, owner, acl, defaults, sql, body) AS (
   SELECT 'TABLE', c.relowner, c.relacl, 'r', concat(
     format(E'CREATE TABLE %s (\n  %s)', c.oid::regclass, (
       SELECT string_agg(concat(a.typed, a.collated,
-               CASE WHEN a.attidentity <> '' THEN format(' GENERATED %s AS IDENTITY (SEQUENCE NAME %s)',
+               CASE WHEN a.attidentity <> '' AND NOT c.relispartition THEN format(' GENERATED %s AS IDENTITY (SEQUENCE NAME %s)',
                            CASE a.attidentity WHEN 'a' THEN 'ALWAYS' ELSE 'BY DEFAULT' END, pg_get_serial_sequence(c.oid::regclass::text, a.attname))
                     WHEN a.attgenerated <> '' THEN format(' GENERATED ALWAYS AS (%s) %s',
                            pg_get_expr(d.adbin, d.adrelid), CASE a.attgenerated WHEN 's' THEN 'STORED' ELSE 'VIRTUAL' END)
@@ -108,10 +108,13 @@ made(keyword, owner, acl, defaults, sql, body) AS (
       FROM own_column a
       LEFT JOIN pg_attrdef d ON (d.adrelid, d.adnum) = (a.attrelid, a.attnum)
       LEFT JOIN pg_constraint k ON k.conrelid = a.attrelid AND k.contype = 'n' AND k.conkey[1] = a.attnum)),
+    ' PARTITION BY ' || pg_get_partkeydef(c.oid),
     (SELECT format(' USING %I', amname) FROM pg_am WHERE oid = c.relam AND amname <> 'heap'),
     (SELECT ' WITH (' || string_agg(format('%s%I = %L', r.prefix, option_name, option_value), ', ') || ')'
      FROM (VALUES ('', c.oid), ('toast.', c.reltoastrelid)) r(prefix, id) JOIN pg_class holder ON holder.oid = r.id, pg_options_to_table(holder.reloptions)),
     ';',
+    (SELECT format(E'\nALTER TABLE %s ATTACH PARTITION %s %s;', inhparent::regclass, c.oid::regclass, pg_get_expr(c.relpartbound, c.oid))
+     FROM pg_inherits WHERE inhrelid = c.oid),
     (SELECT string_agg(format(E'\nALTER TABLE %s ALTER %I SET %s;', c.oid::regclass, a.attname, setting), '' ORDER BY a.attnum, setting)
      FROM own_column a, unnest(ARRAY[
        CASE WHEN a.attstorage <> a.typstorage THEN 'STORAGE ' || CASE a.attstorage WHEN 'p' THEN 'PLAIN' WHEN 'e' THEN 'EXTERNAL' WHEN 'm' THEN 'MAIN' ELSE 'EXTENDED' END END,
@@ -134,11 +137,14 @@ SELECT named.type, named.identity, named.schema, found.object_names AS names, fo
        (SELECT json_build_object('catalog', refclassid::regclass, 'id', refobjid::bigint) FROM pg_depend
         WHERE (classid, objid, objsubid) = (o.class, o.id, 0) AND (deptype = 'e' OR deptype = 'i' AND named.type <> 'sequence')
         ORDER BY deptype LIMIT 1) AS part_of,
-       ${needs} AS needs
+       ${needs}::jsonb || coalesce((SELECT jsonb_agg(jsonb_build_object('catalog', 'pg_class', 'id', inhparent::bigint)) FROM own_class c JOIN pg_inherits ON inhrelid = c.oid
+                                    WHERE c.relispartition), '[]') AS needs,
+       (SELECT pg_partition_root(oid)::text FROM own_class WHERE relispartition) AS partition_of
 FROM o LEFT JOIN made ON true, pg_identify_object(o.class, o.id, 0) named, pg_identify_object_as_address(o.class, o.id, 0) found
 
 -- name: attachments
--- What hangs on a table, and can be added once the table is there. 'after' follows 'sql'.
+-- What hangs on a table, and can be added once the table is there. 'after' follows 'sql'. Of what a partition has from its
+-- table, only the indexes are listed: they have names and settings of their own, and the table's index takes them over.
 WITH t AS (SELECT * FROM pg_class WHERE oid = ?::regclass),
 attached(kind, class, id, index, name, sql, after, valid, roles) AS (
   SELECT CASE k.contype WHEN 'f' THEN 'foreign_key' WHEN 'c' THEN 'check' WHEN 'n' THEN 'check' ELSE 'unique' END,
@@ -146,16 +152,20 @@ attached(kind, class, id, index, name, sql, after, valid, roles) AS (
          format('ALTER TABLE %s ADD CONSTRAINT %I %s;', t.oid::regclass, k.conname, pg_get_constraintdef(k.oid)),
          (SELECT 'ALTER INDEX ' || oid::regclass || ' SET (' || array_to_string(reloptions, ', ') || ');' FROM pg_class WHERE oid = k.conindid AND k.contype IN ('p', 'u')),
          k.convalidated, '{}'::text[]
-  FROM t JOIN pg_constraint k ON k.conrelid = t.oid AND k.conparentid = 0 AND k.contype <> 't' AND NOT (k.contype = 'n' AND k.convalidated)
+  FROM t JOIN pg_constraint k ON k.conrelid = t.oid AND (k.conparentid = 0 AND k.coninhcount = 0 OR k.contype IN ('p', 'u', 'x'))
+    AND k.contype <> 't' AND NOT (k.contype = 'n' AND k.convalidated)
   UNION ALL
-  SELECT CASE WHEN i.indisunique THEN 'unique' ELSE 'index' END, c.tableoid, c.oid, c.oid, c.relname, pg_get_indexdef(c.oid) || ';', NULL, i.indisvalid, '{}'
+  SELECT CASE WHEN i.indisunique THEN 'unique' ELSE 'index' END, c.tableoid, c.oid, c.oid, c.relname, 
+         -- The remark also keeps CONCURRENTLY from being put in, which a partitioned table does not take.
+         CASE c.relkind WHEN 'I' THEN E'-- This only takes over the indexes of the partitions.\n' ELSE '' END ||
+         replace(pg_get_indexdef(c.oid), format(' ON ONLY %s ', t.oid::regclass), format(' ON %s ', t.oid::regclass)) || ';', NULL, i.indisvalid, '{}'
   FROM t JOIN pg_index i ON i.indrelid = t.oid JOIN pg_class c ON c.oid = i.indexrelid
   WHERE NOT EXISTS (SELECT FROM pg_constraint WHERE conindid = c.oid AND contype IN ('p', 'u', 'x'))
   UNION ALL
   SELECT 'trigger', g.tableoid, g.oid, NULL, g.tgname, pg_get_triggerdef(g.oid) || ';',
          'ALTER TABLE ' || t.oid::regclass || CASE g.tgenabled WHEN 'D' THEN ' DISABLE' WHEN 'A' THEN ' ENABLE ALWAYS' WHEN 'R' THEN ' ENABLE REPLICA' END
            || format(' TRIGGER %I;', g.tgname), true, '{}'
-  FROM t JOIN pg_trigger g ON g.tgrelid = t.oid AND NOT g.tgisinternal JOIN pg_proc p ON p.oid = g.tgfoid JOIN pg_namespace n ON n.oid = p.pronamespace
+  FROM t JOIN pg_trigger g ON g.tgrelid = t.oid AND NOT g.tgisinternal AND g.tgparentid = 0 JOIN pg_proc p ON p.oid = g.tgfoid JOIN pg_namespace n ON n.oid = p.pronamespace
   WHERE n.nspname !~ ${ours}
   UNION ALL
   SELECT 'policy', p.tableoid, p.oid, NULL, p.polname,
@@ -172,7 +182,9 @@ attached(kind, class, id, index, name, sql, after, valid, roles) AS (
   SELECT 'statistics', s.tableoid, s.oid, NULL, s.stxname, pg_get_statisticsobjdef(s.oid) || ';',
          format('ALTER STATISTICS %s.%I SET STATISTICS ', s.stxnamespace::regnamespace, s.stxname) || nullif(s.stxstattarget, -1) || ';', true, '{}'
   FROM t JOIN pg_statistic_ext s ON s.stxrelid = t.oid)
-SELECT a.kind, format('%s.%I', t.relnamespace::regnamespace, t.relname) AS table, a.name,
+SELECT a.kind, coalesce(pg_partition_root(t.oid), t.oid)::text AS table, t.oid::regclass::text AS relation, t.relkind = 'p' AS partitioned, a.name,
+       (SELECT above.relid::text FROM pg_partition_ancestors(a.index) WITH ORDINALITY above(relid, n) JOIN pg_index ON indexrelid = above.relid
+        WHERE above.n > 1 AND indisvalid ORDER BY above.n DESC LIMIT 1) AS part_of,
        format('%s.%I', t.relnamespace::regnamespace, a.name) AS qualified_name, a.sql, a.valid, a.roles,
        concat_ws(E'\n', a.after,
                  CASE WHEN i.indisclustered THEN format('ALTER TABLE %s CLUSTER ON %I;', t.oid::regclass, a.name) END,
@@ -184,7 +196,7 @@ SELECT a.kind, format('%s.%I', t.relnamespace::regnamespace, t.relname) AS table
        ARRAY(SELECT coalesce(attname, '') FROM unnest(coalesce(f.conkey, (i.indkey::smallint[])[0:i.indnkeyatts - 1])) WITH ORDINALITY u(attnum, n)
              LEFT JOIN pg_attribute c ON (c.attrelid, c.attnum) = (t.oid, u.attnum) ORDER BY n) AS key,
        i.indpred IS NULL AND (SELECT amname = 'btree' FROM pg_class c JOIN pg_am m ON m.oid = c.relam WHERE c.oid = a.index) AS orders_every_row,
-       f.confrelid::regclass::text AS parent,
+       coalesce(pg_partition_root(f.confrelid), f.confrelid)::text AS parent,
        ARRAY(SELECT attname FROM unnest(f.confkey) WITH ORDINALITY u(attnum, n) JOIN pg_attribute c ON (c.attrelid, c.attnum) = (f.confrelid, u.attnum) ORDER BY n) AS parent_key,
        f.confdeltype IN ('c', 'n', 'd') OR f.confupdtype IN ('c', 'n', 'd') AS cascades
 FROM t, attached a
@@ -197,6 +209,9 @@ LATERAL (
                JOIN pg_attribute c ON (c.attrelid, c.attnum) = (d.refobjid, d.refobjsubid)
                WHERE d.refclassid = 'pg_class'::regclass AND d.refobjid = t.oid ORDER BY 1) AS columns) details
 ORDER BY a.name COLLATE "C", a.kind
+
+-- name: with_partitions
+SELECT coalesce(relid, t)::text FROM (SELECT ?::regclass) named(t) LEFT JOIN pg_partition_tree(t) ON true ORDER BY level, relid::text COLLATE "C"
 
 -- name: mentioned
 -- The objects that these names could mean. The server itself does not record what a function's body uses.

@@ -26,7 +26,7 @@ FROM pg_sequence s JOIN pg_class c ON c.oid = s.seqrelid WHERE c.oid = ?::regcla
 -- name: draws
 -- The columns that own a sequence or have a default that draws from one. 'holds' is the most that such a column can take,
 -- and null unless it takes the sequence's values as they are.
-SELECT DISTINCT s.oid::regclass::text AS sequence, a.attrelid::regclass::text AS table, a.attname AS column,
+SELECT DISTINCT s.oid::regclass::text AS sequence, coalesce(pg_partition_root(a.attrelid), a.attrelid)::text AS table, a.attname AS column,
        CASE WHEN uses.plain THEN CASE coalesce(nullif(t.typbasetype, 0), t.oid)
          WHEN 'smallint'::regtype THEN 32767 WHEN 'integer'::regtype THEN 2147483647 WHEN 'bigint'::regtype THEN 9223372036854775807
          WHEN 'numeric'::regtype THEN least(9223372036854775807, 10::numeric ^ (
@@ -99,3 +99,8 @@ ORDER BY 1
 
 -- name: sample
 SELECT cardinality(keys) AS size, ${code}.load_old(keys)::text AS records FROM ${code}.keys_between(NULL, NULL, ${sample}) keys
+
+-- name: triggers_set_apart
+SELECT format('%I on the partition %s', g.tgname, g.tgrelid::regclass)
+FROM pg_partition_tree(?::regclass) p JOIN pg_trigger g ON g.tgrelid = p.relid JOIN pg_trigger above ON above.oid = g.tgparentid
+WHERE g.tgenabled <> above.tgenabled AND g.tgname <> 'switchback_row' ORDER BY 1
