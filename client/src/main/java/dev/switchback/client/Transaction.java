@@ -4,20 +4,28 @@ import dev.switchback.protocol.data.SqlTicket;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** One transaction on one server, from its begin statement until it is settled. */
 final class Transaction {
     private static final String IDENTIFY = "SELECT pg_catalog.pg_current_xact_id_if_assigned()::text";
 
+    // The undoing that it waits for may itself wait for a row that this transaction has locked.
+    private static final Duration READS_WAIT = Duration.ofSeconds(1);
+
     private final Stores stores;
     private final Session session;
+    private final @Nullable String placementValue;
     private final @Nullable SqlTicket ticket;
     private final @Nullable Watch watch;
 
     Transaction(Stores stores, @Nullable String placementValue, Search.Found found) {
         SqlTicket given = found.ticket();
         this.stores = stores;
+        this.placementValue = placementValue;
         this.session = found.session();
         this.ticket = given;
         // It holds the fence, so only a detach can take the authority from its store, which may then never answer.
@@ -80,8 +88,42 @@ final class Transaction {
             if (ticket != null && stores.settler().isFailing(ticket) && run(IDENTIFY) != 0) {
                 stores.settler().requireWorking(ticket);
             }
+            if (ticket != null && ticket.undoable() && !readsStand(ticket)) {
+                requireReadsSettled();
+            }
         } catch (SQLException failed) {
             throw explain(failed);
+        }
+    }
+
+    /** What it has read may be another's write that is about to be undone, and only now can it still be refused for that. */
+    private boolean readsStand(SqlTicket begun) throws SQLException {
+        try (PreparedStatement statement =
+                session.connection().prepareStatement(SqlTicket.readsStandStatement(stores.dataset()))) {
+            statement.setString(1, placementValue);
+            statement.setLong(2, begun.mark());
+            try (ResultSet row = statement.executeQuery()) {
+                return row.next() && row.getBoolean(1);
+            }
+        }
+    }
+
+    private void requireReadsSettled() throws SQLException {
+        CompletableFuture<Optional<SQLException>> failure = CompletableFuture.supplyAsync(
+                () -> {
+                    try {
+                        settle(0);
+                        return Optional.empty();
+                    } catch (SQLException unsettled) {
+                        return Optional.of(unsettled);
+                    }
+                },
+                Background.CALLS);
+        if (!Background.await(failure, READS_WAIT)) {
+            throw SqlFailures.runAgain("what it may have read has not yet reached both stores", null);
+        }
+        if (failure.join().isPresent()) {
+            throw failure.join().orElseThrow();
         }
     }
 

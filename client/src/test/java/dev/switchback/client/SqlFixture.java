@@ -89,7 +89,8 @@ abstract class SqlFixture {
                 IntStream.range(0, links)
                         .mapToObj(link ->
                                 new SqlTicket.Part(link, Collections.nCopies(Slicing.BUCKETS, new Epoch(epoch))))
-                        .toList());
+                        .toList(),
+                false);
     }
 
     static int insert(Connection connection, int id) throws SQLException {

@@ -5,12 +5,30 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.sql.Connection;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 
 /** A wrapped transaction reads a write that the old store goes on to reject. */
 class UndoneReadIT extends MoveScenario {
+    /** In the same link. */
+    private static final long ANNS_NEIGHBOUR = ANN + 6_000_000;
+
     @Test
     void aReaderAboveReadCommittedIsToldToRunAgain() {
+        readWhatIsUndone(Connection.TRANSACTION_REPEATABLE_READ, _ -> {});
+    }
+
+    @Test
+    void aWriterIsToldToRunAgainAndLeavesNothing() {
+        readWhatIsUndone(
+                Connection.TRANSACTION_READ_COMMITTED,
+                writer -> writer.run(
+                        "INSERT INTO employees SELECT (json_populate_record(e, '{\"id\": %d}')).* FROM employees e WHERE id = %d"
+                                .formatted(ANNS_NEIGHBOUR, ANN)));
+        records.get(ANNS_NEIGHBOUR).expect(404);
+    }
+
+    private void readWhatIsUndone(int isolation, Consumer<SqlSession> then) {
         records.put(ANN, employee(history(1))).expect(201);
         startWithAuthority(Side.NEW);
         WrappedSql application = wrapped(Side.values());
@@ -20,8 +38,9 @@ class UndoneReadIT extends MoveScenario {
         CompletableFuture<Void> writer = inBackground(() -> records.put(ANN, employee(history(2))));
         await("the new store has committed it", () -> payIn(Side.NEW, ANN).contains("2"));
 
-        try (SqlSession reader = application.begin(ANN, Connection.TRANSACTION_REPEATABLE_READ)) {
+        try (SqlSession reader = application.begin(ANN, isolation)) {
             assertThat(reader.texts(selectPay(ANN))).containsExactly("2");
+            then.accept(reader);
             sql.run("COMMIT");
             writer.join();
             assertThatThrownBy(reader::commit).hasMessageStartingWith(SqlSession.SERIALIZATION_FAILURE);

@@ -15,8 +15,9 @@ import java.util.List;
  *
  * @param layout the authority
  * @param mark counts the writes that had been undone when the transaction began
+ * @param undoable this store's writes may yet be undone. The transaction's last statement is then {@link #readsStandStatement}.
  */
-public record SqlTicket(LayoutId layout, long mark, List<Part> parts) {
+public record SqlTicket(LayoutId layout, long mark, List<Part> parts, boolean undoable) {
     /** An SQLSTATE. The transaction had no effect, and may be tried again, perhaps on the other store. */
     public static final String NOT_AUTHORITY = "SB421";
 
@@ -28,6 +29,18 @@ public record SqlTicket(LayoutId layout, long mark, List<Part> parts) {
     public record Part(int shard, List<Epoch> epochs) {}
 
     public static String beginStatement(String dataset) {
-        return "SELECT \"switchbacksql_" + dataset.replace("\"", "\"\"") + "\".begin(?)";
+        return function(dataset, "begin(?)");
+    }
+
+    /**
+     * Takes the placement value and the mark. It fails with 40001 if the transaction writes, and may have read a write that has been
+     * undone. It returns false if the server cannot tell: the transaction must then be settled as a reader before it commits.
+     */
+    public static String readsStandStatement(String dataset) {
+        return function(dataset, "reads_stand(?, ?)");
+    }
+
+    private static String function(String dataset, String call) {
+        return "SELECT \"switchbacksql_" + dataset.replace("\"", "\"\"") + "\"." + call;
     }
 }

@@ -38,6 +38,7 @@ record MoveCode(Blueprint blueprint, Move move, LayoutCode layouts) {
                 .with(
                         "placementAsKey",
                         "_placement::" + Keys.typeOf(keys.columns().get(column)) + " AS k" + (column + 1))
+                .with("placementPart", keys.parts().get(column))
                 .render("move_fences#functions");
     }
 

@@ -49,7 +49,10 @@ record MovePlanner(Inspector inspector, Inspection.OfPlan request, StoreSpec tar
         List<SequenceBlock> blocks = IntStream.range(0, origin.sequences().size())
                 .mapToObj(i ->
                         origins.stream().map(each -> each.sequences().get(i)).toList())
-                .flatMap(states -> SequenceBlock.above(states, slicing.shards(), refusals).stream())
+                .flatMap(states ->
+                        SequenceBlock.above(
+                                states, slicing.shards(), placesByRanges(origin, states.getFirst()), refusals)
+                                .stream())
                 .toList();
         refusals.throwIfAny();
 
@@ -81,6 +84,15 @@ record MovePlanner(Inspector inspector, Inspection.OfPlan request, StoreSpec tar
                         remarks.warnings(),
                         remarks.notes(),
                         new MoveDesign(slicing, Json.text(transplant)));
+    }
+
+    private boolean placesByRanges(Origin origin, SequenceState sequence) {
+        Slicing old = request.slicing();
+        return old.rule() == Placement.Rule.RANGES
+                && origin.mapping().tables().stream()
+                        .anyMatch(table -> sequence.feeds().stream()
+                                .anyMatch(draw -> draw.table().equals(table.name())
+                                        && draw.column().equals(table.key().get(old.column()))));
     }
 
     private Slicing newSlicing() {
@@ -196,9 +208,7 @@ record MovePlanner(Inspector inspector, Inspection.OfPlan request, StoreSpec tar
                 outcome.atContract(),
                 Sql.script(List.of(origin.triggers().guard(), Sql.lines(blocks, SequenceBlock::capOld))),
                 Sql.script(List.of(origin.triggers().restore(), Sql.lines(blocks, SequenceBlock::uncapOld))),
-                blocks.stream()
-                        .map(block -> new Transplant.Sequence(block.name(), block.floor(), block.limit()))
-                        .toList());
+                blocks.stream().map(SequenceBlock::afterRemoval).toList());
     }
 
     private static Map<String, String> fingerprints(Destination.Outcome outcome) {

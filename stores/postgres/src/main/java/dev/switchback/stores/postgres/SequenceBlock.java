@@ -11,6 +11,7 @@ import java.util.Optional;
  * @param start the first value of new shard 0
  * @param step from one new shard's values to the next shard's
  * @param interleaved the old shards take turns too
+ * @param afterRemoval what the old shards do if the move is removed
  */
 record SequenceBlock(
         String name,
@@ -18,14 +19,17 @@ record SequenceBlock(
         long start,
         long step,
         int shards,
-        long floor,
-        long limit,
-        boolean interleaved) {
+        boolean interleaved,
+        Transplant.Sequence afterRemoval) {
     private static final long USUAL_GAP = 1_000_000_000;
     private static final long FEWEST_VALUES = 1_000;
 
-    /** From the sequence's state on each old shard. It adds a refusal, and is empty, if no block is safe. */
-    static Optional<SequenceBlock> above(List<SequenceState> states, int newShards, Refusals refusals) {
+    /** From the sequence's state on each old shard. It adds a refusal, and is empty, if no block is safe.
+     *
+     * @param inRanges its values place the records, by ranges
+     */
+    static Optional<SequenceBlock> above(
+            List<SequenceState> states, int newShards, boolean inRanges, Refusals refusals) {
         String name = states.getFirst().name();
         SequenceState.Options first = states.getFirst().options();
         List<SequenceState.Options> all =
@@ -69,9 +73,10 @@ record SequenceBlock(
                 start,
                 step,
                 newShards,
-                keepApart(states) ? top - gap : highestPosition(states),
-                limit,
-                interleaved));
+                interleaved,
+                inRanges
+                        ? new Transplant.Sequence(name, highestPosition(states), limit, false)
+                        : new Transplant.Sequence(name, Long.MIN_VALUE, limit, !keepApart(states))));
     }
 
     /** Whether the old shards' values differ modulo the increment, so that they stay apart when all of them jump. */
@@ -84,7 +89,7 @@ record SequenceBlock(
                 == states.size();
     }
 
-    /** A shard that numbers in a lower range never gets there. If it jumped too, two shards would give out the same values. */
+    /** The new store's values lie in the last range, and a shard of a lower one must stay in its own. */
     private static long highestPosition(List<SequenceState> states) {
         return states.stream().mapToLong(state -> state.span().last()).max().orElseThrow();
     }

@@ -9,8 +9,9 @@ import org.jspecify.annotations.Nullable;
  * A sequence on one old shard.
  *
  * @param columnsHold the most that all of the dataset's columns that it feeds can take
+ * @param feeds the columns that take its values as they are
  */
-record SequenceState(String name, Options options, Span span, long columnsHold) {
+record SequenceState(String name, Options options, Span span, long columnsHold, List<Draw> feeds) {
     /** Where it stands, and the highest of that and of the values in its columns. */
     record Span(long last, long top) {}
 
@@ -41,11 +42,13 @@ record SequenceState(String name, Options options, Span span, long columnsHold) 
         }
         List<String> values = new ArrayList<>(List.of("SELECT last_value AS high FROM " + name));
         long columnsHold = Long.MAX_VALUE;
+        List<Draw> feeds = new ArrayList<>();
         for (Draw draw : draws) {
             Long holds = draw.holds();
             if (draw.sequence().equals(name) && holds != null) {
                 values.add("SELECT max(%s) FROM %s".formatted(Sql.identifier(draw.column()), draw.table()));
                 columnsHold = Math.min(columnsHold, holds);
+                feeds.add(draw);
             }
         }
         Span span = session.plainQuery(
@@ -55,6 +58,6 @@ record SequenceState(String name, Options options, Span span, long columnsHold) 
                                 .render("survey#span"),
                         row -> new Span(row.getLong(1), row.getLong(2)))
                 .getFirst();
-        return new SequenceState(name, options, span, columnsHold);
+        return new SequenceState(name, options, span, columnsHold, feeds);
     }
 }

@@ -52,8 +52,9 @@ record Transplant(
      * @param floor an old shard whose sequence is past this could reach the new store's values, so it jumps over them when
      *     the move is removed
      * @param limit the most that the sequence and its columns can hold
+     * @param keepsDistance every shard jumps equally far, because nothing else keeps their values apart
      */
-    record Sequence(String name, long floor, long limit) {}
+    record Sequence(String name, long floor, long limit, boolean keepsDistance) {}
 
     static Transplant of(String structures) {
         int format = Json.MAPPER.readTree(structures).path("format").asInt(0);

@@ -47,6 +47,8 @@ END $switchback$;
 CREATE FUNCTION ${code}.begin_readmit(_wait_ms integer, _link integer, _epoch bigint, _boot text) RETURNS void LANGUAGE plpgsql AS $switchback$
 BEGIN
   PERFORM ${code}.lock_fences(_wait_ms);
+  -- This waits for a clear that has passed its check.
+  PERFORM FROM ${move}.links WHERE link = _link FOR UPDATE;
   IF ${code}.record_run(_link, _epoch, _boot) THEN
     UPDATE ${move}.fences SET epoch = _epoch, authority = false, alone = false, stamp = _epoch WHERE link = _link;
     UPDATE ${move}.links SET readmit = _epoch, reconciling = true WHERE link = _link;
@@ -180,13 +182,42 @@ BEGIN
   END IF;
   PERFORM set_config(${wrapped}, CASE WHEN _placement IS NULL THEN 'all' ELSE (_open[1]).link::text END, true);
   RETURN (
-    SELECT json_build_object('layout', (SELECT layout FROM ${state}.state), 'mark', ${code}.undone_mark(), 'parts', json_agg(part))
+    SELECT json_build_object('layout', (SELECT layout FROM ${state}.state), 'mark', ${code}.undone_mark(), 'parts', json_agg(part),
+                             'undoable', NOT ${isOld})
     FROM (SELECT l.link AS shard, array_agg(coalesce(o.epoch, 0) ORDER BY b.bucket) AS epochs
           FROM (SELECT DISTINCT link FROM unnest(_open) WHERE NOT alone) l
           CROSS JOIN generate_series(0, ${buckets} - 1) b(bucket) LEFT JOIN unnest(_open) o USING (link, bucket)
           GROUP BY l.link) part
     HAVING count(*) > 0);
 END $switchback$;
+
+-- Before a wrapped transaction commits on the new store, it waits for the fate of the writes that it may have read.
+CREATE OR REPLACE FUNCTION ${sql}.reads_stand(_placement text, _mark bigint) RETURNS boolean
+LANGUAGE plpgsql SECURITY DEFINER ${pinned} AS $switchback$
+DECLARE
+  _own bigint := pg_current_xact_id_if_assigned()::text;
+  _links integer[] := ARRAY(SELECT link FROM ${move}.links);
+  _value ${move}.outbox.${placementPart}%TYPE := _placement;
+  _awaited tid[];
+  _began timestamptz := clock_timestamp();
+BEGIN
+  IF _own IS NULL THEN RETURN true; END IF;
+  _awaited := ARRAY(SELECT ctid FROM ${move}.outbox WHERE link = ANY (_links) AND xid <> _own AND (${placementPart} = _value OR _value IS NULL));
+  -- Its snapshot would never show them go.
+  IF _awaited <> '{}' AND current_setting('transaction_isolation') NOT LIKE 'read%committed' THEN RETURN false; END IF;
+  WHILE EXISTS (SELECT FROM ${move}.outbox WHERE ctid = ANY (_awaited)) LOOP
+    -- The undoing may itself wait for a row that this transaction has locked.
+    IF clock_timestamp() > _began + interval '2 seconds' THEN
+      RAISE serialization_failure USING MESSAGE = 'switchback: a write that it may have read has not reached the old store', HINT = 'Retry the transaction.';
+    END IF;
+    PERFORM pg_sleep(0.001);
+  END LOOP;
+  IF EXISTS (SELECT FROM ${move}.undone WHERE id > _mark AND (${placementPart} = _value OR _value IS NULL)) THEN
+    RAISE serialization_failure USING MESSAGE = 'switchback: a write that it may have read has been undone', HINT = 'Retry the transaction.';
+  END IF;
+  RETURN true;
+END $switchback$;
+GRANT EXECUTE ON FUNCTION ${sql}.reads_stand TO PUBLIC;
 
 CREATE FUNCTION ${code}.sequences() RETURNS bigint[] LANGUAGE plpgsql AS $switchback$
 BEGIN
@@ -244,6 +275,13 @@ END $switchback$;
 -- The old store goes on past the values that the new one gave out, where it could otherwise reach them.
 -- It leaves room for later ones, which went to other old shards or never settled.
 SELECT ${oldCode}.advance_sequences(ARRAY(
-  SELECT CASE WHEN past_floor THEN given + least(1000000000, (most - given) / 16) END
-  FROM unnest(ARRAY[${pastFloors}]::boolean[], ARRAY[${limits}]::bigint[]) WITH ORDINALITY s(past_floor, most, n),
-       LATERAL (SELECT max(peer_sequences[n]) AS given FROM ${move}.links) known ORDER BY n));
+  SELECT CASE WHEN place >= floor AND seqmax > given
+              THEN given + least(1000000000, (most - given) / 16)
+                   + CASE WHEN keeps_distance THEN least(greatest(place, 0), (most - given) / 2) ELSE 0 END END
+  FROM ${move}.move m,
+       ROWS FROM (json_to_recordset(m.structures::json -> 'sequences') AS (name text, floor bigint, "limit" bigint, keeps_distance boolean))
+         WITH ORDINALITY s(name, floor, most, keeps_distance, n)
+       JOIN pg_sequence ON seqrelid = name::regclass,
+       LATERAL (SELECT coalesce(pg_sequence_last_value(seqrelid), seqstart) AS place) own,
+       LATERAL (SELECT max(peer_sequences[n]) AS given FROM ${move}.links) known
+  ORDER BY n));

@@ -193,8 +193,9 @@ RETURNS boolean LANGUAGE plpgsql ${pinned} SET lock_timeout = '2s' AS $switchbac
 BEGIN
   PERFORM set_config('synchronous_commit', 'off', true), pg_advisory_xact_lock_shared(${structureLock});
   -- A readmit may undo what it finds here, so a round from before it must not go on to acknowledge that.
+  -- Not the fence lock: a wrapped transaction holds that while it waits for this, and a handoff may be queued between the two.
   IF NOT ${isOld} THEN
-    PERFORM pg_advisory_xact_lock_shared(${fenceLock});
+    PERFORM FROM ${move}.links WHERE link = _link FOR KEY SHARE;
     IF EXISTS (SELECT FROM ${move}.fences WHERE link = _link AND stamp <> (_stamps::bigint[])[bucket + 1]) THEN
       RETURN false;
     END IF;

@@ -206,17 +206,6 @@ class MovePlanTest {
     }
 
     @Test
-    void ofShardsThatNumberInRangesOnlyTheHighestMustJumpOverTheBlock() throws SQLException {
-        try (PlanningRig rig = new PlanningRig(named("a merge in which values collide"))) {
-            // Its table still holds low ids, as after an import or an earlier reshard.
-            rig.old.getLast().alter("ALTER SEQUENCE things_id_seq RESTART 1000001");
-            assertThat(Transplant.of(rig.plan().design().structures()).sequences())
-                    .extracting(Transplant.Sequence::floor)
-                    .containsExactly(1_000_001L);
-        }
-    }
-
-    @Test
     void theBlockLiesAboveValuesThatWereInsertedPastTheSequence() throws SQLException {
         try (PlanningRig rig = new PlanningRig(FILE.get("base"))) {
             rig.old.getFirst().write("INSERT INTO things (id, name) VALUES (2000000000, 'imported')");

@@ -9,9 +9,13 @@ import dev.switchback.protocol.Route;
 import dev.switchback.protocol.operator.PlanPreview;
 import dev.switchback.protocol.orders.DatasetOrders;
 import dev.switchback.protocol.orders.Inspection;
+import dev.switchback.protocol.orders.MigrationOrders;
+import dev.switchback.protocol.orders.MoveOrders;
 import dev.switchback.protocol.orders.ShardOrders;
+import dev.switchback.protocol.orders.Throttle;
 import dev.switchback.protocol.spec.DatasetSpec;
 import dev.switchback.protocol.spec.Layout;
+import dev.switchback.protocol.spec.MoveDesign;
 import dev.switchback.protocol.spec.Placement;
 import dev.switchback.protocol.spec.Plan;
 import dev.switchback.protocol.spec.Slicing;
@@ -48,27 +52,15 @@ final class PlanningRig implements AutoCloseable {
         DatasetSpec tables = Fixtures.dataset(spec.get("dataset"));
         Placement placement = old.size() == 1
                 ? null
-                : new Placement(tables.tables().getFirst().recordKey().getFirst(), Placement.Rule.MODULO, List.of());
+                : new Placement(
+                        tables.tables().getFirst().recordKey().getFirst(),
+                        spec.has("bound") ? Placement.Rule.RANGES : Placement.Rule.MODULO,
+                        spec.has("bound") ? List.of(spec.get("bound").asLong()) : List.of());
         DatasetSpec dataset = new DatasetSpec(tables.name(), tables.store(), tables.tables(), placement);
         slicing = driver.inspect(new Inspection.OfDataset(store("main", old), dataset));
         Epoch epoch = Epoch.NONE.next();
         layout = Layout.adopted(LayoutId.addedAt(epoch), dataset);
-        ShardOrders shard = new ShardOrders(
-                null,
-                epoch,
-                Collections.nCopies(slicing.bucketsPerShard(), new Route(epoch, layout.id())),
-                null,
-                false);
-        DatasetOrders orders = new DatasetOrders(
-                dataset.name(),
-                DatasetOrders.Stage.ADOPTING,
-                store("main", old),
-                slicing,
-                layout,
-                null,
-                Collections.nCopies(old.size(), shard),
-                Epoch.NONE,
-                null);
+        DatasetOrders orders = orders(DatasetOrders.Stage.ADOPTING, epoch.value(), slicing, null);
         for (int index = 0; index < old.size(); index++) {
             driver.open(orders, index).apply(orders, Rig.PATIENT);
         }
@@ -123,6 +115,48 @@ final class PlanningRig implements AutoCloseable {
             shard.alter(transplant.guardOld());
         }
         return transplant;
+    }
+
+    /** Starts the move on the old shards and removes it, once they have learned that the new store gave out this value. */
+    void removeMoveAfter(long given) throws SQLException {
+        MoveDesign design = plan().design();
+        Plan plan = Fixtures.plan(spec.path("to"), "next", null);
+        MigrationOrders move = new MigrationOrders(
+                plan,
+                layout.successor(new LayoutId(2), plan),
+                MigrationOrders.Stage.MIRRORING,
+                false,
+                Throttle.DEFAULT,
+                1,
+                null,
+                false,
+                false,
+                new MoveOrders(store("next", next), design, false));
+        DatasetOrders moving = orders(DatasetOrders.Stage.ACTIVE, 2, slicing.towards(design.slicing()), move);
+        DatasetOrders ended = orders(DatasetOrders.Stage.ACTIVE, 3, slicing, null);
+        for (int index = 0; index < old.size(); index++) {
+            driver.openSide(moving, index, true).install(moving, Rig.PATIENT);
+            old.get(index)
+                    .alter("UPDATE " + Names.of(Fixtures.DATASET).move() + ".links SET peer_sequences = '{" + given
+                            + "}'");
+            driver.open(ended, index).apply(ended, Rig.PATIENT);
+        }
+    }
+
+    private DatasetOrders orders(DatasetOrders.Stage stage, long at, Slicing routed, MigrationOrders migration) {
+        Epoch epoch = new Epoch(at);
+        ShardOrders shard = new ShardOrders(
+                null, epoch, Collections.nCopies(routed.bucketsPerShard(), new Route(epoch, layout.id())), null, false);
+        return new DatasetOrders(
+                Fixtures.DATASET,
+                stage,
+                store("main", old),
+                routed,
+                layout,
+                migration,
+                Collections.nCopies(routed.routedShards(), shard),
+                Epoch.NONE,
+                null);
     }
 
     /** What the first new shard was given. */
