@@ -1,5 +1,6 @@
 package dev.switchback.cli.files;
 
+import java.util.OptionalInt;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -16,7 +17,21 @@ final class SqlText {
             | .
             """, Pattern.COMMENTS | Pattern.DOTALL);
 
+    /** No-break, thin and zero-width spaces, and curly quotes. */
+    private static final Pattern TYPOGRAPHY = Pattern.compile("[\\p{Zs}\\x{200B}\\x{2018}\\x{2019}\\x{201C}\\x{201D}]");
+
     private SqlText() {}
+
+    /** Where the SQL has, outside its strings and comments, a space or a quote that PostgreSQL would take for a letter. */
+    static OptionalInt firstTypography(String sql) {
+        Matcher token = TOKEN.matcher(sql);
+        while (token.find()) {
+            if (token.start("filler") < 0 && TYPOGRAPHY.matcher(token.group()).matches()) {
+                return OptionalInt.of(token.start());
+            }
+        }
+        return OptionalInt.empty();
+    }
 
     /** The query up to its last token, without the semicolons and comments after it, fit to stand inside other SQL. */
     static String withoutEnding(String query) {

@@ -9,9 +9,11 @@ import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.snakeyaml.engine.v2.api.LoadSettings;
 import org.snakeyaml.engine.v2.api.YamlUnicodeReader;
 import org.snakeyaml.engine.v2.api.lowlevel.Compose;
@@ -67,6 +69,19 @@ final class YamlFile {
     InvalidFileException error(Optional<Mark> at, String cause) {
         return at.map(mark -> new InvalidFileException(path, mark.getLine() + 1, mark.getColumn() + 1, cause))
                 .orElseGet(() -> new InvalidFileException(path, cause));
+    }
+
+    /** At a character of the node's text, which has that many like it before it. */
+    InvalidFileException errorAt(Node node, char character, long earlier, String cause) {
+        int start = index(node.getStartMark());
+        int at = IntStream.range(start, index(node.getEndMark()))
+                .filter(each -> codePoints[each] == character)
+                .skip(earlier)
+                .findFirst()
+                .orElse(start);
+        List<String> lines = new String(codePoints, 0, at + 1).lines().toList();
+        return new InvalidFileException(
+                path, lines.size(), (int) lines.getLast().codePoints().count(), cause);
     }
 
     /** The node as it was typed, before YAML folded its lines. */

@@ -3,6 +3,7 @@ package dev.switchback.cli.files;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.regex.Pattern;
@@ -130,6 +131,15 @@ record YamlValue(YamlFile file, Node node, String path) {
         if (scalar.getScalarStyle() != ScalarStyle.LITERAL && foldsAComment()) {
             throw error("YAML joins these lines, so '--' would hide the SQL after it; put the SQL in a '|' block");
         }
+        SqlText.firstTypography(sql).ifPresent(at -> {
+            char found = sql.charAt(at);
+            throw file.errorAt(
+                    node,
+                    found,
+                    sql.chars().limit(at).filter(each -> each == found).count(),
+                    "%s: a %s, as in text copied from a web page; type a plain one in its place"
+                            .formatted(path, Character.getName(found).toLowerCase(Locale.ROOT)));
+        });
         return sql;
     }
 

@@ -144,11 +144,19 @@ class PlanFileTest {
             rows: | row: | :14:7: to.tables.lines: unknown field 'row'; did you mean 'rows'?
             {record_key: id} | '' | to.tables.heads: the field 'record_key' is missing
             '  keep' | keep | not valid YAML
+            FROM heads | FROM\u00A0heads | :18:9: to.record: a no-break space
+            SELECT id AS | SELECT \u2018x\u2019 AS | :14:20: to.tables.lines.rows: a left single quotation mark
             """)
     void namesThePlaceAndTheCauseOfAMistake(String right, String wrong, String message) {
         assertThatThrownBy(() -> read(SPLIT.replace(right, wrong)))
                 .isInstanceOf(InvalidFileException.class)
                 .hasMessageContaining(message);
+    }
+
+    @Test
+    void typographyInAStringOrACommentIsTheUsersOwn() throws IOException {
+        String query = "SELECT 'it\u2019s\u00A0so' -- it\u2019s fine";
+        assertThat(read(SPLIT.replace("SELECT id -- the key", query)).record()).startsWith(query);
     }
 
     @Test
