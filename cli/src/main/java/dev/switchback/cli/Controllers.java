@@ -9,6 +9,7 @@ import dev.switchback.protocol.operator.CommandReply;
 import dev.switchback.protocol.operator.CommandRequest;
 import dev.switchback.protocol.operator.History;
 import dev.switchback.protocol.operator.MigrationStatus;
+import dev.switchback.protocol.operator.PlanDraft;
 import dev.switchback.protocol.operator.PlanPreview;
 import java.net.URI;
 import java.net.URLEncoder;
@@ -51,6 +52,11 @@ final class Controllers {
     PlanPreview preview(String path, Object request) {
         Duration timeout = forInspection();
         return persist(false, () -> api.post(path, request, PlanPreview.class, timeout));
+    }
+
+    PlanDraft draft(PlanDraft.Request request) {
+        Duration timeout = forInspection();
+        return persist(false, () -> api.post(PlanDraft.PATH, request, PlanDraft.class, timeout));
     }
 
     ClusterStatus status() {

@@ -8,25 +8,55 @@ import dev.switchback.protocol.operator.ClusterStatus;
 import dev.switchback.protocol.operator.ClusterStatus.DatasetStatus;
 import dev.switchback.protocol.operator.History;
 import dev.switchback.protocol.operator.MigrationStatus;
+import dev.switchback.protocol.operator.PlanDraft;
 import dev.switchback.protocol.operator.PlanPreview;
 import java.nio.file.Path;
 import java.time.temporal.ChronoUnit;
+import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** The verbs that change nothing. */
 final class ReadingVerbs {
     private ReadingVerbs() {}
 
-    @CommandLine.Command(name = "plan", description = "Show what a plan would do: steps, SQL, locks, disk and time.")
+    @CommandLine.Command(
+            name = "plan",
+            description = "Show what a plan would do: steps, SQL, locks, disk and time. Or draft one.")
     static final class Preview extends Verb {
-        @Parameters(paramLabel = "FILE", description = "The plan file.")
-        private Path file;
+        @Parameters(paramLabel = "FILE", arity = "0..1", description = "The plan file.")
+        private @Nullable Path planFile;
+
+        @Option(
+                names = "--alter",
+                paramLabel = "SQL",
+                description = "Print a plan that does what this ALTER TABLE would.")
+        private @Nullable String alter;
+
+        @Option(names = "--dataset", paramLabel = "NAME", description = "The dataset of the tables that --alter names.")
+        private @Nullable String dataset;
 
         @Override
         ExitCode run() {
+            if (planFile != null && alter == null && dataset == null) {
+                return preview(planFile);
+            }
+            if (planFile == null && alter != null && dataset != null) {
+                return draft(new PlanDraft.Request(dataset, alter));
+            }
+            throw misuse("give either a plan FILE, or --dataset and --alter");
+        }
+
+        private ExitCode draft(PlanDraft.Request request) {
+            String text = DraftText.of(request, controllers().draft(request));
+            output().result(() -> text, Map.of("plan", text));
+            return ExitCode.DONE;
+        }
+
+        private ExitCode preview(Path file) {
             String next = "\nnext: switchback start " + file;
             switch (AnyPlanFile.read(file)) {
                 case PlanFile read -> {

@@ -5,6 +5,7 @@ import dev.switchback.core.Outcome;
 import dev.switchback.core.state.Agent;
 import dev.switchback.protocol.ApiClient;
 import dev.switchback.protocol.ProblemException;
+import dev.switchback.protocol.operator.PlanDraft;
 import dev.switchback.protocol.operator.PlanPreview;
 import dev.switchback.protocol.orders.Inspection;
 import dev.switchback.protocol.search.IndexInspection;
@@ -49,6 +50,10 @@ final class Inspector {
 
     PlanPreview preview(Inspection.OfPlan plan) {
         return ask(Inspection.OfPlan.PATH, plan, PlanPreview.class);
+    }
+
+    PlanDraft draft(PlanDraft.Question question) {
+        return ask(PlanDraft.Question.PATH, question, PlanDraft.class);
     }
 
     IndexInspection.Answer inspect(IndexInspection plan) {

@@ -4,13 +4,16 @@ import dev.switchback.core.Input;
 import dev.switchback.core.Outcome;
 import dev.switchback.core.Progress;
 import dev.switchback.core.Statuses;
+import dev.switchback.core.state.Dataset;
 import dev.switchback.node.NodeServer;
+import dev.switchback.protocol.ProblemException;
 import dev.switchback.protocol.operator.ClusterStatus;
 import dev.switchback.protocol.operator.Command;
 import dev.switchback.protocol.operator.CommandReply;
 import dev.switchback.protocol.operator.CommandRequest;
 import dev.switchback.protocol.operator.History;
 import dev.switchback.protocol.operator.MigrationStatus;
+import dev.switchback.protocol.operator.PlanDraft;
 import dev.switchback.protocol.operator.PlanPreview;
 import io.vertx.ext.web.Router;
 import java.time.Instant;
@@ -37,6 +40,8 @@ final class OperatorApi {
                 .handler(server.blocking(context -> preview(Bodies.read(context, PlanPreview.Request.class))));
         router.post(PlanPreview.IndexRequest.PATH)
                 .handler(server.blocking(context -> preview(Bodies.read(context, PlanPreview.IndexRequest.class))));
+        router.post(PlanDraft.PATH)
+                .handler(server.blocking(context -> draft(Bodies.read(context, PlanDraft.Request.class))));
         router.get(ClusterStatus.PATH)
                 .handler(server.blocking(_ -> statuses(null).cluster(quorum.leader())));
         router.get(ClusterStatus.PATH + "/:name")
@@ -74,6 +79,18 @@ final class OperatorApi {
     private PlanPreview preview(PlanPreview.IndexRequest request) {
         Outcome question = quorum.decide(new Input.PreviewIndex(request.plan(), request.store()), null);
         return inspector.inspect(((Outcome.InspectIndex) question).inspection()).preview();
+    }
+
+    private PlanDraft draft(PlanDraft.Request request) {
+        Dataset dataset = quorum.read(null).datasets().get(request.dataset());
+        if (dataset == null) {
+            throw new ProblemException(404, "no_such_dataset", "there is no dataset named " + request.dataset());
+        }
+        if (dataset.migration() != null) {
+            throw ProblemException.refused(
+                    "migrating", dataset.name() + " is being migrated", "draft the next plan once that has ended");
+        }
+        return inspector.draft(new PlanDraft.Question(dataset.store(), dataset.layout(), request));
     }
 
     /** A busy status will be asked for again. One that ends a wait is worth a fresh look at the stores. */

@@ -1,5 +1,6 @@
 package dev.switchback.stores.api;
 
+import dev.switchback.protocol.operator.PlanDraft;
 import dev.switchback.protocol.operator.PlanPreview;
 import dev.switchback.protocol.orders.DatasetOrders;
 import dev.switchback.protocol.orders.Inspection;
@@ -13,6 +14,9 @@ public interface StoreDriver extends AutoCloseable {
 
     /** Changes nothing. Fails with a {@code ProblemException} that names each obstacle. */
     PlanPreview rehearse(Inspection.OfPlan request);
+
+    /** Changes nothing. Fails with a {@code ProblemException} if no plan can do what the statement does. */
+    PlanDraft draft(PlanDraft.Question question);
 
     /** Connects only when first used. */
     Shard open(DatasetOrders dataset, int shard);

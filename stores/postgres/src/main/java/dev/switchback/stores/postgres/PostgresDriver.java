@@ -88,6 +88,7 @@ public final class PostgresDriver implements StoreDriver {
                         null);
     }
 
+    @Override
     public PlanDraft draft(PlanDraft.Question question) {
         return inspector.onShard(question.store(), 0, (session, _) -> new Drafter(session, question).draft());
     }

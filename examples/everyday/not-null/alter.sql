@@ -1,0 +1,1 @@
+ALTER TABLE orders ALTER reference SET NOT NULL;
