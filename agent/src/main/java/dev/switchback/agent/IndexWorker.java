@@ -13,8 +13,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -186,23 +184,25 @@ final class IndexWorker implements AutoCloseable {
                 && attached(layout)
                         .filter(now -> !now.paused() && now.verifyRound() == due.verifyRound())
                         .isPresent();
-        IndexFill fill = new IndexFill(index, shard, due);
         streams.limit(due.throttle(), index.slicing().shards());
         if (!progressOf(seen, due).orElseThrow().facts().copied()) {
             feed.divide(layout);
-            streams.run(name, Pace.Work.INDEX, trouble.following(fill::copy), wanted);
+            streams.run(
+                    name,
+                    Pace.Work.INDEX,
+                    trouble.following(IndexPass.copy(feed, layout, index.courier(shard, due.layout()))),
+                    wanted);
         } else {
             patiently(trouble, wanted, feed::armTriggers);
             feed.beginRound(layout, due.verifyRound());
-            CompletableFuture<Boolean> scanned =
-                    CompletableFuture.supplyAsync(() -> fill.scanForExtras(wanted), Thread::startVirtualThread);
-            try {
-                streams.run(name, Pace.Work.INDEX, trouble.following(fill::verify), wanted);
-            } finally {
-                scanned.exceptionally(_ -> false).join();
-            }
-            if (resultOf(scanned)) {
-                feed.finishRound(layout, due.verifyRound());
+            try (IndexCheck check = IndexCheck.begin(index, shard, due).orElse(null)) {
+                if (check == null) {
+                    return;
+                }
+                streams.run(name, Pace.Work.INDEX, trouble.following(check::run), wanted);
+                if (check.scanned()) {
+                    feed.finishRound(layout, due.verifyRound());
+                }
             }
         }
         awaitFreshLook();
@@ -253,14 +253,6 @@ final class IndexWorker implements AutoCloseable {
         return seen.layouts().stream()
                 .filter(each -> each.facts().layout().equals(layout.layout().id()))
                 .findFirst();
-    }
-
-    private static boolean resultOf(CompletableFuture<Boolean> done) {
-        try {
-            return done.join();
-        } catch (CompletionException e) {
-            throw e.getCause() instanceof RuntimeException cause ? cause : e;
-        }
     }
 
     private void awaitFreshLook() throws InterruptedException {

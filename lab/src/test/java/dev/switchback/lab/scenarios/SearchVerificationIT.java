@@ -6,6 +6,7 @@ import dev.switchback.lab.job.Operator;
 import dev.switchback.protocol.Blocker;
 import dev.switchback.protocol.operator.MigrationStatus.Phase;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.Test;
 
 /** What others write into an index, and what an index cannot hold. */
@@ -50,6 +51,57 @@ class SearchVerificationIT extends SearchScenario {
         records.put(ADDED, named("Added")).expect(201);
         expectPromisesKeptBy(first, migration);
         expectNoRequestFailed();
+    }
+
+    @Test
+    void aRecheckReadsOnlyWhatChangedAndStillFindsEachKindOfDifference() {
+        SearchRelay relay = relay();
+        records.put(ANN, named("Ann")).expect(201);
+        buildIndex();
+        String index = "/" + concreteIndex(first);
+        records.put(BOB, named("Bob")).expect(201);
+
+        List<String> replies = new CopyOnWriteArrayList<>();
+        try (SearchRelay.Rule _ = relay.answer(call -> call.path().matches(".*/(_search|_mget).*"), call -> {
+            SearchRelay.Answer answer = relay.pass(call);
+            replies.add(answer.body());
+            return answer;
+        })) {
+            operator.run("verify", INDEX);
+        }
+        assertThat(String.join("", replies)).contains("\"Bob\"").doesNotContain("\"Ann\"", "\"_id\":\"1\"");
+
+        long version = openSearch
+                .call("GET", index + "/_doc/" + ANN, "")
+                .get("_version")
+                .asLong();
+        openSearch.call("PUT", index + "/_doc/" + ANN + "?version_type=external_gte&version=" + version, EVE);
+        openSearch.call("PUT", index + "/_doc/" + ADDED, EVE);
+        expectFoundTwiceAndRepaired(ANN, ADDED);
+
+        openSearch.call("DELETE", index + "/_doc/1", "");
+        expectFoundTwiceAndRepaired(1L);
+
+        sql.run(
+                "BEGIN; UPDATE employees SET name = 'Lost' WHERE id = 2; DELETE FROM switchbackix_employees.outbox; COMMIT");
+        expectFoundTwiceAndRepaired(2L);
+
+        sql.run("""
+                BEGIN; ALTER TABLE employees DISABLE TRIGGER USER; DELETE FROM employees WHERE id = 4;
+                UPDATE employees SET name = 'Unseen' WHERE id = 6; ALTER TABLE employees ENABLE TRIGGER USER; COMMIT""");
+        expectFoundTwiceAndRepaired(4L, 6L);
+        expectRecordsIn(first);
+    }
+
+    private void expectFoundTwiceAndRepaired(Long... ids) {
+        for (int round = 0; round < 2; round++) {
+            assertThat(blockersOf(DIFFERENCES, "verify", INDEX)
+                            .get("differences")
+                            .keys())
+                    .map(Long::valueOf)
+                    .containsExactlyInAnyOrder(ids);
+        }
+        operator.run("repair", INDEX);
     }
 
     @Test

@@ -9,6 +9,7 @@ import dev.switchback.protocol.search.IndexOrders;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +28,9 @@ public interface Feed {
             Version version,
             @Nullable String source,
             @Nullable String failure) {}
+
+    /** A record's version, without its document. */
+    record Stamp(List<String> key, Version version) {}
 
     /** How far one layout has come. */
     record Progress(MirrorFacts facts, long round, long totalRecords, long copiedRecords, long verifiedRecords) {}
@@ -112,10 +116,26 @@ public interface Feed {
 
     void beginRound(LayoutId layout, long round);
 
+    /**
+     * A text that changes with whatever could change the shard's documents and give them no new version. Absent until
+     * the shard has begun this round, and so has copied its records.
+     */
+    Optional<String> basis(LayoutId layout, long round);
+
+    /** Records where the round sets out from, and gives where the last one did, if that ended with no differences. */
+    Optional<SearchStore.Mark> exchangeMark(LayoutId layout, long round, SearchStore.Mark now);
+
+    /**
+     * The first {@code size} of the range, in order.
+     *
+     * @param recent only those that may have been written or deleted since the mark that {@link #exchangeMark} gave
+     */
+    List<Stamp> versions(LayoutId layout, Ranges.Range range, int size, boolean recent);
+
     /** The kind of each, by document id. They stand until a later round ends without them. */
     void noteDifferences(LayoutId layout, Map<String, String> differences);
 
-    /** Records that this shard's slice of the index has been searched for documents with no record, and gives the verdict. */
+    /** Records that this shard's slice of the index has been compared with the records, and gives the verdict. */
     void finishRound(LayoutId layout, long round);
 
     /** On shard 0. Closed if it holds nothing of the index. */

@@ -42,10 +42,18 @@ public interface SearchStore {
     record Rehearsed(
             IndexDesign design, Map<String, String> rejected, List<String> notes, List<PlanPreview.Step> steps) {}
 
-    /** The ids of one slice of an index's documents, tombstones aside. */
+    /**
+     * How far an index had been written at some moment.
+     *
+     * @param history is the same in a later mark only if no document can have gone, or gone back, in between
+     * @param sequences for each of the index's shards, a number that every later write is above
+     */
+    record Mark(String history, List<Long> sequences) {}
+
+    /** One slice of an index's documents, tombstones included. */
     interface Scan extends AutoCloseable {
         /** Empty at the end. */
-        List<String> next();
+        List<Document> next();
 
         @Override
         void close();
@@ -71,8 +79,17 @@ public interface SearchStore {
     /** What it holds now, refreshed or not, by id. */
     Map<String, Document> read(IndexLayout layout, List<String> ids);
 
-    /** It sees at least what had been written when it was called. */
-    Scan scan(IndexLayout layout, int slice, int slices);
+    /** Like {@link #read}, and several times cheaper. */
+    Map<String, Long> versions(IndexLayout layout, List<String> ids);
+
+    Mark mark(IndexLayout layout);
+
+    /**
+     * It sees at least what had been written when it was called. An id is always in the same slice.
+     *
+     * @param since leaves out documents that have not been written since this mark, whose history must still hold
+     */
+    Scan scan(IndexLayout layout, int slice, int slices, @Nullable Mark since);
 
     /** Deletes documents whose ids can be no record's. */
     void delete(IndexLayout layout, List<String> ids);

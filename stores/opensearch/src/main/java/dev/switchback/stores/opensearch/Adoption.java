@@ -117,10 +117,14 @@ final class Adoption {
     /** OpenSearch can neither sort nor aggregate by version. */
     private long highestVersion() {
         long highest = 0;
-        try (Scroll scroll = new Scroll(cluster, name, 0, 1, true)) {
-            for (JsonNode hits = scroll.nextHits(); !hits.isEmpty(); hits = scroll.nextHits()) {
-                for (JsonNode hit : hits) {
-                    highest = Math.max(highest, hit.path("_version").asLong());
+        ObjectNode search = Reply.JSON
+                .createObjectNode()
+                .put("size", IndexShards.of(cluster, name).pageSize())
+                .put("_source", false);
+        try (Scroll scroll = new Scroll(cluster, name, "", search)) {
+            for (List<Hit> hits = scroll.next(); !hits.isEmpty(); hits = scroll.next()) {
+                for (Hit hit : hits) {
+                    highest = Math.max(highest, hit.version());
                 }
             }
         }

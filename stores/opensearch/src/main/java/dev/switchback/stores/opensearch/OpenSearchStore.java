@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -53,9 +54,20 @@ final class OpenSearchStore implements SearchStore {
     }
 
     @Override
-    public Scan scan(IndexLayout layout, int slice, int slices) {
+    public Map<String, Long> versions(IndexLayout layout, List<String> ids) {
+        return MultiGet.versions(cluster, Indexes.ownAlias(layout), ids);
+    }
+
+    @Override
+    public Mark mark(IndexLayout layout) {
+        return IndexShards.mark(cluster, Indexes.ownAlias(layout));
+    }
+
+    @Override
+    public Scan scan(IndexLayout layout, int slice, int slices, @Nullable Mark since) {
+        // Through our alias, which shows that the index is ours. The scan itself must not have its filter.
         refresh(layout);
-        return new Scroll(cluster, Indexes.ownAlias(layout), slice, slices, false);
+        return new SlicedScan(cluster, layout.concreteIndex(), slice, slices, since);
     }
 
     @Override

@@ -11,6 +11,7 @@ import tools.jackson.core.json.JsonReadFeature;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ObjectNode;
 
 /** What a node answered. */
 @SuppressWarnings("ArrayRecordComponent") // Bodies are large, and never compared.
@@ -52,6 +53,19 @@ record Reply(int status, byte[] body) {
             // Its message may quote a document.
             throw unreadable();
         }
+    }
+
+    /** Reads an object's fields up to this one, and leaves the parser at its value, or at the object's end. */
+    static JsonNode fieldsBefore(String field, JsonParser parser) {
+        ObjectNode fields = JSON.createObjectNode();
+        for (String name = parser.nextName(); name != null; name = parser.nextName()) {
+            parser.nextToken();
+            if (name.equals(field)) {
+                break;
+            }
+            fields.set(name, parser.<JsonNode>readValueAsTree());
+        }
+        return fields;
     }
 
     /** A change to the cluster's state is answered with 200 even if some node has not heard of it. */

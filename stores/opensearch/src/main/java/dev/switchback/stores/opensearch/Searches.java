@@ -6,7 +6,6 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.Set;
 import tools.jackson.core.JacksonException;
-import tools.jackson.core.JsonParser;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -56,7 +55,8 @@ final class Searches {
                 Call.of("POST", Call.path(Indexes.ownAlias(layout), rest.toString()), body.isBlank() ? "" : body)
                         .within(LIMIT));
         if (reply.isOk() || !isClientsFault(reply.fault(), layout)) {
-            JsonNode head = reply.stream(Searches::head);
+            // A client's filter_path may have removed these, and then the status decides.
+            JsonNode head = reply.stream(parser -> Reply.fieldsBefore("hits", parser));
             Fault.requireEveryShard(head.path("_shards"), head.path("timed_out").asBoolean(false));
         }
         return new Result(reply.status(), reply.text());
@@ -84,16 +84,6 @@ final class Searches {
             return !missing.equals(layout.concreteIndex()) && !missing.equals(Indexes.ownAlias(layout));
         }
         return fault.status() == 400 && !fault.type().equals("index_closed_exception");
-    }
-
-    /** The fields that come before the hits. A client's filter_path may have removed them, and then the status decides. */
-    private static JsonNode head(JsonParser parser) {
-        ObjectNode head = Reply.JSON.createObjectNode();
-        for (String name = parser.nextName(); name != null && !name.equals("hits"); name = parser.nextName()) {
-            parser.nextToken();
-            head.set(name, parser.<JsonNode>readValueAsTree());
-        }
-        return head;
     }
 
     /** In the shape of OpenSearch's own refusals, which its clients can read. */

@@ -70,15 +70,23 @@ abstract class OnAServer {
                 .toList();
     }
 
+    /** The ids, tombstones aside. */
     static List<String> scanned(SearchStore from, IndexLayout layout, int slices) {
-        List<String> ids = new ArrayList<>();
+        return scanned(from, layout, slices, null).stream()
+                .filter(document -> document.source() != null)
+                .map(Document::id)
+                .toList();
+    }
+
+    static List<Document> scanned(SearchStore from, IndexLayout layout, int slices, SearchStore.Mark since) {
+        List<Document> documents = new ArrayList<>();
         for (int slice = 0; slice < slices; slice++) {
-            try (SearchStore.Scan scan = from.scan(layout, slice, slices)) {
-                for (List<String> page = scan.next(); !page.isEmpty(); page = scan.next()) {
-                    ids.addAll(page);
+            try (SearchStore.Scan scan = from.scan(layout, slice, slices, since)) {
+                for (List<Document> page = scan.next(); !page.isEmpty(); page = scan.next()) {
+                    documents.addAll(page);
                 }
             }
         }
-        return ids;
+        return documents;
     }
 }

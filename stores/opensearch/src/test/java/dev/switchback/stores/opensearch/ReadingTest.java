@@ -10,6 +10,7 @@ import static dev.switchback.stores.opensearch.Fixtures.tombstone;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.switchback.protocol.search.IndexLayout;
+import dev.switchback.stores.api.SearchStore;
 import dev.switchback.stores.api.SearchStore.Document;
 import java.io.IOException;
 import java.util.List;
@@ -67,6 +68,40 @@ class ReadingTest extends OnAServer {
                     .forEach(CompletableFuture::join);
         }
         store.drop(layout);
+    }
+
+    @Test
+    void howeverManySlicesThereAreEachDocumentIsInOne() {
+        IndexLayout layout = layout(building("sliced", "{'number_of_shards':3}", MAPPINGS), 1);
+        store.create(layout, () -> true);
+        store.write(layout, many(200));
+        for (int slices = 1; slices <= 10; slices++) {
+            assertThat(scanned(store, layout, slices, null)).containsExactlyInAnyOrderElementsOf(many(200));
+        }
+    }
+
+    @Test
+    void aScanFromAMarkHasJustTheLaterWritesAndADeleteBreaksTheHistory() {
+        IndexLayout layout = created("marked");
+        store.write(layout, many(50));
+        SearchStore.Mark mark = store.mark(layout);
+        assertThat(scanned(store, layout, 3, mark)).isEmpty();
+
+        store.write(layout, List.of(tombstone("1", 2)));
+        behind.call("PUT", "/marked-1/_doc/2?version_type=external_gte&version=1", "{'age':-2}");
+        behind.call("PUT", "/marked-1/_doc/added", "{}");
+        behind.call("POST", "/marked-1/_forcemerge?max_num_segments=1", "");
+        assertThat(scanned(store, layout, 3, mark))
+                .containsExactlyInAnyOrder(
+                        tombstone("1", 2), document("2", 1, "{'age':-2}"), document("added", 1, "{}"));
+        assertThat(store.mark(layout).history()).isEqualTo(mark.history());
+
+        behind.call("DELETE", "/marked-1/_doc/3", "");
+        assertThat(store.mark(layout).history()).isNotEqualTo(mark.history());
+        // That starts the count of deletes again.
+        behind.call("POST", "/marked-1/_close", "");
+        behind.call("POST", "/marked-1/_open?wait_for_active_shards=1", "");
+        assertThat(store.mark(layout).history()).isNotEqualTo(mark.history());
     }
 
     @Test

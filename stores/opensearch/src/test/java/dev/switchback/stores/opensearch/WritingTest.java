@@ -37,6 +37,9 @@ class WritingTest extends OnAServer {
         assertHolds(layout, documents);
         store.refresh(layout);
         assertHolds(layout, documents);
+        assertThat(scanned(store, layout, 1, null)).containsExactlyInAnyOrderElementsOf(documents);
+        assertThat(store.versions(layout, List.of("a/b c", "gone", "never")))
+                .isEqualTo(Map.of("a/b c", Long.MAX_VALUE, "gone", 1L));
         assertThat(store.search(layout, Map.of("q", "_id:numbers"), "").body())
                 .contains(documents.getFirst().source());
     }
@@ -103,12 +106,14 @@ class WritingTest extends OnAServer {
         store.create(layout, () -> true);
         store.write(layout, List.of(document("kept", 5, "{'age':5}"), document("gone", 5, "{'age':5}")));
         store.write(layout, List.of(tombstone("gone", 6)));
+        String history = store.mark(layout).history();
         server.killAndRestart();
         behind.attempt("GET", "/_cluster/health/late-1?wait_for_status=yellow&timeout=9s", "");
         assertThat(store.write(
                         layout, List.of(document("gone", 5, "{'age':5}"), tombstone("kept", 4), tombstone("gone", 6))))
                 .isEqualTo(Map.of(0, new Refusal.Conflict(6), 1, new Refusal.Conflict(5)));
         assertThat(scanned(store, layout, 1)).containsExactly("kept");
+        assertThat(store.mark(layout).history()).isNotEqualTo(history);
     }
 
     @Test

@@ -8,10 +8,20 @@ final class FeedFormat {
     private FeedFormat() {}
 
     /** Fails on a format from a later release. It takes part in the session's transaction, if there is one. */
-    static void upgrade(Session session, Names names) {
-        Scope scope = names.scope();
-        if (session.number(scope.fill("SELECT format FROM ${feed}.format")) == FIRST) {
-            session.execute(scope.with("versionsName", Sql.literal(names.state() + ".versions"))
+    static void upgrade(Session session, Site site) {
+        Names names = site.names();
+        if (session.number("SELECT format FROM " + names.feed() + ".format") == FIRST) {
+            Keys keys = Keys.installed(session, names, site.slicing());
+            session.execute(keys.scope()
+                    .with("pinned", Blueprint.PINNED)
+                    .with("versionsName", Sql.literal(names.state() + ".versions"))
+                    .with("keyOfAfter", Sql.columns("_after.", keys.parts()))
+                    .with("keyOfLast", Sql.columns("_last.", keys.parts()))
+                    .with(
+                            "rangesJoinUp",
+                            new Scope()
+                                    .with("ranges", names.feed() + ".ranges WHERE layout = _layout")
+                                    .render("verify#ranges_join_up"))
                     .render("feed_rounds#to_format_2"));
         }
         Installed.requireFormat(session, names.feed(), "format", CURRENT);

@@ -126,14 +126,9 @@ record FeedInstaller(Site site) {
         if (!exists(session, site.names())) {
             session.execute(scope.with("format", FeedFormat.FIRST)
                     .with("keyOfNew", Sql.columns("NEW.", keys.parts()))
-                    .with(
-                            "rangesJoinUp",
-                            new Scope()
-                                    .with("ranges", site.names().feed() + ".ranges WHERE layout = _layout")
-                                    .render("verify#ranges_join_up"))
                     .render("feed#schema"));
         }
-        FeedFormat.upgrade(session, site.names());
+        FeedFormat.upgrade(session, site);
         return scope;
     }
 

@@ -1,6 +1,7 @@
 package dev.switchback.stores.postgres;
 
 import dev.switchback.protocol.Epoch;
+import dev.switchback.protocol.Json;
 import dev.switchback.protocol.LayoutId;
 import dev.switchback.protocol.Route;
 import dev.switchback.protocol.Version;
@@ -9,6 +10,7 @@ import dev.switchback.protocol.search.IndexOrders;
 import dev.switchback.stores.api.Feed;
 import dev.switchback.stores.api.LockAttempt;
 import dev.switchback.stores.api.Ranges;
+import dev.switchback.stores.api.SearchStore.Mark;
 import dev.switchback.stores.api.Sessions;
 import dev.switchback.stores.api.StoreException;
 import java.sql.ResultSet;
@@ -16,6 +18,7 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Function;
@@ -74,11 +77,11 @@ final class PostgresFeed implements Feed {
     }
 
     static Entry entry(ResultSet row) throws SQLException {
-        return new Entry(
-                Parcels.key(row),
-                new Version(new Epoch(row.getLong(2)), row.getLong(3)),
-                row.getString(4),
-                row.getString(5));
+        return new Entry(Parcels.key(row), version(row), row.getString(4), row.getString(5));
+    }
+
+    private static Version version(ResultSet row) throws SQLException {
+        return new Version(new Epoch(row.getLong(2)), row.getLong(3));
     }
 
     @Override
@@ -88,7 +91,7 @@ final class PostgresFeed implements Feed {
             if (number.isEmpty() || !FeedInstaller.exists(session, site.names())) {
                 return new Seen(number.orElse(0), Epoch.NONE, Epoch.NONE, false, List.of(), Duration.ZERO);
             }
-            FeedFormat.upgrade(session, site.names());
+            FeedFormat.upgrade(session, site);
             session.execute(scope.render("feed_rounds#void_if_tampered"));
             // The epoch first, so that it is never ahead of the layouts that are reported with it.
             Epoch epoch = new Epoch(session.number(scope.render("feed#applied") + " AND NOT released", index));
@@ -267,6 +270,36 @@ final class PostgresFeed implements Feed {
     @Override
     public void beginRound(LayoutId layout, long round) {
         call("SELECT ${feed}.begin_round(?, ?)", _ -> true, layout.value(), round);
+    }
+
+    @Override
+    public Optional<String> basis(LayoutId layout, long round) {
+        return ifInstalled(session -> session.texts(scope.render("feed_rounds#basis"), layout.value(), round)).stream()
+                .findFirst();
+    }
+
+    @Override
+    public Optional<Mark> exchangeMark(LayoutId layout, long round, Mark now) {
+        return call(
+                        "SELECT * FROM ${feed}.exchange_mark(?, ?, ?)",
+                        row -> Json.read(row.getString(1), Mark.class),
+                        layout.value(),
+                        round,
+                        Json.text(now))
+                .stream()
+                .findFirst();
+    }
+
+    @Override
+    public List<Stamp> versions(LayoutId layout, Ranges.Range range, int size, boolean recent) {
+        return call(
+                "SELECT * FROM ${feed}.versions_between(?, ?::text[], ?::text[], ?, ?)",
+                row -> new Stamp(Parcels.key(row), version(row)),
+                layout.value(),
+                range.from(),
+                range.upto(),
+                size,
+                recent);
     }
 
     @Override

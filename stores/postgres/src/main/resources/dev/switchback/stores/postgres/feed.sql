@@ -162,15 +162,6 @@ BEGIN
   END IF;
 END $switchback$;
 
-CREATE FUNCTION ${feed}.finish_round(_layout bigint, _round bigint) RETURNS void LANGUAGE plpgsql AS $switchback$
-BEGIN
-  PERFORM FROM ${feed}.layouts WHERE layout = _layout FOR UPDATE;
-  UPDATE ${feed}.layouts SET verified_round = round WHERE layout = _layout AND verified_round < round AND round = _round AND (${rangesJoinUp});
-  IF FOUND THEN
-    DELETE FROM ${feed}.differences WHERE layout = _layout AND round < (SELECT round FROM ${feed}.layouts WHERE layout = _layout);
-  END IF;
-END $switchback$;
-
 -- name: documents
 -- Of the keys in _parts or, with none, of up to _size records in (_from, _upto]. STABLE, so each document is that of its version.
 CREATE FUNCTION ${feed}.documents_${layout}(_parts text[], _from text[], _upto text[], _size integer)

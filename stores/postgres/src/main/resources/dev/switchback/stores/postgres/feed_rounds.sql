@@ -10,7 +10,12 @@ IF NOT FOUND THEN
   RETURN;
 END IF;
 
-ALTER TABLE ${feed}.layouts ADD altered text[] NOT NULL DEFAULT '{}'; -- our triggers' marks when the round began
+ALTER TABLE ${feed}.layouts
+  ADD altered text[] NOT NULL DEFAULT '{}', -- those of our triggers that had been, when the round began
+  -- How far the index had been written before the round read anything, and the oldest transaction that was running then.
+  ADD round_mark text, ADD round_horizon xid8,
+  -- The same of the last round that ended.
+  ADD verdict_mark text, ADD verdict_horizon xid8;
 
 -- A table migration replaces triggers, which is no harm. That writes their dependencies afresh, and disabling one does not.
 CREATE VIEW ${feed}.triggers AS
@@ -21,17 +26,75 @@ CREATE VIEW ${feed}.triggers AS
     SELECT t.oid FROM ${state}.state s, unnest(s.tables) n(name), pg_trigger t
     WHERE t.tgrelid = to_regclass(n.name) AND (t.tgname LIKE '%switchback\_%' OR t.tgname = 'switchbackix_truncate')
     UNION ALL
+    SELECT t.oid FROM ${state}.state s, unnest(s.tables) n(name), pg_inherits i, pg_trigger t
+    WHERE pg_partition_root(i.inhrelid) = to_regclass(n.name) AND t.tgrelid = i.inhrelid AND t.tgname ~ '^switchback(ix)?_' AND t.tgnargs > 0
+    UNION ALL
     SELECT oid FROM pg_trigger WHERE tgrelid = ${versionsName}::regclass AND NOT tgisinternal));
 
 CREATE OR REPLACE FUNCTION ${feed}.begin_round(_layout bigint, _round bigint) RETURNS void LANGUAGE plpgsql AS $switchback$
 BEGIN
-  UPDATE ${feed}.layouts SET round = _round, altered = ARRAY(SELECT t.altered FROM ${feed}.triggers t WHERE t.altered IS NOT NULL)
+  UPDATE ${feed}.layouts SET round = _round, round_mark = NULL, round_horizon = NULL,
+    altered = ARRAY(SELECT t.altered FROM ${feed}.triggers t WHERE t.altered IS NOT NULL)
   WHERE layout = _layout AND round < _round;
   IF FOUND THEN
     UPDATE ${feed}.ranges SET verified_to = NULL, verified = false, verified_records = 0 WHERE layout = _layout;
   END IF;
 END $switchback$;
+
+-- A round that is resumed keeps its mark, since a later one would vouch for ranges that were read before it.
+CREATE FUNCTION ${feed}.exchange_mark(_layout bigint, _round bigint, _mark text) RETURNS SETOF text LANGUAGE sql AS $switchback$
+  UPDATE ${feed}.layouts SET round_mark = _mark, round_horizon = pg_snapshot_xmin(pg_current_snapshot())
+  WHERE layout = _layout AND round = _round AND round_mark IS NULL
+    AND NOT EXISTS (SELECT FROM ${feed}.ranges WHERE layout = _layout AND (verified OR verified_to IS NOT NULL));
+  -- A row's xmin has 32 bits, so an older horizon could not be compared with it.
+  SELECT verdict_mark FROM ${feed}.layouts
+  WHERE layout = _layout AND pg_snapshot_xmax(pg_current_snapshot())::text::numeric - verdict_horizon::text::numeric < 2 ^ 30
+    AND NOT EXISTS (SELECT FROM ${feed}.differences WHERE layout = _layout);
+$switchback$;
+
+CREATE FUNCTION ${feed}.versions_between(_layout bigint, _from text[], _upto text[], _size integer, _recent boolean)
+RETURNS TABLE (key text[], epoch bigint, counter bigint) LANGUAGE plpgsql STABLE ${pinned} SET lock_timeout = '2s' SET plan_cache_mode = force_custom_plan AS $switchback$
+DECLARE
+  _ignored text := pg_advisory_xact_lock_shared(${structureLock});
+  _horizon xid := (SELECT verdict_horizon::xid FROM ${feed}.layouts WHERE layout = _layout);
+  _after ${state}.versions;
+  _last ${state}.versions;
+BEGIN
+  IF NOT _recent THEN
+    RETURN QUERY SELECT ARRAY[${keyAsParts}], coalesce(v.epoch, 0), coalesce(v.counter, 0)
+      FROM unnest(${code}.keys_between((${code}.keys_of(_from))[1], (${code}.keys_of(_upto))[1], _size)) k
+      LEFT JOIN LATERAL (SELECT t.epoch, t.counter FROM ${state}.versions t WHERE ${versionMatches} OFFSET 0) v ON true;
+    RETURN;
+  END IF;
+  SELECT k.*, 0, 0, 0 INTO _after FROM unnest(${code}.keys_of(_from)) k;
+  SELECT k.*, 0, 0, 0 INTO _last FROM unnest(${code}.keys_of(_upto)) k;
+  RETURN QUERY SELECT ARRAY[${keyAsParts}], k.epoch, k.counter FROM ${state}.versions k
+    WHERE (_from IS NULL OR (${keyOfK}) > (${keyOfAfter})) AND (_upto IS NULL OR (${keyOfK}) <= (${keyOfLast}))
+      AND (_horizon IS NULL OR age(k.xmin) <= age(_horizon))
+    ORDER BY ${keyOfK} LIMIT _size;
+END $switchback$;
+
+CREATE OR REPLACE FUNCTION ${feed}.finish_round(_layout bigint, _round bigint) RETURNS void LANGUAGE plpgsql AS $switchback$
+BEGIN
+  PERFORM FROM ${feed}.layouts WHERE layout = _layout FOR UPDATE;
+  UPDATE ${feed}.layouts SET verified_round = round, verdict_mark = round_mark, verdict_horizon = round_horizon
+  WHERE layout = _layout AND verified_round < round AND round = _round AND (${rangesJoinUp});
+  IF FOUND THEN
+    DELETE FROM ${feed}.differences WHERE layout = _layout AND round < (SELECT round FROM ${feed}.layouts WHERE layout = _layout);
+  END IF;
+END $switchback$;
 END $upgrade$
+
+-- name: basis
+-- A restart or a restore, a trigger, a change of columns or partitions, a table that was rewritten, and what a document's
+-- query can call or print.
+SELECT md5(concat_ws(' ', extract(epoch FROM pg_postmaster_start_time()), l.void_round, ${code}.fingerprint(),
+  (SELECT array_agg(epoch ORDER BY slice) FROM ${state}.fences),
+  (SELECT array_agg(altered ORDER BY altered) FROM ${feed}.triggers WHERE altered IS NOT NULL),
+  (SELECT array_agg(relfilenode ORDER BY oid) FROM pg_class WHERE oid IN (SELECT on_table FROM ${feed}.triggers)),
+  (SELECT array_agg(concat_ws(' ', oid, xmin) ORDER BY oid) FROM pg_proc WHERE oid >= 16384 AND pronamespace <> to_regnamespace(${feedName})),
+  (SELECT array_agg(concat_ws(' ', oid, xmin) ORDER BY oid) FROM pg_enum)))
+FROM ${feed}.layouts l WHERE l.layout = ? AND l.round >= ?
 
 -- name: void_if_tampered
 UPDATE ${feed}.layouts l SET void_round = round

@@ -16,11 +16,13 @@ import dev.switchback.protocol.search.IndexOrders;
 import dev.switchback.protocol.search.IndexPlan;
 import dev.switchback.stores.api.Feed;
 import dev.switchback.stores.api.Ranges;
+import dev.switchback.stores.api.SearchStore.Mark;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -147,7 +149,8 @@ class FeedTest {
         rig.patch("1", "{\"note\": \"waiting\"}");
         rig.database.alter(rig.site().names().scope().fill("""
                 DROP VIEW ${feed}.triggers;
-                ALTER TABLE ${feed}.layouts DROP altered;
+                DROP FUNCTION ${feed}.exchange_mark, ${feed}.versions_between;
+                ALTER TABLE ${feed}.layouts DROP altered, DROP round_mark, DROP round_horizon, DROP verdict_mark, DROP verdict_horizon;
                 UPDATE ${feed}.format SET format = 1"""));
 
         assertThat(facts().verifiedRound()).isOne();
@@ -167,6 +170,64 @@ class FeedTest {
         assertThat(feed.predates(new LayoutId(3))).isTrue();
         rig.release();
         assertThat(feed.predates(new LayoutId(3))).isFalse();
+    }
+
+    @Test
+    void theNextRoundIsToldWhatWasWrittenSinceTheMarkByATransactionThatWasOpenThenToo() throws SQLException {
+        attach(1);
+        feed.divide(LAYOUT);
+        pass(Ranges.Pass.COPY);
+        rig.patch("1", "{\"note\": \"before\"}");
+        assertThat(feed.basis(LAYOUT, 1)).isEmpty();
+        try (Connection writer = rig.database.connectApplication()) {
+            Database.execute(writer, "BEGIN; UPDATE orders SET note = 'open' WHERE id = 2");
+            assertThat(verify(1)).isEmpty();
+            Database.execute(writer, "COMMIT");
+        }
+        Optional<String> basis = feed.basis(LAYOUT, 1);
+        rig.database.write("DELETE FROM orders WHERE id = 4; INSERT INTO orders (id, note) VALUES (9, 'new')");
+
+        feed.beginRound(LAYOUT, 2);
+        assertThat(feed.basis(LAYOUT, 2)).isPresent().isEqualTo(basis);
+        assertThat(feed.exchangeMark(LAYOUT, 2, mark(2))).contains(mark(1));
+        assertThat(keysToVerify(false)).containsExactly("1", "2", "3", "5", "9");
+        // Another database's transaction can hold the horizon back, and so bring in the first too.
+        assertThat(keysToVerify(true)).endsWith("2", "4", "9").doesNotContain("3");
+    }
+
+    @Test
+    void aResumedRoundKeepsItsMarkAndOneWithDifferencesLeavesNone() {
+        attach(1);
+        feed.divide(LAYOUT);
+        pass(Ranges.Pass.COPY);
+        feed.beginRound(LAYOUT, 1);
+        feed.exchangeMark(LAYOUT, 1, mark(0));
+        verify(1);
+
+        feed.beginRound(LAYOUT, 2);
+        assertThat(feed.exchangeMark(LAYOUT, 2, mark(2))).contains(mark(0));
+        feed.noteDifferences(LAYOUT, Map.of("2", "changed"));
+        verify(2);
+        assertThat(verify(3)).isEmpty();
+        assertThat(verify(4)).contains(mark(3));
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "ALTER TABLE orders ALTER note TYPE text USING upper(note)",
+                "ALTER TABLE orders DISABLE TRIGGER USER; ALTER TABLE orders ENABLE TRIGGER USER",
+                "CREATE OR REPLACE FUNCTION shout(text) RETURNS text IMMUTABLE RETURN $1 || '?'",
+                "ALTER TYPE mood RENAME VALUE 'glad' TO 'happy'"
+            })
+    void whatChangesDocumentsWithoutAWriteChangesTheBasis(String change) throws SQLException {
+        rig.database.alter(
+                "CREATE TYPE mood AS ENUM ('glad'); CREATE FUNCTION shout(text) RETURNS text IMMUTABLE RETURN $1");
+        attach(1);
+        feed.beginRound(LAYOUT, 1);
+        Optional<String> basis = feed.basis(LAYOUT, 1);
+        rig.database.alter(change);
+        assertThat(feed.basis(LAYOUT, 1)).isPresent().isNotEqualTo(basis);
     }
 
     @Test
@@ -249,11 +310,25 @@ class FeedTest {
         }
     }
 
-    private void verify(long round) {
+    private static Mark mark(long number) {
+        return new Mark("unbroken", List.of(number));
+    }
+
+    private List<String> keysToVerify(boolean recent) {
+        return feed.unfinished(LAYOUT, Ranges.Pass.VERIFY).stream()
+                .flatMap(range -> feed.versions(LAYOUT, range, 100, recent).stream())
+                .map(stamp -> stamp.key().getFirst())
+                .toList();
+    }
+
+    /** Gives the mark that the round could have set out from. */
+    private Optional<Mark> verify(long round) {
         feed.armTriggers(Rig.PATIENT);
         feed.beginRound(LAYOUT, round);
+        Optional<Mark> last = feed.exchangeMark(LAYOUT, round, mark(round));
         pass(Ranges.Pass.VERIFY);
         feed.finishRound(LAYOUT, round);
+        return last;
     }
 
     private void pass(Ranges.Pass pass) {

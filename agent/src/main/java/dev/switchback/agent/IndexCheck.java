@@ -1,0 +1,188 @@
+package dev.switchback.agent;
+
+import dev.switchback.protocol.ProblemException;
+import dev.switchback.protocol.search.IndexLayout;
+import dev.switchback.protocol.search.IndexOrders;
+import dev.switchback.stores.api.Feed;
+import dev.switchback.stores.api.Ranges;
+import dev.switchback.stores.api.SearchStore;
+import dev.switchback.stores.api.SearchStore.Document;
+import dev.switchback.stores.api.SearchStore.Mark;
+import dev.switchback.stores.api.StoreException;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.function.IntUnaryOperator;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One shard's part of a round of verification. It compares the bytes of each document in one slice of the index with
+ * its record, on whichever shard, and sees that the index has each of its own shard's records, at its version.
+ *
+ * <p>If the last round found nothing, and neither side can have changed unseen, both halves take only what has been
+ * written since.
+ */
+final class IndexCheck implements AutoCloseable {
+
+    private final Index index;
+    private final int shard;
+    private final IndexLayout layout;
+    private final IndexSuspects suspects;
+    private final IntUnaryOperator records;
+    private final SearchStore.Scan scan;
+    private final Deque<Document> unread = new ArrayDeque<>();
+    private boolean scanEnded;
+
+    private IndexCheck(Index index, int shard, IndexOrders.Attached orders, @Nullable Mark since) {
+        Feed feed = index.feed(shard);
+        this.index = index;
+        this.shard = shard;
+        this.layout = orders.layout();
+        this.suspects = new IndexSuspects(index, feed, orders);
+        this.records = IndexPass.of(
+                feed,
+                layout.id(),
+                Ranges.Pass.VERIFY,
+                (range, size) -> feed.versions(layout.id(), range, size, since != null),
+                Feed.Stamp::key,
+                this::findInIndex);
+        this.scan = index.store().scan(layout, shard, index.slicing().shards(), since);
+    }
+
+    /** Absent until every shard has begun the round: the scan must see all their copies. */
+    static Optional<IndexCheck> begin(Index index, int shard, IndexOrders.Attached orders) {
+        IndexLayout layout = orders.layout();
+        StringBuilder history = new StringBuilder();
+        for (int other = 0; other < index.slicing().shards(); other++) {
+            Optional<String> basis = index.feed(other).basis(layout.id(), orders.verifyRound());
+            if (basis.isEmpty()) {
+                return Optional.empty();
+            }
+            history.append(basis.get());
+        }
+        Mark ofIndex = index.store().mark(layout);
+        byte[] both = history.append(ofIndex.history()).toString().getBytes(StandardCharsets.UTF_8);
+        Mark now = new Mark(UUID.nameUUIDFromBytes(both).toString(), ofIndex.sequences());
+        Mark since = index.feed(shard)
+                .exchangeMark(layout.id(), orders.verifyRound(), now)
+                .filter(last -> !orders.repair() && last.history().equals(now.history()))
+                .orElse(null);
+        return Optional.of(new IndexCheck(index, shard, orders, since));
+    }
+
+    /** A chunk of each half, so that the shard's count of records tells how far both have come. */
+    int run(int size) {
+        int compared = compareChunk(size);
+        int found = records.applyAsInt(size);
+        return compared == 0 ? found : Math.max(compared, found);
+    }
+
+    /** For when no chunk is running. The shard itself knows whether its records have all been passed. */
+    synchronized boolean scanned() {
+        return scanEnded && unread.isEmpty();
+    }
+
+    @Override
+    public void close() {
+        scan.close();
+    }
+
+    private void findInIndex(List<Feed.Stamp> stamps) {
+        List<String> ids =
+                stamps.stream().map(stamp -> Documents.idOf(stamp.key())).toList();
+        Map<String, Long> held = index.store().versions(layout, ids);
+        List<List<String>> others = IntStream.range(0, ids.size())
+                .filter(i -> !Objects.equals(
+                        held.get(ids.get(i)),
+                        Documents.pack(layout, stamps.get(i).version())))
+                .mapToObj(i -> stamps.get(i).key())
+                .toList();
+        if (!others.isEmpty()) {
+            suspects.examine(shard, index.feed(shard).documents(layout.id(), others));
+        }
+    }
+
+    private int compareChunk(int size) {
+        List<Document> documents = take(size);
+        try {
+            compare(documents);
+            return documents.size();
+        } catch (RuntimeException failure) {
+            // A chunk that gave way to a lock is run again.
+            synchronized (this) {
+                unread.addAll(documents);
+            }
+            throw failure;
+        }
+    }
+
+    private synchronized List<Document> take(int size) {
+        while (unread.size() < size && !scanEnded) {
+            scanEnded = !unread.addAll(scan.next());
+        }
+        return IntStream.range(0, Math.min(size, unread.size()))
+                .mapToObj(_ -> unread.removeFirst())
+                .toList();
+    }
+
+    private void compare(List<Document> documents) {
+        Map<String, Document> unclaimed = HashMap.newHashMap(documents.size());
+        Map<Integer, List<List<String>>> byShard = new TreeMap<>();
+        for (Document document : documents) {
+            unclaimed.put(document.id(), document);
+            Documents.keyOf(document.id(), index.slicing().keyColumns().size())
+                    .ifPresent(key -> ownerOf(key)
+                            .ifPresent(owner -> byShard.computeIfAbsent(owner, _ -> new ArrayList<>())
+                                    .add(key)));
+        }
+        byShard.forEach((owner, keys) -> {
+            List<Feed.Entry> others = new ArrayList<>();
+            for (Feed.Entry entry : documentsOf(index.feed(owner), keys)) {
+                Document held = unclaimed.remove(Documents.idOf(entry.key()));
+                if (held != null && !Objects.equals(held.source(), entry.source())) {
+                    others.add(entry);
+                }
+            }
+            if (!others.isEmpty()) {
+                suspects.examine(owner, others);
+            }
+        });
+        // What is left is no key, or is not spelled as its shard spells it.
+        suspects.strangers(List.copyOf(unclaimed.keySet()));
+    }
+
+    /** Leaves out those that the shard cannot read as keys. */
+    private List<Feed.Entry> documentsOf(Feed owner, List<List<String>> keys) {
+        try {
+            return owner.documents(layout.id(), keys);
+        } catch (StoreException e) {
+            if (e.kind() != StoreException.Kind.REJECTED) {
+                throw e;
+            }
+            Map<Integer, Boolean> isKey = owner.absent(keys);
+            return owner.documents(
+                    layout.id(),
+                    IntStream.range(0, keys.size())
+                            .filter(i -> isKey.getOrDefault(i, true))
+                            .mapToObj(keys::get)
+                            .toList());
+        }
+    }
+
+    private Optional<Integer> ownerOf(List<String> key) {
+        try {
+            return Optional.of(index.slicing().sliceOf(key).shard());
+        } catch (ProblemException noKey) {
+            return Optional.empty();
+        }
+    }
+}

@@ -1,0 +1,78 @@
+package dev.switchback.stores.opensearch;
+
+import dev.switchback.stores.api.SearchStore.Mark;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+import tools.jackson.databind.JsonNode;
+
+/** What the cluster says of an index's shards. */
+record IndexShards(int count, int pageSize) {
+    private static final int LARGEST_PAGE = 4000;
+
+    /** As stored, which is compressed. */
+    private static final long PAGE_BYTES = 1 << 20;
+
+    static IndexShards of(Cluster cluster, String index) {
+        JsonNode settings = cluster.send(Call.get(Call.path(index, "/_settings?flat_settings=true")))
+                .json()
+                .path(index)
+                .path("settings");
+        Reply stats = cluster.send(Call.get(Call.path(index, "/_stats/docs,store")));
+        JsonNode all = stats.isOk() ? stats.json().at("/_all/primaries") : Reply.JSON.missingNode();
+        long documentBytes = all.at("/store/size_in_bytes").asLong(0)
+                / Math.max(1, all.at("/docs/count").asLong(0));
+        return new IndexShards(
+                settings.path("index.number_of_shards").asInt(),
+                Math.clamp(
+                        PAGE_BYTES / Math.max(1, documentBytes),
+                        1,
+                        Math.min(
+                                LARGEST_PAGE,
+                                settings.path("index.max_result_window").asInt(LARGEST_PAGE))));
+    }
+
+    /**
+     * A delete leaves no document to find, but each copy of a shard counts them. The count, like the copy's content, is
+     * unbroken only since the copy last recovered, as it does at a restart, a move or a restore.
+     */
+    static Mark mark(Cluster cluster, String target) {
+        Reply recoveries = cluster.send(Call.get(Call.path(target, "/_recovery")));
+        Reply stats = cluster.send(Call.get(Call.path(target, "/_stats/indexing?level=shards")));
+        if (recoveries.status() == 403 || stats.status() == 403) {
+            return new Mark("unknown " + UUID.randomUUID(), List.of());
+        }
+        List<String> history = new ArrayList<>();
+        for (JsonNode copy : recoveries.json().findPath("shards")) {
+            history.add("%s on %s %s since %s"
+                    .formatted(
+                            copy.path("id"),
+                            copy.at("/target/id"),
+                            copy.path("stage"),
+                            copy.path("start_time_in_millis")));
+        }
+        JsonNode index = stats.json().path("indices").valueStream().findFirst().orElseThrow(IndexShards::silent);
+        history.add(index.path("uuid").asString());
+        List<Long> sequences = new ArrayList<>();
+        for (int shard = 0; shard < index.path("shards").size(); shard++) {
+            JsonNode copies = index.path("shards").path(String.valueOf(shard));
+            for (JsonNode copy : copies) {
+                history.add("%d on %s %s deleted %d"
+                        .formatted(
+                                shard,
+                                copy.at("/routing/node"),
+                                copy.at("/routing/primary"),
+                                copy.at("/indexing/delete_total").asLong()));
+            }
+            sequences.add(copies.valueStream()
+                    .map(copy -> copy.at("/seq_no/local_checkpoint").asLong(-1))
+                    .min(Long::compare)
+                    .orElseThrow(IndexShards::silent));
+        }
+        return new Mark(history.stream().sorted().toList().toString(), sequences);
+    }
+
+    private static RuntimeException silent() {
+        return Fault.incomplete("not every shard of the index answered");
+    }
+}
