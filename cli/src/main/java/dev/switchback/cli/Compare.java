@@ -37,7 +37,14 @@ final class Compare extends Verb {
             description = "How many hits of each query to compare. The default is its size, or 10.")
     private @Nullable Integer top;
 
-    record Summary(int queries, long same, long tiesDiffer, long ranksDiffer, long hitsDiffer, long failed) {}
+    record Summary(
+            int queries,
+            long same,
+            long tiesDiffer,
+            long ranksDiffer,
+            long aggregationsDiffer,
+            long hitsDiffer,
+            long failed) {}
 
     record Result(String index, String oldLayout, String newLayout, List<Comparison> queries, Summary summary) {}
 
@@ -105,6 +112,7 @@ final class Compare extends Verb {
                 counts.getOrDefault(Comparison.Verdict.SAME, 0L),
                 counts.getOrDefault(Comparison.Verdict.TIES_DIFFER, 0L),
                 counts.getOrDefault(Comparison.Verdict.RANKS_DIFFER, 0L),
+                counts.getOrDefault(Comparison.Verdict.AGGREGATIONS_DIFFER, 0L),
                 counts.getOrDefault(Comparison.Verdict.HITS_DIFFER, 0L),
                 counts.getOrDefault(Comparison.Verdict.FAILED, 0L));
     }
@@ -117,6 +125,9 @@ final class Compare extends Verb {
                 + "\n" + summary.queries() + (summary.queries() == 1 ? " query: " : " queries: ") + summary.same()
                 + " same, "
                 + summary.hitsDiffer() + " with other hits, " + summary.ranksDiffer() + " with other ranks only"
+                + (summary.aggregationsDiffer() == 0
+                        ? ""
+                        : ", " + summary.aggregationsDiffer() + " with other aggregations")
                 + (summary.tiesDiffer() == 0 ? "" : ", " + summary.tiesDiffer() + " with other ties only")
                 + (summary.failed() == 0 ? "" : ", " + summary.failed() + " failed");
     }

@@ -1,5 +1,6 @@
 package dev.switchback.cli;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.ArrayList;
 import java.util.List;
@@ -10,6 +11,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.MissingNode;
 
 /**
  * How two layouts answer one query.
@@ -24,7 +26,10 @@ record Comparison(
         List<Hit> onlyOld,
         List<Hit> onlyNew,
         List<Move> moved,
+        List<AggregateChange> aggregations,
         Verdict verdict) {
+
+    private static final int AGGREGATIONS_SHOWN = 20;
 
     enum Verdict {
         SAME,
@@ -32,6 +37,8 @@ record Comparison(
         TIES_DIFFER,
         /** The same totals and top hits, in another order. */
         RANKS_DIFFER,
+        /** The same totals and top hits, and some aggregation differs. */
+        AGGREGATIONS_DIFFER,
         HITS_DIFFER,
         FAILED
     }
@@ -46,10 +53,14 @@ record Comparison(
     record Move(String id, int oldRank, int newRank) {}
 
     /** One layout's answer, or its error. */
-    record Answer(long total, List<Hit> hits, @Nullable String error) {
+    record Answer(
+            long total,
+            List<Hit> hits,
+            @JsonIgnore JsonNode aggregations,
+            @Nullable String error) {
 
         static Answer failed(String error) {
-            return new Answer(0, List.of(), error);
+            return new Answer(0, List.of(), MissingNode.getInstance(), error);
         }
 
         /** From OpenSearch's reply. */
@@ -67,7 +78,7 @@ record Comparison(
                         rank,
                         total > found.size() && shared && ties(hit, found.getLast())));
             }
-            return new Answer(total, hits, null);
+            return new Answer(total, hits, reply.path("aggregations"), null);
         }
 
         private static boolean ties(JsonNode hit, JsonNode other) {
@@ -87,7 +98,7 @@ record Comparison(
 
     static Comparison of(String name, Answer old, Answer rebuilt) {
         if (old.error() != null || rebuilt.error() != null) {
-            return new Comparison(name, old, rebuilt, List.of(), List.of(), List.of(), Verdict.FAILED);
+            return new Comparison(name, old, rebuilt, List.of(), List.of(), List.of(), List.of(), Verdict.FAILED);
         }
         Map<String, Integer> oldRanks = old.ranks();
         List<Move> moved = rebuilt.hits().stream()
@@ -96,16 +107,20 @@ record Comparison(
                 .toList();
         List<Hit> onlyOld = old.notIn(rebuilt);
         List<Hit> onlyNew = rebuilt.notIn(old);
+        List<AggregateChange> aggregations = AggregateChange.between(old.aggregations(), rebuilt.aggregations())
+                .toList();
         Verdict verdict;
         if (old.total() != rebuilt.total()
                 || !Stream.concat(onlyOld.stream(), onlyNew.stream()).allMatch(Hit::tiedAtCut)) {
             verdict = Verdict.HITS_DIFFER;
+        } else if (!aggregations.isEmpty()) {
+            verdict = Verdict.AGGREGATIONS_DIFFER;
         } else if (!moved.isEmpty()) {
             verdict = Verdict.RANKS_DIFFER;
         } else {
             verdict = onlyOld.isEmpty() && onlyNew.isEmpty() ? Verdict.SAME : Verdict.TIES_DIFFER;
         }
-        return new Comparison(name, old, rebuilt, onlyOld, onlyNew, moved, verdict);
+        return new Comparison(name, old, rebuilt, onlyOld, onlyNew, moved, aggregations, verdict);
     }
 
     /** For people. */
@@ -126,7 +141,17 @@ record Comparison(
                 + row("only in new", onlyNew.stream().map(Comparison::text))
                 + row(
                         "moved",
-                        moved.stream().map(move -> move.id() + " (#" + move.oldRank() + " → #" + move.newRank() + ")"));
+                        moved.stream().map(move -> move.id() + " (#" + move.oldRank() + " → #" + move.newRank() + ")"))
+                + aggregations.stream()
+                        .limit(AGGREGATIONS_SHOWN)
+                        .map(change -> row("aggregation", Stream.of(change.text())))
+                        .collect(Collectors.joining())
+                + (aggregations.size() > AGGREGATIONS_SHOWN
+                        ? row(
+                                "",
+                                Stream.of("and " + (aggregations.size() - AGGREGATIONS_SHOWN)
+                                        + " more, which --output json lists"))
+                        : "");
     }
 
     private static String text(Hit hit) {

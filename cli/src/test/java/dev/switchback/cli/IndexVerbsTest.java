@@ -3,6 +3,7 @@ package dev.switchback.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.switchback.protocol.Epoch;
+import dev.switchback.protocol.Json;
 import dev.switchback.protocol.Problem;
 import dev.switchback.protocol.operator.ClusterStatus;
 import dev.switchback.protocol.operator.Command;
@@ -49,6 +50,37 @@ class IndexVerbsTest extends CliFixture {
                 """);
         String body = " {\"size\":3,\"track_total_hits\":true,\"_source\":false}";
         assertThat(controller.searches).containsExactly("layout=v1" + body, "layout=v2" + body);
+    }
+
+    @Test
+    void aggregationsAreComparedBucketByBucketAndRoundingIsNoDifference() {
+        String template = """
+                {"hits": {"total": {"value": 9}, "hits": []}, "aggregations": {
+                  "words": {"doc_count_error_upper_bound": %s, "buckets": [%s,
+                    {"key": "ann", "doc_count": %s, "pay": {"value": %s, "value_as_string": "%4$s"},
+                     "best": {"hits": {"max_score": 1.0, "hits": [{"_index": "%s", "_id": "7"}]}}}]},
+                  "key": {"value": %s}, "total": {"value": %s}}}""";
+        Object old = Json.MAPPER.readTree(
+                template.formatted(0, "{\"key\": \"o'dea\", \"doc_count\": 5}", 3, 1.5, "finder-2", 2, 0.3));
+        controller.on(
+                SEARCH,
+                old,
+                Json.MAPPER.readTree(template.formatted(
+                        1, "{\"key\": \"dea\", \"doc_count\": 6}", 4, 2.5, "finder-4", 3, 0.1 + 0.2)));
+        assertThat(run("compare v2 queries.yaml").out()).endsWith("""
+                ann: 9 hits in old, 9 in new
+                  aggregation  words[o'dea]: 5 → none
+                  aggregation  words[ann]: 3 → 4
+                  aggregation  words[ann].pay: 1.5 → 2.5
+                  aggregation  words[dea]: none → 6
+                  aggregation  key: 2 → 3
+
+                1 query: 0 same, 0 with other hits, 0 with other ranks only, 1 with other aggregations
+                """);
+
+        controller.on(SEARCH, old, old);
+        assertThat(run("compare v2 queries.yaml -o json").field("/queries/0/verdict"))
+                .isEqualTo("same");
     }
 
     @Test

@@ -152,7 +152,9 @@ class SearchLifecycleIT extends SearchScenario {
         records.put(ANN, named("Ann O'Dea")).expect(201);
         records.put(BOB, named("Dea")).expect(201);
         buildIndex();
-        String queries = cluster.file("queries.jsonl", Searches.byName("dea") + "\r\n\r\n" + Searches.byId(1));
+        String counted = "{\"size\": 0, \"aggs\": {\"deas\": {\"filter\": {\"match\": {\"name\": \"dea\"}}}}}";
+        String queries =
+                cluster.file("queries.jsonl", Searches.byName("dea") + "\r\n\r\n" + Searches.byId(1) + "\n" + counted);
         startPaused();
         assertThat(blockersOf(Operator.REFUSED, "compare", migration, queries).codes())
                 .containsExactly("not_copied");
@@ -162,10 +164,12 @@ class SearchLifecycleIT extends SearchScenario {
                 operator.run("compare", migration, queries, "--output", "json").output();
         JsonNode compared =
                 Json.MAPPER.readTree(output.substring(output.indexOf('{'))).get("queries");
-        assertThat(compared.findValuesAsString("verdict")).containsExactly("hits_differ", "same");
+        assertThat(compared.findValuesAsString("verdict"))
+                .containsExactly("hits_differ", "same", "aggregations_differ");
         assertThat(compared.at("/0/only_new").findValuesAsString("id")).containsExactly("" + ANN);
         assertThat(compared.at("/0/only_old")).isEmpty();
-        assertThat(operator.run("compare", migration, queries).output()).contains("1 hit in old, 2 in new");
+        assertThat(operator.run("compare", migration, queries).output())
+                .contains("1 hit in old, 2 in new", "deas: 1 → 2");
         assertThat(searches.servingLayout()).isEqualTo(first);
     }
 
