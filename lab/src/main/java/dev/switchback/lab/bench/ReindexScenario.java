@@ -45,6 +45,7 @@ final class ReindexScenario implements Callable<Integer> {
     private final List<JobRun> ours = new ArrayList<>();
     private final List<Searches> searches = new ArrayList<>();
     private final List<Double> comparedPerSecond = new ArrayList<>();
+    private final List<Double> rechecks = new ArrayList<>();
     private final List<Double> bytes = new ArrayList<>();
     private final List<ReindexPeer.Copy> unthrottled = new ArrayList<>();
     private final List<ReindexPeer.Copy> throttled = new ArrayList<>();
@@ -110,7 +111,8 @@ final class ReindexScenario implements Callable<Integer> {
                     sent.figures("start"::equals),
                     sent.figures(Steps.HANDOVERS::contains),
                     sent.figures(notThePeer).failed()));
-            double seconds = seconds(job.operator().run("verify", Documents.INDEX, "--wait"));
+            // Unlike verify, it always reads everything.
+            double seconds = seconds(job.operator().run("repair", Documents.INDEX, "--wait"));
             Bench.progress("  compared again after %.2f s, with no load".formatted(seconds));
             comparedPerSecond.add(setup.records / seconds);
         });
@@ -118,7 +120,9 @@ final class ReindexScenario implements Callable<Integer> {
 
     private Steps.Verified rebuild(Reindex job) {
         Steps.Verified verified = race.toLastCutover(setup, job);
+        long began = System.nanoTime();
         job.step("verify");
+        rechecks.add((System.nanoTime() - began) / 1e9);
         job.operator().run("approve", job.migration());
         job.contract();
         Waiting.sleep(Race.BETWEEN_STEPS);
@@ -133,6 +137,9 @@ final class ReindexScenario implements Callable<Integer> {
             report.put("rows", setup.records)
                     .put("bytes", Math.round(Report.median(bytes, Double::doubleValue)))
                     .gain("compared_documents_per_second", comparedPerSecond, Double::doubleValue)
+                    .cost("seconds_to_recheck", rechecks, Double::doubleValue)
+                    .cost("window_write_p50_ms", ours, run -> run.handovers().writeP50())
+                    .cost("window_write_p99_ms", ours, run -> run.handovers().writeP99())
                     .cost("before_search_p99_ms", searches, run -> run.before().readP99())
                     .cost("search_p99_ms", searches, run -> run.migrating().readP99())
                     .put(
