@@ -33,6 +33,9 @@ final class Traffic {
     /** Shorter than a plain SQL writer of the new tables waits, so that in a deadlock it is we who yield. */
     private static final Duration LONE_ROW_WAIT = Duration.ofMillis(200);
 
+    /** The server builds a whole group's records before it finds them too large, so that must not happen often. */
+    private static final Duration READ_APART_FOR = Duration.ofSeconds(20);
+
     private final Authority authority;
     private final Slicing slicing;
     private final int shard;
@@ -41,9 +44,11 @@ final class Traffic {
     private final Lanes writes;
     private final Lanes reads;
     private final Semaphore waitingApart = new Semaphore(4, true);
+    private final Semaphore readingApart = new Semaphore(4, true);
     private final Semaphore lists = new Semaphore(2, true);
     private final WriteLatency latency;
     private final Confirmer confirmer;
+    private volatile long readApartUntilNanos = System.nanoTime();
 
     /** What it has from its agent, and shares with the other end of a link. */
     record Shared(Executor threads, Admission admission, Counter staleRejections, WriteLatency latency) {}
@@ -133,10 +138,17 @@ final class Traffic {
     }
 
     private void read(List<Pending> group) {
+        if (group.size() > 1 && System.nanoTime() - readApartUntilNanos < 0) {
+            group.forEach(this::readApart);
+            return;
+        }
         try {
             answer(group, confirmer.confirm(group, authority.read(operationsOf(group))));
         } catch (StoreException e) {
-            if (e.kind() == StoreException.Kind.REJECTED && group.size() > 1) {
+            if (isTooLarge(e) && group.size() > 1) {
+                readApartUntilNanos = System.nanoTime() + READ_APART_FOR.toNanos();
+                group.forEach(this::readApart);
+            } else if (e.kind() == StoreException.Kind.REJECTED && group.size() > 1) {
                 halves(group, this::read);
             } else {
                 group.forEach(pending -> pending.answer(failedRead(e)));
@@ -153,7 +165,9 @@ final class Traffic {
             answer(group, replies);
         } catch (StoreException e) {
             boolean oneIsAtFault = e.kind() == StoreException.Kind.REJECTED || e.kind() == StoreException.Kind.FAILED;
-            if (oneIsAtFault && group.size() > 1) {
+            if (isTooLarge(e) && group.size() > 1) {
+                group.forEach(this::writeApart);
+            } else if (oneIsAtFault && group.size() > 1) {
                 halves(group, this::write);
             } else if (e.kind() == StoreException.Kind.CONTENDED) {
                 group.forEach(this::writeApart);
@@ -161,6 +175,18 @@ final class Traffic {
                 group.forEach(pending -> pending.answer(failedWrite(e)));
             }
         }
+    }
+
+    private void readApart(Pending pending) {
+        inTurn(readingApart, pending, () -> {
+            try {
+                return Optional.of(confirmer
+                        .confirm(List.of(pending), authority.read(pending.operations()))
+                        .getFirst());
+            } catch (StoreException e) {
+                return Optional.of(CompletableFuture.completedFuture(failedRead(e)));
+            }
+        });
     }
 
     private void writeApart(Pending pending) {
@@ -230,7 +256,14 @@ final class Traffic {
         return group.stream().map(pending -> pending.operations().getFirst()).toList();
     }
 
+    private static boolean isTooLarge(StoreException e) {
+        return e.code().equals(StoreException.TOO_LARGE);
+    }
+
     private static DataReply failedRead(StoreException e) {
+        if (isTooLarge(e)) {
+            return DataReply.failed(502, "reply_too_large", e.getMessage());
+        }
         return e.kind() == StoreException.Kind.LOST
                 ? DataReply.failed(503, "store_unreachable", e.getMessage())
                 : failedWrite(e);
@@ -242,6 +275,7 @@ final class Traffic {
                 DataReply.failed(
                         switch (e.code()) {
                             case "bad_key" -> 400;
+                            case StoreException.TOO_LARGE -> 413;
                             case "unique_violation", "foreign_key_violation" -> 409;
                             default -> 422;
                         },

@@ -36,10 +36,10 @@ final class PostgresAuthority implements Authority {
     PostgresAuthority(Site site) {
         this.site = site;
         Scope scope = site.names().scope();
-        read = scope.fill("SELECT * FROM ${code}.read(?::text[], ?)");
-        list = scope.fill("SELECT * FROM ${code}.list(?::text[], ?, ?, ?)");
-        write = scope.fill(
-                "SELECT * FROM ${code}.write(?::text[], ?::text[], ?, ?::text[], ?::text[], ?::text[], ?, ?)");
+        read = ReplyLimit.query(scope.fill("${code}.read(?::text[], ?)"));
+        list = ReplyLimit.query(scope.fill("${code}.list(?::text[], ?, ?, ?)"));
+        write = ReplyLimit.query(
+                scope.fill("${code}.write(?::text[], ?::text[], ?, ?::text[], ?::text[], ?::text[], ?, ?)"));
     }
 
     /** {@code number} counts the operations from 1. */
@@ -70,7 +70,10 @@ final class PostgresAuthority implements Authority {
 
     @Override
     public Answers read(List<Operation> gets) {
-        return separately(call(read, keyParts(gets), epochs(gets)));
+        return separately(ReplyLimit.within(
+                ReplyLimit.USUAL_BYTES,
+                gets.size() == 1,
+                allowed -> call(read, allowed, keyParts(gets), epochs(gets))));
     }
 
     @Override
@@ -78,7 +81,10 @@ final class PostgresAuthority implements Authority {
         String[] after =
                 request.after() == null ? new String[0] : request.after().toArray(String[]::new);
         long[] epochs = request.epochs().stream().mapToLong(Epoch::value).toArray();
-        return together(() -> call(list, after, request.limit(), epochs, LIST_BYTES));
+        return together(() -> ReplyLimit.within(
+                LIST_BYTES + ReplyLimit.USUAL_BYTES,
+                true,
+                allowed -> call(list, allowed, after, request.limit(), epochs, LIST_BYTES)));
     }
 
     @Override
@@ -92,17 +98,24 @@ final class PostgresAuthority implements Authority {
     }
 
     private List<Row> callWrite(List<Operation> writes, boolean atomic, Duration rowWait) {
+        long sentBytes = writes.stream()
+                .mapToLong(each -> each.body() == null ? 0 : each.body().length())
+                .sum();
         try {
-            return call(
-                    write,
-                    texts(writes, each -> each.kind().name()),
-                    keyParts(writes),
-                    epochs(writes),
-                    texts(writes, Operation::body),
-                    texts(writes, each -> tags(each.ifMatch())),
-                    texts(writes, each -> tags(each.ifNoneMatch())),
-                    atomic,
-                    (int) rowWait.toMillis());
+            return ReplyLimit.within(
+                    ReplyLimit.USUAL_BYTES + sentBytes,
+                    atomic || writes.size() == 1,
+                    allowed -> call(
+                            write,
+                            allowed,
+                            texts(writes, each -> each.kind().name()),
+                            keyParts(writes),
+                            epochs(writes),
+                            texts(writes, Operation::body),
+                            texts(writes, each -> tags(each.ifMatch())),
+                            texts(writes, each -> tags(each.ifNoneMatch())),
+                            atomic,
+                            (int) rowWait.toMillis()));
         } catch (StoreException e) {
             throw Errors.ofWrite(e);
         }

@@ -1,0 +1,68 @@
+package dev.switchback.stores.postgres;
+
+import dev.switchback.stores.api.StoreException;
+import dev.switchback.stores.api.StoreException.Kind;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongFunction;
+
+/**
+ * Bounds the memory that records take on their way out. A request's size says nothing about its reply's, so each call
+ * is first allowed little. A lone request that needs more runs again, as one of a few in the whole process.
+ */
+final class ReplyLimit {
+    static final int USUAL_BYTES = 1 << 20;
+    private static final int MOST_BYTES = 9 << 20;
+    private static final String MARKER = "switchback_reply_too_large";
+    private static final Semaphore LARGE_CALLS = new Semaphore(4, true);
+
+    private ReplyLimit() {}
+
+    /** A query of a function that returns results. Its first parameter is the bytes allowed. */
+    static String query(String call) {
+        return new Scope().with("call", call).with("marker", MARKER).render("replies#bounded");
+    }
+
+    /** {@code call} takes the bytes allowed. */
+    static <T> T within(long expectedBytes, boolean oneRequest, LongFunction<T> call) {
+        try {
+            return attempt(call, expectedBytes);
+        } catch (StoreException e) {
+            if (!oneRequest || !e.code().equals(StoreException.TOO_LARGE)) {
+                throw e;
+            }
+        }
+        awaitTurn();
+        try {
+            return attempt(call, Math.max(expectedBytes, MOST_BYTES));
+        } finally {
+            LARGE_CALLS.release();
+        }
+    }
+
+    private static <T> T attempt(LongFunction<T> call, long allowedBytes) {
+        try {
+            return call.apply(allowedBytes);
+        } catch (StoreException e) {
+            if (e.kind() == Kind.REJECTED && String.valueOf(e.getMessage()).contains(MARKER)) {
+                throw new StoreException(
+                        Kind.REJECTED,
+                        StoreException.TOO_LARGE,
+                        "the records of the reply are over the limit of " + MOST_BYTES + " bytes; nothing was changed",
+                        e);
+            }
+            throw e;
+        }
+    }
+
+    private static void awaitTurn() {
+        try {
+            if (LARGE_CALLS.tryAcquire(1, TimeUnit.SECONDS)) {
+                return;
+            }
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+        }
+        throw new StoreException(Kind.NOT_READY, "overloaded", "too many large records are on their way", null);
+    }
+}
