@@ -147,9 +147,7 @@ final class LinkWork implements Workplace {
                         progress.built(),
                         false,
                         progress.verifiedRound(),
-                        Stream.concat(old.facts().faults().stream(), progress.faults().stream())
-                                .distinct()
-                                .toList(),
+                        faults(old.facts().faults(), progress.faults()),
                         old.facts().contractBlockers()),
                 new MoveFacts(ofOld.alone(), false, old.writers()));
         return Optional.of(new Look(
@@ -161,6 +159,17 @@ final class LinkWork implements Workplace {
                 next.copiedRecords(),
                 next.verifiedRecords(),
                 Collections.max(List.of(old.replicaLag(), next.replicaLag()))));
+    }
+
+    /** The new store's verdict goes void with whatever is done to the old one, which can say what that was. */
+    private static List<Blocker> faults(List<Blocker> ofOld, List<Blocker> ofNew) {
+        return Stream.concat(
+                        ofOld.stream(),
+                        ofNew.stream()
+                                .filter(fault ->
+                                        ofOld.isEmpty() || !fault.code().equals("verdict_void")))
+                .distinct()
+                .toList();
     }
 
     @Override

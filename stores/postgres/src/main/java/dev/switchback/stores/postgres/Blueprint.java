@@ -112,6 +112,20 @@ record Blueprint(
         return migration != null && !migration.next().has(table.name());
     }
 
+    Pins pins() {
+        return new Pins(this);
+    }
+
+    /** The old tables, where a rule that is added would not reach the new layout. A handover compares its own. */
+    private List<String> ruledTables() {
+        return next() == null || (move != null && !move.isOld())
+                ? List.of()
+                : old.tableNames().stream()
+                        .filter(name ->
+                                migration == null || !migration.expansion().replaces(name))
+                        .toList();
+    }
+
     Scope scope() {
         MappedTable root = old.root();
         Scope ordinary = keys.scope()
@@ -121,7 +135,8 @@ record Blueprint(
                 .with("generation", generation)
                 .with("dataErrors", Errors.DATA_ERRORS)
                 .with("newTables", MappedTable.asOids(newTables()))
-                .with("root", root.name())
+                .with("root", pins().table(root))
+                .with("rootTable", root.name())
                 .with("rootName", Sql.literal(root.name()))
                 .with("rootKey", keys.of("t.", root.key()))
                 .with("rootKeyColumns", Sql.columns("t.", root.key()))
@@ -152,6 +167,10 @@ record Blueprint(
         MoveCode moving = move == null ? null : new MoveCode(this, move, layouts);
         List<String> parts = new ArrayList<>(List.of(
                 "CREATE SCHEMA " + keys.names().code() + ";",
+                pins().views(),
+                scope().with("ruledTables", Sql.textArray(ruledTables()))
+                        .with("codeName", Sql.literal(keys.names().code()))
+                        .render("changes#parts"),
                 scope().render("fences#shared"),
                 moving == null ? scope().render("fences#in_one_database") : moving.fences(),
                 layouts.functions(),

@@ -31,24 +31,19 @@ record Flagged(int count, List<String> keys, List<String> reasons) {
                 .render("shard#flagged");
     }
 
+    /** Of a search index, which keeps no note of what the tables were. */
     static List<Blocker> faults(Flagged misfits, Flagged differences, boolean shapeChanged, boolean verdictVoid) {
+        return faults(misfits, differences, Changes.ifVoid(shapeChanged || verdictVoid));
+    }
+
+    static List<Blocker> faults(Flagged misfits, Flagged differences, Optional<Blocker> change) {
         List<Blocker> faults = new ArrayList<>();
         misfits.blocker("misfits", "cannot be held exactly by the new layout", "correct each one, which clears it")
                 .ifPresent(faults::add);
         differences
                 .blocker("differences", "did not match between the layouts", "run repair")
                 .ifPresent(faults::add);
-        if (shapeChanged) {
-            faults.add(Blocker.of(
-                    "schema_changed",
-                    "the columns of a migrating table have changed",
-                    "undo the change and run verify, or run rollback --all and start again"));
-        } else if (verdictVoid) {
-            faults.add(Blocker.of(
-                    "verdict_void",
-                    "since verification began, one of our triggers was disabled or changed, or a store lost records",
-                    "run verify"));
-        }
+        change.ifPresent(faults::add);
         return faults;
     }
 

@@ -14,11 +14,13 @@ final class LayoutCode {
     private final Blueprint blueprint;
     private final Keys keys;
     private final Scope scope;
+    private final Pins pins;
 
     LayoutCode(Blueprint blueprint) {
         this.blueprint = blueprint;
         this.keys = blueprint.keys();
         this.scope = blueprint.scope();
+        this.pins = blueprint.pins();
     }
 
     String functions() {
@@ -29,7 +31,7 @@ final class LayoutCode {
         parts.add(scope.with("recordDefinition", Sql.list(old.fields(), Column::definition))
                 .with(
                         "rootKeysBetween",
-                        keys.between(rootKey, root.name(), root.key(), "ORDER BY " + rootKey + " LIMIT _limit"))
+                        keys.between(rootKey, pins.table(root), root.key(), "ORDER BY " + rootKey + " LIMIT _limit"))
                 .with("sameWhenNormalized", sameWhenNormalized())
                 .render("records"));
         blueprint
@@ -73,7 +75,7 @@ final class LayoutCode {
 
     /** A query: the table's rows for {@code _keys}. */
     String heldForKeys(MappedTable table) {
-        return scope.with("table", table.name())
+        return scope.with("table", pins.table(table))
                 .with("matches", keys.matches("t.", table.key()))
                 .render("layout#rows_of_keys");
     }
@@ -105,19 +107,6 @@ final class LayoutCode {
                 blueprint.tables(),
                 table -> "%s, (SELECT jsonb_agg(t.*) FROM %s t WHERE %s)"
                         .formatted(Sql.literal(table.name()), table.name(), keys.matches("t.", table.key())));
-    }
-
-    String holdColumns() {
-        return scope.with(
-                        "columnsInUse",
-                        Sql.join(
-                                "\nUNION ALL ",
-                                blueprint.tables(),
-                                table -> "SELECT num_nulls(ROW("
-                                        + Sql.columns(
-                                                "t.", Table.names(table.table().columns())) + ")) FROM " + table.name()
-                                        + " t"))
-                .render("layout#hold_columns");
     }
 
     private String difference(MappedTable table, String held, boolean asElements) {
@@ -160,7 +149,7 @@ final class LayoutCode {
         // During a migration, no type can change.
         return scope.with("side", side)
                 .with("typesHold", blueprint.next() == null ? scope.fill("${code}.types_hold()") : "true")
-                .with("loadOne", loadOne(mapping.query()))
+                .with("loadOne", loadOne(pins.records(mapping)))
                 .render("layout#load");
     }
 
@@ -221,7 +210,7 @@ final class LayoutCode {
 
     private Scope scopeOf(MappedTable table) {
         return scope.with("n", blueprint.numberOf(table))
-                .with("table", table.name())
+                .with("table", pins.table(table))
                 .with("tableName", Sql.literal(table.name()))
                 .with("rowType", rowType(table))
                 .with("names", Sql.columns("", table.storedNames()))

@@ -68,7 +68,10 @@ record Looker(Site site) {
                             seen.built(),
                             seen.open(),
                             seen.verifiedRound(),
-                            Flagged.faults(seen.misfits(), seen.differences(), seen.shapeChanged(), seen.verdictVoid()),
+                            Flagged.faults(
+                                    seen.misfits(),
+                                    seen.differences(),
+                                    new Changes(session, site.names()).fault(seen.shapeChanged(), seen.verdictVoid())),
                             seen.open() && migration != null
                                     ? contractBlockers(session, seen, migration.plan())
                                     : List.of());

@@ -16,8 +16,7 @@ record MirrorCode(Blueprint blueprint, LayoutCode layouts) {
 
     private String mirroring() {
         Scope scope = blueprint.scope();
-        return scope.with("holdColumns", layouts.holdColumns())
-                .with("batchSize", BATCH_SIZE)
+        return scope.with("batchSize", BATCH_SIZE)
                 .with("batchesOfOld", batches(blueprint.old()))
                 .with(
                         "batchesOfNew",
@@ -27,7 +26,7 @@ record MirrorCode(Blueprint blueprint, LayoutCode layouts) {
                         "orphanChecks",
                         Sql.lines(
                                 oldChildren(),
-                                child -> scope.with("table", child.name())
+                                child -> scope.with("table", blueprint.pins().table(child))
                                         .with("tableName", Sql.literal(child.name()))
                                         .with("matches", blueprint.keys().matches("t.", child.key()))
                                         .render("mirror#orphan_check")))
@@ -46,7 +45,7 @@ record MirrorCode(Blueprint blueprint, LayoutCode layouts) {
         return blueprint
                 .scope()
                 .with("batchSize", BATCH_SIZE)
-                .with("table", written.root().name())
+                .with("table", blueprint.pins().table(written.root()))
                 .with("matches", blueprint.keys().matches("t.", written.root().key()))
                 .render("mirror#batches");
     }
@@ -64,7 +63,9 @@ record MirrorCode(Blueprint blueprint, LayoutCode layouts) {
         List<MappedTable> all = blueprint.tables();
         return blueprint
                 .scope()
-                .with("driftOfRange", drift(table -> keys.between("t.*", table.name(), table.key(), "")))
+                .with(
+                        "driftOfRange",
+                        drift(table -> keys.between("t.*", blueprint.pins().table(table), table.key(), "")))
                 .with(
                         "oldOrphans",
                         Sql.lines(
@@ -102,7 +103,7 @@ record MirrorCode(Blueprint blueprint, LayoutCode layouts) {
         return "SELECT %s FROM (%s) t WHERE (%s) IS NOT NULL"
                 .formatted(
                         blueprint.keys().of("t.", table.key()),
-                        blueprint.keys().between(key, table.name(), table.key(), ""),
+                        blueprint.keys().between(key, blueprint.pins().table(table), table.key(), ""),
                         key);
     }
 

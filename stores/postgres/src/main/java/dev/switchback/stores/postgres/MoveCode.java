@@ -47,8 +47,7 @@ record MoveCode(Blueprint blueprint, Move move, LayoutCode layouts) {
     }
 
     private String outbox() {
-        return scope().with("holdColumns", layouts.holdColumns())
-                .with("tables", MappedTable.asOids(blueprint.tables()))
+        return scope().with("tables", MappedTable.asOids(blueprint.tables()))
                 .with("keysWithinRecords", Sql.textArray(keysWithinRecords()))
                 .with("driftOfKeys", drift(blueprint.tables(), layouts::heldForKeys))
                 .render("move_outbox#functions");
@@ -80,17 +79,14 @@ record MoveCode(Blueprint blueprint, Move move, LayoutCode layouts) {
         Names names = keys.names();
         MappedTable root = blueprint.old().root();
         List<String> keyFields = keys.slicing().keyColumns();
+        String records = "(" + blueprint.pins().records(blueprint.old()) + ")";
         String record =
                 "ROW(" + Sql.columns("t.", Table.names(blueprint.old().fields())) + ")::" + names.code() + ".record";
-        return scope().with("rootKeyAfterSkip", keyAfterSkip(root.name(), root.key()))
+        return scope().with("rootKeyAfterSkip", keyAfterSkip(blueprint.pins().table(root), root.key()))
                 .with("versionKeyAfterSkip", keyAfterSkip(names.state() + ".versions", keys.parts()))
-                .with(
-                        "recordsBetween",
-                        keys.between(record, "(\n" + blueprint.old().query() + "\n)", keyFields, inLink(keyFields)))
+                .with("recordsBetween", keys.between(record, records, keyFields, inLink(keyFields)))
                 .with("hashOfT", hash())
-                .with(
-                        "hashesBetween",
-                        keys.between(hash(), "(\n" + blueprint.old().query() + "\n)", keyFields, inLink(keyFields)))
+                .with("hashesBetween", keys.between(hash(), records, keyFields, inLink(keyFields)))
                 .with("versionsBetween", keys.between("t.*", names.state() + ".versions", keys.parts(), ""))
                 .with("keyOfR", Sql.columns("r.", keyFields))
                 .with("keyOfV", Sql.columns("v.", keys.parts()))
@@ -99,13 +95,18 @@ record MoveCode(Blueprint blueprint, Move move, LayoutCode layouts) {
                         "driftOfRange",
                         drift(
                                 blueprint.tables(),
-                                table -> keys.between("t.*", table.name(), table.key(), inLink(table.key()))))
+                                table -> keys.between(
+                                        "t.*", blueprint.pins().table(table), table.key(), inLink(table.key()))))
                 .with(
                         "everyKey",
                         Sql.join(
                                 "\nUNION ",
                                 blueprint.tables(),
-                                table -> keys.between(Sql.columns("t.", table.key()), table.name(), table.key(), "")))
+                                table -> keys.between(
+                                        Sql.columns("t.", table.key()),
+                                        blueprint.pins().table(table),
+                                        table.key(),
+                                        "")))
                 .with("everyRow", layouts.everyRow())
                 .with(
                         "differencesBetween",

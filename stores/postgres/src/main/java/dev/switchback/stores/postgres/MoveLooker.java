@@ -76,7 +76,10 @@ record MoveLooker(Site site, Move move, int link) {
                             seen.built(),
                             false,
                             seen.verifiedRound(),
-                            Flagged.faults(seen.misfits(), seen.differences(), seen.shapeChanged(), verdictVoid),
+                            Flagged.faults(
+                                    seen.misfits(),
+                                    seen.differences(),
+                                    new Changes(session, site.names()).fault(seen.shapeChanged(), verdictVoid)),
                             cutOver ? contractBlockers(session, moving.get()) : List.of()),
                     seen.writers(),
                     seen.copied() ? seen.copiedRecords() : Math.max(seen.totalRecords(), seen.copiedRecords()),

@@ -119,6 +119,7 @@ record Resolver(Session session, Names names, List<String> keyFields, List<Doome
 
         return new Scope()
                 .with("table", child.table().name())
+                .with("columns", Sql.columns("", Table.names(child.table().columns())))
                 .with("keyFields", Sql.textArray(child.key()))
                 .with("order", Sql.columns("c.", MappedTable.ownKey(child.table())))
                 .with("matches", "(" + Sql.columns("c.", child.key()) + ") = (" + Sql.columns("r.", keyFields) + ")")

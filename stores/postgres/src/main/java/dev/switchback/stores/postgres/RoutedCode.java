@@ -11,7 +11,9 @@ record RoutedCode(Blueprint blueprint, LayoutCode layouts) {
     String functions() {
         Mapping old = blueprint.old();
         List<String> keyFields = blueprint.keys().slicing().keyColumns();
-        Scope scope = blueprint.scope().with("loadOld", layouts.loadOne(old.query()));
+        Scope scope = blueprint
+                .scope()
+                .with("loadOld", layouts.loadOne(blueprint.pins().records(old)));
         Blueprint.Migration migration = blueprint.migration();
         boolean moving = blueprint.move() != null;
         return scope.with("firstEpoch", old.layout().firstEpoch())
@@ -41,7 +43,7 @@ record RoutedCode(Blueprint blueprint, LayoutCode layouts) {
                                 ? scope.get("loadOld")
                                 : scope.with(
                                                 "loadNew",
-                                                layouts.loadOne(migration.next().query()))
+                                                layouts.loadOne(blueprint.pins().records(migration.next())))
                                         .render("routed#load_authority"))
                 .render("routed#functions");
     }

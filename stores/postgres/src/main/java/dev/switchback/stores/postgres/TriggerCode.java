@@ -32,7 +32,7 @@ final class TriggerCode {
             parts.add(written(table, body, body));
             if (!referencedColumns(table).isEmpty()) {
                 parts.add(scopeOf(table)
-                        .with("key", blueprint.keys().of("OLD.", table.key()))
+                        .with("key", keyOf(table, "OLD"))
                         .with("isRoot", table.equals(blueprint.old().root()))
                         .render("triggers#release"));
             }
@@ -191,7 +191,11 @@ final class TriggerCode {
         Scope filled = scopeOf(table)
                 .with("key", blueprint.keys().of("t.", table.key()))
                 .with("belongs", belongs);
-        String forStatements = filled.with("level", "").with("body", body).render("triggers#written");
+        String forStatements = filled.with("level", "")
+                .with("body", body)
+                .render("triggers#written")
+                .replace("FROM new_rows t", "FROM " + blueprint.pins().rows(table, "new_rows") + " t")
+                .replace("FROM old_rows t", "FROM " + blueprint.pins().rows(table, "old_rows") + " t");
         if (!table.table().partitioned()) {
             return forStatements;
         }
@@ -260,16 +264,40 @@ final class TriggerCode {
         MappedTable root = blueprint.old().root();
         String schema = root.table().schema();
         String query = new Probe(session, blueprint.keys().names(), "record", next.query()).unqualified(schema);
-        return scope.with("table", Sql.identifier(root.table().shortName()))
+        Pins pins = blueprint.pins();
+        String row = pins.rows(root, "(SELECT NEW.*)");
+        List<MappedTable> read = next.tables().stream()
+                .filter(table -> table.table().schema().equals(schema))
+                .toList();
+        return scope.with(
+                        "tables",
+                        Sql.list(
+                                read,
+                                table -> "%s AS NOT MATERIALIZED (SELECT %s FROM %s t)"
+                                        .formatted(
+                                                Sql.identifier(table.table().shortName()),
+                                                Sql.columns("", Pins.namesOf(table)),
+                                                table.name().equals(root.name()) ? row : pins.table(table))))
                 .with("path", session.texts("SHOW search_path").getFirst() + ", " + Sql.identifier(schema))
                 .with("loadOne", layouts.loadOne(query))
-                .with("key", blueprint.keys().of("NEW.", root.key()))
+                .with("key", keyOf(root, "NEW"))
                 .with(
                         "assignments",
                         Sql.lines(
                                 filledColumns(),
-                                column -> "    NEW.%s := coalesce(NEW.%1$s, _record.%1$s);".formatted(column.quoted())))
+                                column -> scope.with("column", column.quoted())
+                                        .with("columnName", Sql.literal(column.name()))
+                                        .with("place", root.table().columns().indexOf(column) + 1)
+                                        .with("row", row)
+                                        .render("triggers#fill_column")))
                 .render("triggers#fill");
+    }
+
+    /** An expression: the key of a row trigger's OLD or NEW. */
+    private String keyOf(MappedTable table, String row) {
+        return "(SELECT %s FROM %s t)"
+                .formatted(
+                        blueprint.keys().of("t.", table.key()), blueprint.pins().rows(table, "(SELECT " + row + ".*)"));
     }
 
     /** The kept root's old-only columns that an insert must give. */

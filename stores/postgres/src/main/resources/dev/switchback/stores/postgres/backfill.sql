@@ -112,7 +112,7 @@ DECLARE
   _sample ${code}.key[];
   _last ${code}.key;
 BEGIN
-  _sample := ARRAY(SELECT ${rootKey} FROM ${root} t TABLESAMPLE SYSTEM (_percent) ORDER BY ${rootKeyColumns});
+  _sample := ARRAY(SELECT ${rootKey} FROM ${rootTable} t TABLESAMPLE SYSTEM (_percent) ORDER BY ${rootKeyColumns});
   _records := cardinality(_sample) * 100 / _percent;
   _last := (SELECT ${rootKey} FROM ${root} t ORDER BY ${rootKeyDescending} LIMIT 1);
   _bounds := ARRAY(

@@ -4,6 +4,7 @@
 CREATE FUNCTION ${code}.shape() RETURNS text LANGUAGE sql STABLE AS $switchback$
   SELECT md5(string_agg(concat_ws(' ', t.name, a.attname, format_type(a.atttypid, a.atttypmod), a.attgenerated, c.blind_spots),
                         ',' ORDER BY t.n, a.attnum))
+       || (SELECT concat(string_agg(concat_ws(' ', relation, kind, name), ',' ORDER BY relation, kind, name)) FROM ${code}.added_rules)
   FROM ${state}.state s, unnest(s.tables) WITH ORDINALITY t(name, n), pg_attribute a,
        -- What could hide rows from us: a parent or child through which writes pass our triggers by, or a policy that binds our role.
        LATERAL (SELECT nullif(concat(

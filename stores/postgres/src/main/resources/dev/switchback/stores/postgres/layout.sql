@@ -28,7 +28,8 @@ BEGIN
 END $switchback$;
 
 -- name: array_of_rows
-(SELECT coalesce(jsonb_agg(to_jsonb(c.*) - ${keyFields} ORDER BY ${order}), '[]') FROM ${table} c WHERE ${matches})
+-- The columns are spelled out, so that one which is added or renamed does not change the record by itself.
+(SELECT coalesce(jsonb_agg(to_jsonb(c.*) - ${keyFields} ORDER BY ${order}), '[]') FROM (SELECT ${columns} FROM ${table}) c WHERE ${matches})
 
 -- name: rows_of_array
 SELECT ${columns}
@@ -142,11 +143,6 @@ UNION ALL (SELECT ${select} FROM ${table} t WHERE _after.k1 IS NULL AND _upto.k1
 (WITH record AS (SELECT (${record}).*) SELECT ROW(q.*)::text FROM (
 ${normalize}
 ) q)
-
--- name: hold_columns
--- The server refuses to drop or retype a column that a view names. Either would make the mirror fail writes, or cut values.
-CREATE VIEW ${code}.migration_in_progress AS
-${columnsInUse};
 
 -- name: reason_of_error
 -- The server names constraints in class 23, and quotes values elsewhere.

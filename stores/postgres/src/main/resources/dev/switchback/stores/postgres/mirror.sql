@@ -1,8 +1,6 @@
 -- Keeping two layouts of one database equal, in the writer's own transaction. The caller holds the version rows.
 
 -- name: functions
-${holdColumns}
-
 CREATE TYPE ${code}.drift AS (key ${code}.key, kind text);
 
 -- Where the new tables' rows are not the ones that these records give.

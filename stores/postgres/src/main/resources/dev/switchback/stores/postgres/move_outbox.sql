@@ -2,8 +2,6 @@
 -- both servers read alike because each entry point pins the same settings.
 
 -- name: functions
-${holdColumns}
-
 CREATE TYPE ${code}.drift AS (key ${code}.key, kind text);
 CREATE TYPE ${code}.item AS (key ${code}.key, epoch bigint, counter bigint, record ${code}.record, unit bigint, unfit boolean);
 CREATE TYPE ${code}.rejection AS (unit bigint, reason text, detail text, clash boolean);

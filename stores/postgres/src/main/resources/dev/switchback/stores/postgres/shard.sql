@@ -58,6 +58,7 @@ LOCK TABLE ${tables} IN ${mode} MODE;
 UPDATE ${state}.state SET generation = ${generation}, tables = ${tables}, fields = ${fields};
 
 -- name: seal_code
+INSERT INTO ${code}.sealed TABLE ${code}.parts;
 UPDATE ${state}.state SET shape = ${code}.shape(), triggers = (SELECT count(*) FROM ${code}.triggers);
 
 -- name: forget_mirror

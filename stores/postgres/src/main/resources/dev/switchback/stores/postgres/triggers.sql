@@ -178,11 +178,19 @@ CREATE FUNCTION ${code}.fill() RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER
 #variable_conflict use_column
 DECLARE
   _record ${code}.record;
+  _names name[] := ARRAY(SELECT attname FROM pg_attribute WHERE attrelid = ${rootName}::regclass AND attnum > 0 AND NOT attisdropped ORDER BY attnum);
 BEGIN
   IF ${code}.enter() THEN
-    _record := (WITH ${table} AS (SELECT NEW.*) SELECT ${loadOne} FROM (SELECT (${key}).*) k);
+    _record := (WITH ${tables} SELECT ${loadOne} FROM (SELECT (${key}).*) k);
 ${assignments}
     PERFORM set_config('switchback.filled', 'yes', true);
   END IF;
   RETURN NEW;
 END $switchback$;
+
+-- name: fill_column
+    IF _names[${place}] = ${columnName} THEN
+      NEW.${column} := coalesce(NEW.${column}, _record.${column});
+    ELSE
+      NEW := json_populate_record(NEW, json_build_object(_names[${place}], (SELECT coalesce(t.${column}, _record.${column}) FROM ${row} t)));
+    END IF;
