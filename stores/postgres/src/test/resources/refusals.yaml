@@ -34,6 +34,7 @@ refusals:
       create: |
         CREATE TABLE homes (id integer PRIMARY KEY, city text) PARTITION BY LIST (id);
         CREATE TABLE homes_1 PARTITION OF homes (FOREIGN KEY (id) REFERENCES people) DEFAULT
+  - {says: has the column _link, setup: ALTER TABLE people ADD _link integer}
   - {says: is unlogged, setup: ALTER TABLE people SET UNLOGGED}
   - {says: uses inheritance, setup: CREATE TABLE heirs () INHERITS (people)}
   - {says: forces row-level security, setup: 'ALTER TABLE people ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY'}

@@ -83,6 +83,8 @@ record Destination(
         NewRules rules = new NewRules(slicing, recordKeys, planned.keySet(), blocks, SequenceState.Draw.all(session));
         definitions.restoreSearchPath();
         rules.check(attachments, refusals, remarks);
+        Safeguards.of(session, origin.mapping(), origin.doomed(), planned.keySet())
+                .rowsStayHidden(refusals);
         refusals.throwIfAny();
         additions.add(triggers.guard());
 

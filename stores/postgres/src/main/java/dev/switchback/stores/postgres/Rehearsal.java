@@ -55,10 +55,11 @@ record Rehearsal(
                 Resolver.plain(session, names, request.slicing().keyColumns()).resolve(request.layout(), null);
         List<Replacement> replacements =
                 Staging.of(session, request.layout(), plan).replacements();
+        List<Doomed> doomed = Doomed.of(session, request.layout(), plan);
         Optional<Blocker> dependents = Doomed.dependents(
                 session,
                 real,
-                Doomed.of(session, request.layout(), plan).stream()
+                doomed.stream()
                         .filter(each -> !Staging.stagedNames(replacements).containsKey(each.table()))
                         .toList());
 
@@ -74,6 +75,7 @@ record Rehearsal(
                 plan,
                 nextId,
                 shadowed ? "" : "LOCK TABLE " + String.join(", ", old.tableNames()) + ";");
+        requireSafeguards(session, old, doomed, expansion);
         Layout next = request.layout().successor(nextId, plan);
         Blueprint alone = Blueprint.single(session, keys, 1, request.layout(), List.of(), List.of());
         Remarks handover = new Remarks();
@@ -94,6 +96,17 @@ record Rehearsal(
                 id,
                 !shadowed,
                 handover);
+    }
+
+    private static void requireSafeguards(Session session, Mapping old, List<Doomed> doomed, Expansion expansion) {
+        List<String> ownNames = expansion.newTables().stream()
+                .filter(table -> !Staging.stagedNames(expansion.replacements()).containsValue(table))
+                .toList();
+        Safeguards safeguards = Safeguards.of(session, old, doomed, ownNames);
+        Refusals refusals = new Refusals();
+        safeguards.rowsStayHidden(refusals);
+        safeguards.triggersFireOnce(refusals);
+        refusals.throwIfAny();
     }
 
     /** Checks the blueprint's new layout, and stores the old one's first records in it. */

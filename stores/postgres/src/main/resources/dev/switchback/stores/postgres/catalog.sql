@@ -7,7 +7,9 @@ SELECT json_build_object(
   'short_name', c.relname,
   'unsupported', (
     SELECT json_build_object('why', concat(CASE WHEN m.oid <> c.oid THEN format('has the partition %s, which ', m.oid::regclass) END, flaw.why), 'next', flaw.next)
-    FROM pg_class m, LATERAL (VALUES
+    FROM pg_class m,
+         (SELECT min(attname::text) FROM pg_attribute WHERE attrelid = c.oid AND attname = ANY ('{_limit,_link,_partition,_place,_present,_skip}')) reserved(name),
+         LATERAL (VALUES
       (1, m.oid = c.oid AND m.relispartition, format('is a partition of %s', pg_partition_root(m.oid)), 'name the partitioned table instead'),
       (2, m.relkind NOT IN ('r', 'p'), 'is not a table', 'name the tables that hold the rows, on this server'),
       (3, m.relpersistence <> 'p', 'is unlogged or temporary, so a crash would empty it', format('run ALTER TABLE %s SET LOGGED', m.oid::regclass)),
@@ -22,8 +24,10 @@ SELECT json_build_object(
        format('run CREATE POLICY switchback ON %s TO %I USING (true) and keep restrictive policies off that role, or give it BYPASSRLS', m.oid::regclass, current_user)),
       (6, m.relhasrules AND EXISTS (SELECT FROM pg_rewrite WHERE ev_class = m.oid), 'has rules, which are not supported', 'replace them with triggers'),
       (7, NOT pg_has_role(m.relowner, 'USAGE'), format('is owned by %s, which the role %s is not a member of', m.relowner::regrole, current_user),
-       format('run GRANT %s TO %I', m.relowner::regrole, current_user))) flaw(n, found, why, next)
+       format('run GRANT %s TO %I', m.relowner::regrole, current_user)),
+      (8, reserved.name IS NOT NULL, format('has the column %s, whose name Switchback''s own SQL uses', reserved.name), 'rename it')) flaw(n, found, why, next)
     WHERE m.oid = ANY (tree.members || c.oid) AND flaw.found ORDER BY m.oid <> c.oid, flaw.n, m.oid LIMIT 1),
+  'row_security', c.relrowsecurity,
   'partitioned', c.relkind = 'p',
   'partitions', (
     SELECT coalesce(json_agg(json_build_object('name', format('%s.%I', m.relnamespace::regnamespace, m.relname), 'leaf', m.relkind <> 'p') ORDER BY u.n), '[]')
@@ -35,7 +39,8 @@ SELECT json_build_object(
     SELECT coalesce(json_agg(json_build_object(
       'name', a.attname,
       'type', format_type(a.atttypid, a.atttypmod),
-      'base_type', format_type(coalesce(nullif(t.typbasetype, 0), t.oid), -1),
+      'base_type', (WITH RECURSIVE under(id, base) AS (SELECT t.oid, t.typbasetype UNION ALL SELECT oid, typbasetype FROM under JOIN pg_type ON oid = base)
+                    SELECT format_type(id, -1) FROM under WHERE base = 0),
       'collation', (SELECT format('%s.%I', collnamespace::regnamespace, collname) FROM pg_collation WHERE oid = a.attcollation AND collname <> 'default'),
       'deterministic', NOT EXISTS (SELECT FROM pg_collation WHERE oid = a.attcollation AND NOT collisdeterministic),
       'not_null', a.attnotnull,
