@@ -11,7 +11,11 @@ public record Violation(Promise promise, String evidence) {
         /** A read shows nothing older than an earlier read did. */
         P3,
         /** Stale epochs are fenced, and contract waits for its gates. */
-        P4
+        P4,
+        /** Control steps are linearizable. */
+        P5,
+        /** Work resumes once the faults end. */
+        PROGRESS
     }
 
     static Violation ofKey(Promise promise, long key, String evidence) {

@@ -26,7 +26,11 @@ public final class QuillmarkTables {
         OLD,
         BOTH,
         NEW,
-        FLAT
+        FLAT;
+
+        String sql() {
+            return Resources.sql("read-" + name().toLowerCase(Locale.ROOT));
+        }
     }
 
     private QuillmarkTables() {}
@@ -59,7 +63,7 @@ public final class QuillmarkTables {
     }
 
     /** One snapshot of each shard. It holds table locks while it reads, so expand and contract would wait for it. */
-    static List<Snapshot> read(Shards shards, Query query, String step, boolean settled) {
+    static List<Snapshot> read(Shards shards, String query, String step, boolean settled) {
         return shards.inParallel(1, (connection, shard, stream) -> {
             connection.setAutoCommit(false);
             connection.setTransactionIsolation(Connection.TRANSACTION_REPEATABLE_READ);
@@ -70,8 +74,7 @@ public final class QuillmarkTables {
                     step, shard, shards.count(), settled, from, System.nanoTime(), contents, new ArrayList<>());
             try (Statement statement = connection.createStatement()) {
                 statement.setFetchSize(FETCH_ROWS);
-                try (ResultSet rows = statement.executeQuery(
-                        Resources.sql("read-" + query.name().toLowerCase(Locale.ROOT)))) {
+                try (ResultSet rows = statement.executeQuery(query)) {
                     while (rows.next()) {
                         take(rows, snapshot, shards.count());
                     }

@@ -16,7 +16,11 @@ public final class Resources {
     }
 
     public static String sql(String name) {
-        return read("/dev/switchback/lab/" + name + ".sql");
+        return lab(name + ".sql");
+    }
+
+    public static String lab(String file) {
+        return read("/dev/switchback/lab/" + file);
     }
 
     private static String read(String path) {

@@ -27,7 +27,7 @@ public record SearchServer(Web web) {
     /** Reads every document of an index, as it is at some moment of this call, but for the ids that the load leaves free. */
     public Snapshot read(String index, Documents documents) {
         long from = System.nanoTime();
-        web.call("POST", "/" + index + "/_refresh", "");
+        whole(web.call("POST", "/" + index + "/_refresh", ""));
         int slices = Math.clamp(
                 documents.employees().count() / 50_000,
                 2,
@@ -46,13 +46,22 @@ public record SearchServer(Web web) {
         return new Snapshot(index, 0, 1, true, from, System.nanoTime(), contents, List.of());
     }
 
+    /** A server that is starting answers with the shards that it has. */
+    private static JsonNode whole(JsonNode reply) {
+        JsonNode shards = reply.path("_shards");
+        if (shards.path("successful").asInt() < shards.path("total").asInt()) {
+            throw new IllegalStateException("not every shard of the index answered: " + shards);
+        }
+        return reply;
+    }
+
     private void scan(String index, int slice, int slices, Consumer<JsonNode> hits) {
         String query = """
             {"size": 5000, "sort": ["_doc"], "slice": {"id": %d, "max": %d},
              "query": {"bool": {"must_not": {"term": {"switchback_deleted": true}}}}}""".formatted(slice, slices);
         JsonNode page = web.call("POST", "/" + index + "/_search?scroll=5m", query);
         String scroll = page.path("_scroll_id").asString();
-        while (!page.at("/hits/hits").isEmpty()) {
+        while (!whole(page).at("/hits/hits").isEmpty()) {
             page.at("/hits/hits").forEach(hits);
             page = web.call("POST", "/_search/scroll", Json.bytes(Map.of("scroll", "5m", "scroll_id", scroll)));
             scroll = page.path("_scroll_id").asString();

@@ -11,13 +11,21 @@ import org.jspecify.annotations.Nullable;
 
 /** Where a dataset's layouts are, and how to read them by plain SQL. Every store places a key by its remainder. */
 public final class Stores {
+    private final String oldName;
+    private final String prelude;
     private final Shards old;
     private final @Nullable Destination destination;
 
     private record Destination(String name, Shards shards, Query oldTables, Query tables) {}
 
     private Stores(FleetInfo fleet, @Nullable Destination destination) {
-        this.old = Shards.of(fleet);
+        this(fleet, Shards.MAIN, "", destination);
+    }
+
+    private Stores(FleetInfo fleet, String oldName, String prelude, @Nullable Destination destination) {
+        this.oldName = oldName;
+        this.prelude = prelude;
+        this.old = Shards.of(fleet, oldName);
         this.destination = destination;
     }
 
@@ -26,14 +34,23 @@ public final class Stores {
         return new Stores(fleet, null);
     }
 
+    /** Like {@link #one}, where the layout with the JSON column keeps it in the table {@code pay_histories}. */
+    public static Stores withHistoryTable(FleetInfo fleet) {
+        return new Stores(fleet, Shards.MAIN, Resources.sql("with-history-table"), null);
+    }
+
     /** The table moves to that store as it is. */
     public static Stores movingTo(FleetInfo fleet, String store) {
         return movingTo(fleet, store, Employees.Shape.PAY_HISTORY);
     }
 
     public static Stores movingTo(FleetInfo fleet, String store, Employees.Shape shape) {
+        return between(fleet, Shards.MAIN, store, shape);
+    }
+
+    public static Stores between(FleetInfo fleet, String from, String store, Employees.Shape shape) {
         Query tables = shape == Employees.Shape.FLAT ? Query.FLAT : Query.OLD;
-        return new Stores(fleet, new Destination(store, Shards.of(fleet, store), tables, tables));
+        return new Stores(fleet, from, "", new Destination(store, Shards.of(fleet, store), tables, tables));
     }
 
     /** The table moves to that store, where the pay history has a table of its own. */
@@ -53,7 +70,8 @@ public final class Stores {
     /** Reads the layouts while writes go on. */
     public List<Snapshot> read(Layouts layouts, String step) {
         if (destination == null) {
-            return QuillmarkTables.read(old, Query.valueOf(layouts.name()), step, true);
+            return QuillmarkTables.read(
+                    old, prelude + Query.valueOf(layouts.name()).sql(), step, true);
         }
         return readStores(destination, layouts, step, false);
     }
@@ -83,10 +101,10 @@ public final class Stores {
     private List<Snapshot> readStores(Destination to, Layouts layouts, String step, boolean settled) {
         List<Snapshot> snapshots = new ArrayList<>();
         if (layouts != Layouts.NEW) {
-            snapshots.addAll(QuillmarkTables.read(old, to.oldTables(), step + ", in " + Shards.MAIN, settled));
+            snapshots.addAll(QuillmarkTables.read(old, to.oldTables().sql(), step + ", in " + oldName, settled));
         }
         if (layouts != Layouts.OLD) {
-            snapshots.addAll(QuillmarkTables.read(to.shards(), to.tables(), step + ", in " + to.name(), settled));
+            snapshots.addAll(QuillmarkTables.read(to.shards(), to.tables().sql(), step + ", in " + to.name(), settled));
         }
         return snapshots;
     }

@@ -35,6 +35,18 @@ public final class Rig implements AutoCloseable {
 
     /** With {@code keepFolder}, closing leaves the logs and data, and {@code up --dir} starts the fleet again. */
     public static Rig up(FleetSpec spec, Employees employees, boolean keepFolder) {
+        Rig rig = withoutFleet(employees, keepFolder);
+        try {
+            QuillmarkTables.load(Shards.of(Fleet.up(rig.fleetFolder(), spec)), employees);
+            return rig;
+        } catch (RuntimeException failed) {
+            rig.close();
+            throw failed;
+        }
+    }
+
+    /** Only the folder. A fleet that the caller starts in {@link #fleetFolder} is stopped all the same. */
+    public static Rig withoutFleet(Employees employees, boolean keepFolder) {
         Rig rig;
         try {
             Path folder = Files.createTempDirectory("switchback-lab-");
@@ -45,13 +57,7 @@ public final class Rig implements AutoCloseable {
             throw new UncheckedIOException(e);
         }
         Runtime.getRuntime().addShutdownHook(rig.onExit);
-        try {
-            QuillmarkTables.load(Shards.of(Fleet.up(rig.fleetFolder(), spec)), employees);
-            return rig;
-        } catch (RuntimeException failed) {
-            rig.close();
-            throw failed;
-        }
+        return rig;
     }
 
     public Path folder() {

@@ -1,6 +1,5 @@
 package dev.switchback.lab.load;
 
-import dev.switchback.lab.data.Employees;
 import dev.switchback.lab.history.Content;
 import dev.switchback.lab.history.Exchange;
 import dev.switchback.lab.history.Versions;
@@ -32,12 +31,20 @@ final class Lane {
 
     private final Context context;
     private final HttpClientAgent client;
+    private final String recordsPath;
     private final String authorization;
     private final Consumer<Exchange> sink;
     private final ObjLongConsumer<String> failures;
     private final Map<String, String> layoutNames = new HashMap<>();
 
-    Lane(Vertx vertx, Context context, String token, Consumer<Exchange> sink, ObjLongConsumer<String> failures) {
+    Lane(
+            Vertx vertx,
+            Context context,
+            String recordsPath,
+            String token,
+            Consumer<Exchange> sink,
+            ObjLongConsumer<String> failures) {
+        this.recordsPath = recordsPath;
         this.failures = failures;
         this.context = context;
         this.sink = sink;
@@ -68,7 +75,7 @@ final class Lane {
                             .setMethod(HttpMethod.valueOf(request.kind().name()))
                             .setHost(router.getHost())
                             .setPort(router.getPort())
-                            .setURI(Employees.RECORDS_PATH + request.key())
+                            .setURI(recordsPath + request.key())
                             .setTimeout(TIMEOUT_MILLIS))
                     .onComplete(this::send, neverSent -> unanswered(503, neverSent));
         }

@@ -47,7 +47,7 @@ public final class Load extends Traffic {
     private static final int CORES_PER_LANE = 4;
 
     private final Employees employees;
-    private final Stores stores;
+    private volatile Stores stores;
     private final List<URI> routers;
     private final Workload workload;
     private final Vertx vertx;
@@ -57,7 +57,8 @@ public final class Load extends Traffic {
     private final List<Snapshot> snapshots = new CopyOnWriteArrayList<>();
     private volatile int lastWrittenKey = 1;
 
-    private Load(FleetInfo fleet, Employees employees, Stores stores, String token) {
+    private Load(FleetInfo fleet, Employees employees, Stores stores, String recordsPath) {
+        String token = Tokens.of(fleet);
         this.employees = employees;
         this.stores = stores;
         routers = fleet.routers().stream().map(URI::create).toList();
@@ -65,8 +66,8 @@ public final class Load extends Traffic {
         random = new SplittableRandom(~employees.seed());
         int loops = Math.max(1, Runtime.getRuntime().availableProcessors() / CORES_PER_LANE);
         vertx = Vertx.vertx(new VertxOptions().setEventLoopPoolSize(loops).setUseDaemonThread(true));
-        Supplier<Deployable> lane = () -> context ->
-                Future.succeededFuture(lanes.add(new Lane(vertx, context, token, this::record, this::noteFailure)));
+        Supplier<Deployable> lane = () -> context -> Future.succeededFuture(
+                lanes.add(new Lane(vertx, context, recordsPath, token, this::record, this::noteFailure)));
         // One deployment, because its instances each get a loop of their own, and separate deployments may not.
         vertx.deployVerticle(lane, new DeploymentOptions().setInstances(loops)).await();
     }
@@ -78,9 +79,20 @@ public final class Load extends Traffic {
 
     /** Like the other {@code start}, for a dataset that may move to another store. */
     public static Load start(FleetInfo fleet, Employees employees, int writesPerSecond, Stores stores) {
-        Load load = new Load(fleet, employees, stores, Tokens.of(fleet));
+        return start(fleet, employees, writesPerSecond, stores, Employees.RECORDS_PATH);
+    }
+
+    /** Like the other {@code start}, for a table of employees that was adopted under another name. */
+    public static Load start(
+            FleetInfo fleet, Employees employees, int writesPerSecond, Stores stores, String recordsPath) {
+        Load load = new Load(fleet, employees, stores, recordsPath);
         load.startSending(writesPerSecond);
         return load;
+    }
+
+    /** For when a later migration has given the same shards other tables. */
+    public void readFrom(Stores changed) {
+        stores = changed;
     }
 
     @Override

@@ -100,6 +100,10 @@ public final class SearchLoad implements AutoCloseable {
         Waiting.until(more + " more searches are answered", Traffic.PATIENCE, () -> answers.get() >= target);
     }
 
+    public long answers() {
+        return answers.get();
+    }
+
     /** The searches that have ended so far. */
     public List<Search> searches() {
         return List.copyOf(searches);

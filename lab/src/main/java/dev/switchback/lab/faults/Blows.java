@@ -1,0 +1,116 @@
+package dev.switchback.lab.faults;
+
+import dev.switchback.lab.load.Waiting;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
+
+/** How each kind of fault is done to a machine, and undone. */
+record Blows(Machines machines, Random random) {
+    private static final Duration CLEAN_SHUTDOWN = Duration.ofSeconds(10);
+
+    /** Logged time never goes back, so a leader that was ahead holds every window up for that long. */
+    private static final int MOST_SECONDS_A_CONTROLLER_IS_AHEAD = 15;
+
+    private static final int MOST_SECONDS_OF_SKEW = 2 * 24 * 3600;
+
+    /** A fault in force. */
+    record Blow(String detail, Runnable undo) {}
+
+    /** A fault of the network comes between the victim and {@code peers}. */
+    Blow deal(Fault kind, Machine victim, List<String> peers) {
+        String whom = peers.size() == machines.network.others(victim.name).size() ? "all" : String.join(", ", peers);
+        return switch (kind) {
+            case KILL -> {
+                victim.kill();
+                yield new Blow("", victim::letStart);
+            }
+            case PAUSE -> {
+                victim.pause();
+                yield new Blow("", victim::resume);
+            }
+            case RESTART -> restart(victim);
+            case PARTITION -> add("from " + whom, hops(victim, peers, true, true), hop -> hop.cuts, 1);
+            case ONE_WAY_PARTITION -> {
+                boolean mute = random.nextBoolean();
+                yield add(
+                        (mute ? "unheard by " : "deaf to ") + whom,
+                        hops(victim, peers, mute, !mute),
+                        hop -> hop.cuts,
+                        1);
+            }
+            case DELAY -> {
+                int millis = 5 << random.nextInt(8);
+                yield add(millis + " ms to " + whom, hops(victim, peers, true, false), hop -> hop.delayMillis, millis);
+            }
+            case LOST_REPLIES -> {
+                int percent = 1 << random.nextInt(6);
+                yield add(
+                        percent + "% to " + whom,
+                        hops(victim, peers, true, false),
+                        hop -> hop.lostReplyPercent,
+                        percent);
+            }
+            case FULL_DISK -> fillDisk(victim);
+            case SKEWED_CLOCK -> skewClock(victim);
+            case OLD_DISK, EMPTY_DISK -> {
+                victim.replaceDisk(kind == Fault.OLD_DISK ? machines.oldDisk(victim) : machines.emptyDisk(victim));
+                yield new Blow("", victim::letStart);
+            }
+        };
+    }
+
+    private static Blow restart(Machine victim) {
+        victim.askToStop();
+        long asked = System.nanoTime();
+        return new Blow("", () -> {
+            while (victim.isAlive() && System.nanoTime() - asked < CLEAN_SHUTDOWN.toNanos()) {
+                Waiting.sleep(Duration.ofMillis(50));
+            }
+            victim.kill();
+            victim.letStart();
+        });
+    }
+
+    private Blow fillDisk(Machine victim) {
+        Machine.Disk disk = random.nextBoolean() ? Machine.Disk.NO_FILE_GROWS : Machine.Disk.NO_WRITE_FITS;
+        victim.setDisk(disk);
+        return new Blow(disk.name(), () -> {
+            victim.setDisk(Machine.Disk.HAS_ROOM);
+            // OpenSearch gives up on a shard after five failures, until its operator restarts it.
+            if (victim.role.equals(Machines.OPENSEARCH)) {
+                victim.kill();
+                victim.letStart();
+            }
+        });
+    }
+
+    private Blow skewClock(Machine victim) {
+        long size = (long) Math.pow(MOST_SECONDS_OF_SKEW, random.nextDouble()) + 1;
+        long most = victim.role.equals(Machines.CONTROLLER) ? MOST_SECONDS_A_CONTROLLER_IS_AHEAD : size;
+        long ahead = random.nextBoolean() ? Math.min(size, most) : -size;
+        victim.setClock(ahead);
+        return new Blow("%+d s".formatted(ahead), () -> victim.setClock(0));
+    }
+
+    private List<Hop> hops(Machine victim, List<String> peers, boolean outward, boolean inward) {
+        List<Hop> hops = new ArrayList<>();
+        for (String peer : peers) {
+            if (outward) {
+                hops.add(machines.network.hop(victim.name, peer));
+            }
+            if (inward) {
+                hops.add(machines.network.hop(peer, victim.name));
+            }
+        }
+        return hops;
+    }
+
+    private static Blow add(String detail, List<Hop> hops, Function<Hop, AtomicInteger> figure, int amount) {
+        hops.forEach(hop -> figure.apply(hop).addAndGet(amount));
+        return new Blow(detail, () -> hops.forEach(hop -> figure.apply(hop).addAndGet(-amount)));
+    }
+}

@@ -1,0 +1,30 @@
+package dev.switchback.lab.faults;
+
+import java.util.Locale;
+
+/** The kinds of fault. */
+public enum Fault {
+    KILL(false),
+    PAUSE(false),
+    /** A clean shutdown, and a start. */
+    RESTART(false),
+    PARTITION(true),
+    ONE_WAY_PARTITION(true),
+    DELAY(true),
+    LOST_REPLIES(true),
+    FULL_DISK(true),
+    SKEWED_CLOCK(true),
+    OLD_DISK(false),
+    EMPTY_DISK(false);
+
+    final boolean needsSeparateMachines;
+
+    Fault(boolean needsSeparateMachines) {
+        this.needsSeparateMachines = needsSeparateMachines;
+    }
+
+    @Override
+    public String toString() {
+        return name().toLowerCase(Locale.ROOT);
+    }
+}

@@ -1,0 +1,274 @@
+package dev.switchback.lab.faults;
+
+import static dev.switchback.lab.faults.Fault.DELAY;
+import static dev.switchback.lab.faults.Fault.EMPTY_DISK;
+import static dev.switchback.lab.faults.Fault.FULL_DISK;
+import static dev.switchback.lab.faults.Fault.KILL;
+import static dev.switchback.lab.faults.Fault.LOST_REPLIES;
+import static dev.switchback.lab.faults.Fault.OLD_DISK;
+import static dev.switchback.lab.faults.Fault.ONE_WAY_PARTITION;
+import static dev.switchback.lab.faults.Fault.PARTITION;
+import static dev.switchback.lab.faults.Fault.PAUSE;
+import static dev.switchback.lab.faults.Fault.SKEWED_CLOCK;
+import static dev.switchback.lab.faults.Machines.AGENT;
+import static dev.switchback.lab.faults.Machines.CONTROLLER;
+import static dev.switchback.lab.faults.Machines.OPENSEARCH;
+import static dev.switchback.lab.faults.Machines.POSTGRES;
+import static dev.switchback.lab.faults.Machines.ROUTER;
+
+import dev.switchback.fleet.Members;
+import dev.switchback.lab.history.Diary;
+import dev.switchback.lab.load.Waiting;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Random;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Deals two overlapping series of faults: one at random moments, and one aimed at the steps of the protocol. */
+public final class Nemesis implements Faults, Faults.Disks {
+    private static final List<String> ROLES = List.of(
+            CONTROLLER, CONTROLLER, CONTROLLER, ROUTER, ROUTER, AGENT, AGENT, POSTGRES, POSTGRES, POSTGRES, OPENSEARCH);
+    private static final List<Fault> AIMED =
+            List.of(KILL, KILL, PAUSE, PAUSE, PARTITION, ONE_WAY_PARTITION, DELAY, LOST_REPLIES, FULL_DISK);
+
+    private final Machines machines;
+    private final Diary diary;
+    private final Set<Fault> wanted;
+    private final Random schedule;
+    private final Random aim;
+    private final List<Dealt> dealt = new CopyOnWriteArrayList<>();
+    private final Map<Step, Integer> timesAimedAt = new ConcurrentHashMap<>();
+    private final AtomicInteger holds = new AtomicInteger();
+    private final AtomicInteger inForce = new AtomicInteger();
+    private final AtomicBoolean armed = new AtomicBoolean();
+    private final AtomicInteger wrongControllerClocks = new AtomicInteger();
+    private final AtomicLong controllerClockChanges = new AtomicLong();
+    private volatile String leader = "";
+
+    public Nemesis(Machines machines, Set<Fault> wanted, long seed, Diary diary) {
+        this.machines = machines;
+        this.wanted = wanted;
+        this.diary = diary;
+        // Nearby seeds give a Random the same first draws.
+        Random seeds = new Random(new SplittableRandom(seed).nextLong());
+        schedule = new Random(seeds.nextLong());
+        aim = new Random(seeds.nextLong());
+    }
+
+    @Override
+    public void begin() {
+        machines.network.tap((caller, server) -> (bytes, length) -> onRequest(caller, server, bytes, length));
+        armed.set(true);
+        diary.inBackground(() -> {
+            while (true) {
+                Waiting.sleep(rest(schedule));
+                dealAtRandom();
+            }
+        });
+    }
+
+    @Override
+    public void holdOff() {
+        holds.incrementAndGet();
+    }
+
+    @Override
+    public void relent() {
+        holds.decrementAndGet();
+    }
+
+    @Override
+    public boolean isCalm() {
+        return holds.get() > 0 && inForce.get() == 0;
+    }
+
+    @Override
+    public long controllerClockChanges() {
+        return controllerClockChanges.addAndGet(wrongControllerClocks.get());
+    }
+
+    @Override
+    public Optional<Disks> disks(Fault oldOrEmpty) {
+        return canDeal(oldOrEmpty) && holds.get() == 0 ? Optional.of(this) : Optional.empty();
+    }
+
+    @Override
+    public void backUp(String server) {
+        Machine machine = machines.named(server);
+        machine.turn.acquireUninterruptibly();
+        try {
+            Members.run("rm", "-rf", machines.oldDisk(machine).toString());
+            machine.copyDisk(machines.oldDisk(machine));
+            diary.note("backup of " + server);
+        } finally {
+            machine.turn.release();
+        }
+    }
+
+    @Override
+    public void replace(String server, Fault oldOrEmpty) {
+        Machine machine = machines.named(server);
+        machine.turn.acquireUninterruptibly();
+        inForce.incrementAndGet();
+        strike(oldOrEmpty, machine, List.of(), "", aim).run();
+    }
+
+    @Override
+    public void sawLeader(String name) {
+        leader = name;
+    }
+
+    @Override
+    public List<Dealt> dealt() {
+        return List.copyOf(dealt);
+    }
+
+    @Override
+    public List<Fault> unavailable() {
+        return Stream.of(Fault.values())
+                .filter(kind -> kind.needsSeparateMachines && !machines.areSeparate())
+                .toList();
+    }
+
+    private void dealAtRandom() {
+        Machine victim = victim(pick(ROLES, schedule), schedule);
+        List<Fault> kinds =
+                Stream.of(Fault.values()).filter(kind -> suits(kind, victim)).toList();
+        List<String> others = machines.network.others(victim.name);
+        List<String> peers = schedule.nextBoolean()
+                ? others
+                : others.stream().filter(_ -> schedule.nextBoolean()).toList();
+        Duration length = length(schedule);
+        if (!kinds.isEmpty()) {
+            Fault kind = pick(kinds, schedule);
+            if (reserve(victim)) {
+                Runnable undo = strike(kind, victim, peers, "", schedule);
+                Waiting.sleep(length);
+                undo.run();
+            }
+        }
+    }
+
+    /** The step that has been hit least is the likeliest to be hit next, so that rare ones get their share. */
+    private Relay.@Nullable Ambush onRequest(String caller, String server, byte[] bytes, int length) {
+        String callerRole = machines.roleOf(caller);
+        boolean takesSteps = callerRole.equals(AGENT) || caller.equals(Network.CLIENTS);
+        Step step = takesSteps && armed.get()
+                ? Step.in(bytes, length, machines.roleOf(server)).orElse(null)
+                : null;
+        if (step == null
+                || aim.nextInt(4 << (2 * Math.min(4, timesAimedAt.getOrDefault(step, 0)))) > 0
+                || !armed.compareAndSet(true, false)) {
+            return null;
+        }
+        timesAimedAt.merge(step, 1, Integer::sum);
+        if (aim.nextBoolean()) {
+            ambush(step, "before", caller, server);
+            return null;
+        }
+        // No reply may ever come, and the series must go on all the same.
+        AtomicBoolean sprung = new AtomicBoolean();
+        diary.inBackground(() -> {
+            Waiting.sleep(Duration.ofSeconds(2));
+            if (!sprung.getAndSet(true)) {
+                armed.set(true);
+            }
+        });
+        return () -> !sprung.getAndSet(true) && ambush(step, "after", caller, server) == LOST_REPLIES;
+    }
+
+    /** Strikes one end of the step, or a bystander, while its message waits. */
+    private Fault ambush(Step step, String when, String caller, String server) {
+        Machine victim = switch (aim.nextInt(8)) {
+            case 0, 1, 2 -> machines.named(caller.equals(Network.CLIENTS) ? server : caller);
+            case 3, 4 -> machines.named(server);
+            case 5 -> victim(ROUTER, aim);
+            case 6 -> victim(CONTROLLER, aim);
+            default -> victim(POSTGRES, aim);
+        };
+        Fault kind = pick(AIMED, aim);
+        Runnable undo = suits(kind, victim) && reserve(victim)
+                ? strike(kind, victim, machines.network.others(victim.name), when + " " + step, aim)
+                : null;
+        diary.inBackground(() -> {
+            if (undo != null) {
+                Waiting.sleep(length(aim));
+                undo.run();
+                Waiting.sleep(rest(aim));
+            }
+            armed.set(true);
+        });
+        return undo == null ? PAUSE : kind;
+    }
+
+    private boolean reserve(Machine victim) {
+        inForce.incrementAndGet();
+        if (holds.get() == 0 && victim.turn.tryAcquire()) {
+            return true;
+        }
+        inForce.decrementAndGet();
+        return false;
+    }
+
+    /** Takes a victim that is reserved, and gives what ends the fault. */
+    private Runnable strike(Fault kind, Machine victim, List<String> peers, String step, Random random) {
+        int wrongClock = kind == SKEWED_CLOCK && victim.role.equals(CONTROLLER) ? 1 : 0;
+        wrongControllerClocks.addAndGet(wrongClock);
+        Blows.Blow blow = new Blows(machines, random).deal(kind, victim, peers);
+        dealt.add(new Dealt(kind, victim.role, step));
+        diary.note(("FAULT " + kind + " " + victim.name + " " + blow.detail()).strip()
+                + (step.isEmpty() ? "" : ", " + step));
+        return () -> {
+            blow.undo().run();
+            diary.note("ended " + kind + " " + victim.name);
+            controllerClockChanges.addAndGet(wrongClock);
+            wrongControllerClocks.addAndGet(-wrongClock);
+            victim.turn.release();
+            inForce.decrementAndGet();
+        };
+    }
+
+    private boolean suits(Fault kind, Machine victim) {
+        return canDeal(kind)
+                && kind != OLD_DISK
+                && kind != EMPTY_DISK
+                && (kind != FULL_DISK || Machines.WITH_DISKS.contains(victim.role));
+    }
+
+    private boolean canDeal(Fault kind) {
+        return wanted.contains(kind) && !unavailable().contains(kind);
+    }
+
+    /** Of controllers, the leader more often than not. */
+    private Machine victim(String role, Random random) {
+        Machine any = pick(machines.withRole(role), random);
+        boolean preferLeader = random.nextBoolean();
+        return machines.withRole(role).stream()
+                .filter(machine -> preferLeader && machine.name.equals(leader))
+                .findFirst()
+                .orElse(any);
+    }
+
+    /** Mostly short, and now and then past every timeout that decides who takes over. */
+    private static Duration length(Random random) {
+        return Duration.ofMillis(random.nextInt(8) == 0 ? random.nextInt(6_000, 18_000) : random.nextInt(100, 4_000));
+    }
+
+    private static Duration rest(Random random) {
+        return Duration.ofMillis(random.nextInt(1_000, 7_000));
+    }
+
+    private static <T> T pick(List<T> choices, Random random) {
+        return choices.get(random.nextInt(choices.size()));
+    }
+}

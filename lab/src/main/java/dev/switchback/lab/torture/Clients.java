@@ -1,0 +1,227 @@
+package dev.switchback.lab.torture;
+
+import dev.switchback.cli.files.AnyPlanFile;
+import dev.switchback.cli.files.DatasetFile;
+import dev.switchback.cli.files.IndexPlanFile;
+import dev.switchback.fleet.FleetInfo;
+import dev.switchback.lab.check.ControlChecker;
+import dev.switchback.lab.check.Violation;
+import dev.switchback.lab.data.Employees;
+import dev.switchback.lab.data.LeaveTables;
+import dev.switchback.lab.data.QuillmarkTables;
+import dev.switchback.lab.data.Resources;
+import dev.switchback.lab.data.Shards;
+import dev.switchback.lab.data.Stores;
+import dev.switchback.lab.history.ControlCall;
+import dev.switchback.lab.history.Exchange;
+import dev.switchback.lab.history.LeaveCall;
+import dev.switchback.lab.history.LeaveRow;
+import dev.switchback.lab.history.Search;
+import dev.switchback.lab.history.Snapshot.Layouts;
+import dev.switchback.lab.job.Rig;
+import dev.switchback.lab.load.ControlLoad;
+import dev.switchback.lab.load.LeaveLoad;
+import dev.switchback.lab.load.Load;
+import dev.switchback.lab.load.SearchLoad;
+import dev.switchback.lab.load.Traffic;
+import dev.switchback.lab.load.Waiting;
+import dev.switchback.protocol.operator.ClusterStatus;
+import dev.switchback.protocol.operator.Command;
+import dev.switchback.protocol.operator.MigrationStatus;
+import dev.switchback.protocol.orders.Throttle;
+import dev.switchback.protocol.spec.ServiceSpec;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+
+/** The datasets of a run, and everyone who uses them. */
+final class Clients implements AutoCloseable {
+    /** The two stores between which the staff are resharded. */
+    static final String EAST = "east";
+
+    static final String WEST = "west";
+
+    private static final int RECORDS = 2000;
+    private static final int LEAVE_TAKERS = 512;
+    private static final int RAMP_STEPS = 10;
+    private static final Duration RAMP_STEP = Duration.ofMillis(400);
+
+    private final FleetInfo fleet;
+    private final Rig rig;
+    private final Commander commander;
+    private final Patience patience;
+    private final Load employees;
+    private final Load staff;
+    private final LeaveLoad leave;
+    private final SearchLoad searches;
+    private final ControlLoad operators;
+
+    /** Makes and adopts the tables in empty stores. {@code backends} are the leave route's. */
+    Clients(FleetInfo fleet, Tour.Setting setting, Map<String, String> backends, int requestsPerSecond) {
+        this.fleet = fleet;
+        rig = setting.rig();
+        commander = setting.commander();
+        patience = setting.patience();
+        long seed = rig.employees().seed();
+        Employees flat = new Employees(RECORDS, ~seed, Employees.Shape.FLAT);
+        Shards main = Shards.of(fleet);
+        QuillmarkTables.load(main, rig.employees());
+        QuillmarkTables.load(Shards.of(fleet, EAST), flat);
+        List<LeaveRow> seeded = LeaveTables.load(main, LEAVE_TAKERS, RECORDS / 2);
+        main.execute("CREATE TABLE notices (id bigint PRIMARY KEY)");
+        adoptAll(backends);
+
+        employees = Load.start(fleet, rig.employees(), 0);
+        staff = Load.start(
+                fleet, flat, 0, Stores.between(fleet, EAST, WEST, flat.shape()), "/v1/datasets/staff/records/");
+        leave = LeaveLoad.start(fleet, seeded, seed, 0);
+        searches = SearchLoad.start(fleet, employees, Math.max(5, requestsPerSecond / 25));
+        operators = new ControlLoad(
+                fleet,
+                "notices",
+                Map.of(Shards.MAIN, Objects.requireNonNull(backends.get(Shards.MAIN))),
+                patience.faults()::sawLeader);
+        operators.start(seed, patience.diary());
+        // New JVMs cannot take the whole load at once. Each write comes with a read.
+        for (int step = 1; step <= RAMP_STEPS; step++) {
+            int writes = requestsPerSecond * step / RAMP_STEPS / 2;
+            employees.setRate(Math.max(1, writes * 30 / 100));
+            staff.setRate(Math.max(1, writes * 50 / 100));
+            leave.setRate(Math.max(1, writes * 16 / 100));
+            Waiting.sleep(RAMP_STEP);
+        }
+    }
+
+    static Employees employees(long seed) {
+        return new Employees(RECORDS, seed);
+    }
+
+    List<Subject> subjects() {
+        return List.of(
+                new Subject.Split(fleet, employees),
+                new Subject.Rebuild(searches),
+                new Subject.Move("reshard", "staff", fleet, EAST, WEST, staff),
+                new Subject.Move("extract", LeaveTables.DATASET, fleet, Shards.MAIN, LeaveTables.NEW_STORE, leave));
+    }
+
+    /** For when the faults have ended: no slice and no controller may be left behind. */
+    void awaitService() {
+        long from = System.nanoTime();
+        patience.until(
+                "every controller commits", () -> Patience.unless(operators.everyControllerCommits(), "one does not"));
+        for (Load load : List.of(employees, staff)) {
+            patience.until(
+                    "every slice takes writes",
+                    () -> Patience.unless(Double.isFinite(load.secondsUntilEverySliceIsWritten(from)), "one does not"));
+        }
+    }
+
+    /** Stops the loads. {@code holding} has the layout that should hold every record, by the subject's name. */
+    List<Violation> check(Map<String, Layouts> holding) {
+        operators.close();
+        String index = servingIndex();
+        return Stream.of(
+                        searches.check(index),
+                        employees.check(holding.getOrDefault("split", Layouts.OLD)),
+                        staff.check(holding.getOrDefault("reshard", Layouts.OLD)),
+                        leave.check(holding.getOrDefault("extract", Layouts.OLD)),
+                        ControlChecker.check(operators.calls()))
+                .flatMap(List::stream)
+                .toList();
+    }
+
+    /** Everything that was sent and got back, by client. */
+    Map<String, List<?>> histories() {
+        return Map.of(
+                "employees", employees.exchanges(),
+                "staff", staff.exchanges(),
+                "leave", leave.calls(),
+                "searches", searches.searches(),
+                "operators", operators.calls());
+    }
+
+    /** How many requests got an answer that the checker can hold against the promises, by client. */
+    Map<String, Long> answered() {
+        Map<String, Long> counts = new TreeMap<>();
+        histories()
+                .forEach((client, calls) -> counts.put(
+                        client, calls.stream().filter(Clients::isAnswered).count()));
+        return counts;
+    }
+
+    /** Why requests failed. */
+    Map<String, Long> failures() {
+        Map<String, Long> reasons = new TreeMap<>();
+        for (Traffic load : List.of(employees, staff, leave)) {
+            load.failures()
+                    .forEach((reason, count) -> reasons.merge(reason.replaceFirst(".*?: ", ""), count, Long::sum));
+        }
+        return reasons;
+    }
+
+    @Override
+    public void close() {
+        try (operators;
+                searches;
+                employees;
+                staff;
+                leave) {
+            Stream.of(employees, staff, leave).forEach(load -> load.setRate(0));
+        }
+    }
+
+    private void adoptAll(Map<String, String> backends) {
+        String example = Resources.example("quillmark/dataset.yaml");
+        for (String dataset : List.of(
+                example,
+                example.replace("employees", "notices"),
+                example.replace("dataset: employees", "dataset: staff").replace("store: main", "store: " + EAST),
+                Resources.example("quillmark/leave-dataset.yaml"))) {
+            commander.insist(new Command.Adopt(
+                    DatasetFile.read(Path.of(rig.file("dataset.yaml", dataset))).dataset(), null));
+        }
+        awaitDatasets();
+        commander.insist(new Command.DefineService(
+                new ServiceSpec("leave", LeaveTables.DATASET, "/employees/{key}/leave", backends)));
+        var index = (IndexPlanFile)
+                AnyPlanFile.read(Path.of(rig.file("index.yaml", Resources.example("quillmark/index-employees.yaml"))));
+        commander.insist(new Command.StartIndex(index.plan(), new Throttle(0, 0), false, null));
+        patience.until("the first index serves", () -> {
+            MigrationStatus status = commander.status(index.migration());
+            return Patience.unless(status.phase() == MigrationStatus.Phase.CONTRACTED, status.toString());
+        });
+        awaitDatasets();
+    }
+
+    private void awaitDatasets() {
+        patience.until("every router serves every dataset", () -> {
+            ClusterStatus status = commander.status();
+            return Patience.unless(
+                    status.datasets().stream().noneMatch(ClusterStatus.DatasetStatus::busy)
+                            && status.routers().stream().allMatch(ClusterStatus.RouterStatus::current),
+                    status.toString());
+        });
+    }
+
+    private String servingIndex() {
+        return Objects.requireNonNull(commander.status("employees").index()).layouts().stream()
+                .filter(MigrationStatus.IndexSummary.Layout::serving)
+                .findFirst()
+                .orElseThrow()
+                .concreteIndex();
+    }
+
+    private static boolean isAnswered(Object call) {
+        return switch (call) {
+            case Exchange exchange -> !exchange.failed();
+            case LeaveCall request -> !request.exchange().failed();
+            case Search search -> !search.call().failed();
+            case ControlCall.Write write -> write.outcome() == ControlCall.Outcome.COMMITTED;
+            default -> true;
+        };
+    }
+}

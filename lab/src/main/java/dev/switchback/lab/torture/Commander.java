@@ -1,0 +1,83 @@
+package dev.switchback.lab.torture;
+
+import dev.switchback.fleet.FleetInfo;
+import dev.switchback.lab.load.Tokens;
+import dev.switchback.protocol.ApiClient;
+import dev.switchback.protocol.Problem;
+import dev.switchback.protocol.ProblemException;
+import dev.switchback.protocol.operator.ClusterStatus;
+import dev.switchback.protocol.operator.Command;
+import dev.switchback.protocol.operator.CommandReply;
+import dev.switchback.protocol.operator.CommandRequest;
+import dev.switchback.protocol.operator.MigrationStatus;
+import java.net.URI;
+import java.time.Duration;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Supplier;
+
+/**
+ * The controllers' API, for an operator who never gives up. A command keeps its id until it has a definite answer, so
+ * that no try which a partition held back can take effect after the next command.
+ */
+final class Commander {
+    private static final Duration TIMEOUT = Duration.ofSeconds(5);
+
+    sealed interface Answer {}
+
+    record Accepted(CommandReply reply) implements Answer {}
+
+    record Refused(Problem problem) implements Answer {}
+
+    private final ApiClient controllers;
+    private final Patience patience;
+
+    Commander(FleetInfo fleet, Patience patience) {
+        this.patience = patience;
+        controllers =
+                new ApiClient(fleet.controllers().stream().map(URI::create).toList(), Tokens.of(fleet));
+    }
+
+    Answer give(Command command) {
+        var request = new CommandRequest(UUID.randomUUID().toString(), "lab", false, command);
+        return persist("the controllers answer " + command.getClass().getSimpleName(), () -> {
+            try {
+                return new Accepted(controllers.post(CommandRequest.PATH, request, CommandReply.class, TIMEOUT));
+            } catch (ProblemException failed) {
+                if (failed.problem().status() >= 500) {
+                    throw failed;
+                }
+                return new Refused(failed.problem());
+            }
+        });
+    }
+
+    /** Gives it until it is accepted. */
+    void insist(Command command) {
+        patience.until(
+                command.getClass().getSimpleName() + " is accepted",
+                () -> give(command) instanceof Refused(Problem problem)
+                        ? Optional.of(problem.detail())
+                        : Optional.empty());
+    }
+
+    MigrationStatus status(String name) {
+        return persist(
+                "the controllers tell the status of " + name,
+                () -> controllers.get(ClusterStatus.PATH + "/" + name, MigrationStatus.class, TIMEOUT));
+    }
+
+    ClusterStatus status() {
+        return persist(
+                "the controllers tell their status",
+                () -> controllers.get(ClusterStatus.PATH, ClusterStatus.class, TIMEOUT));
+    }
+
+    private <T> T persist(String what, Supplier<T> call) {
+        AtomicReference<Optional<T>> answer = new AtomicReference<>(Optional.empty());
+        patience.retry(what, () -> answer.set(Optional.of(call.get())));
+        return Objects.requireNonNull(answer.get()).orElseThrow();
+    }
+}

@@ -1,0 +1,124 @@
+package dev.switchback.lab.torture;
+
+import dev.switchback.fleet.FleetInfo;
+import dev.switchback.lab.data.Resources;
+import dev.switchback.lab.data.Shards;
+import dev.switchback.lab.data.Stores;
+import dev.switchback.lab.history.Snapshot.Layouts;
+import dev.switchback.lab.load.Load;
+import dev.switchback.lab.load.SearchLoad;
+import dev.switchback.lab.load.Traffic;
+import dev.switchback.protocol.operator.MigrationStatus;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.IntStream;
+
+/** Something that is migrated again and again. Each odd round leads back to where the even one before it began. */
+sealed interface Subject {
+    String name();
+
+    /** The text of the plan. Its name and window are replaced. */
+    String plan(int round);
+
+    /** Reads the layouts, for the checker. */
+    void checkpoint(int round, Layouts layouts, MigrationStatus status);
+
+    /** Grows while its clients are served. */
+    long served();
+
+    /** The load knows the two layouts by the names that they had in the first round. */
+    static Layouts asInFirstRound(int round, Layouts layouts) {
+        return round % 2 == 0 || layouts == Layouts.BOTH ? layouts : layouts == Layouts.OLD ? Layouts.NEW : Layouts.OLD;
+    }
+
+    /** The pay history goes from JSON to rows, and back. No plan can add a column, so the JSON gets a table. */
+    record Split(FleetInfo fleet, Load load) implements Subject {
+        @Override
+        public String name() {
+            return "split";
+        }
+
+        @Override
+        public String plan(int round) {
+            String split = Resources.example("quillmark/split-pay-history.yaml");
+            return round % 2 == 1
+                    ? Resources.lab("merge-pay-history.yaml")
+                    : round == 0 ? split : split.replaceFirst(" +drop_at_contract.*\n", "");
+        }
+
+        @Override
+        public void checkpoint(int round, Layouts layouts, MigrationStatus status) {
+            Layouts known = asInFirstRound(round, layouts);
+            load.readFrom(round == 0 || known == Layouts.NEW ? Stores.one(fleet) : Stores.withHistoryTable(fleet));
+            load.checkpoint(known);
+        }
+
+        @Override
+        public long served() {
+            return load.acknowledgedWrites();
+        }
+    }
+
+    record Rebuild(SearchLoad searches) implements Subject {
+        @Override
+        public String name() {
+            return "rebuild";
+        }
+
+        @Override
+        public String plan(int round) {
+            return Resources.example(
+                    round % 2 == 0 ? "quillmark/rebuild-index.yaml" : "quillmark/index-employees.yaml");
+        }
+
+        @Override
+        public void checkpoint(int round, Layouts layouts, MigrationStatus status) {
+            Objects.requireNonNull(status.index()).layouts().stream()
+                    .filter(layout -> layouts == Layouts.BOTH || layout.serving())
+                    .forEach(layout -> searches.checkpoint(layout.concreteIndex()));
+        }
+
+        @Override
+        public long served() {
+            return searches.answers();
+        }
+    }
+
+    record Move(String name, String dataset, FleetInfo fleet, String firstStore, String secondStore, Traffic load)
+            implements Subject {
+        @Override
+        public String plan(int round) {
+            return """
+                migration: move
+                dataset: %s
+                reversible_for: 14d
+                to: {store: %s, placement: {column: %s, rule: modulo}}
+                """.formatted(dataset, oldStore(round + 1), load instanceof Load ? "id" : "employee_id");
+        }
+
+        @Override
+        public void checkpoint(int round, Layouts layouts, MigrationStatus status) {
+            load.checkpoint(asInFirstRound(round, layouts));
+        }
+
+        @Override
+        public long served() {
+            return load.acknowledgedWrites();
+        }
+
+        String oldStore(int round) {
+            return round % 2 == 0 ? firstStore : secondStore;
+        }
+
+        /** The store's servers that hold nothing else. The main store has the only copy of the employees. */
+        List<String> serversToLose(String store) {
+            return IntStream.range(
+                            0,
+                            store.equals(Shards.MAIN)
+                                    ? 0
+                                    : Shards.of(fleet, store).count())
+                    .mapToObj(shard -> store + "-" + shard)
+                    .toList();
+        }
+    }
+}

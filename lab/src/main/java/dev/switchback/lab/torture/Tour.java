@@ -1,0 +1,219 @@
+package dev.switchback.lab.torture;
+
+import dev.switchback.cli.files.AnyPlanFile;
+import dev.switchback.cli.files.IndexPlanFile;
+import dev.switchback.cli.files.PlanFile;
+import dev.switchback.lab.check.ContractGates;
+import dev.switchback.lab.check.Violation;
+import dev.switchback.lab.faults.Fault;
+import dev.switchback.lab.faults.Faults;
+import dev.switchback.lab.history.Snapshot.Layouts;
+import dev.switchback.lab.job.Rig;
+import dev.switchback.lab.load.Waiting;
+import dev.switchback.protocol.operator.Command;
+import dev.switchback.protocol.operator.MigrationStatus;
+import dev.switchback.protocol.operator.MigrationStatus.Phase;
+import dev.switchback.protocol.orders.Throttle;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
+
+/** One round of a subject: a migration that goes forward and back at random, and at last is contracted. */
+final class Tour {
+    private static final Duration WINDOW = Duration.ofSeconds(2);
+
+    /** Slow enough that writes and faults meet the copy and verification. */
+    private static final Throttle PACE = new Throttle(0, 2000);
+
+    private static final int SERVED_BETWEEN_STEPS = 20;
+
+    /** What all rounds of all subjects share. */
+    record Setting(Rig rig, Commander commander, Patience patience, Tally tally, BooleanSupplier isTimeUp) {}
+
+    private final Subject subject;
+    private final int round;
+    private final SplittableRandom random;
+    private final Setting setting;
+    private final Faults faults;
+    private final String name;
+    private final Pilot pilot;
+    private final AnyPlanFile plan;
+
+    Tour(Subject subject, int round, SplittableRandom random, Setting setting) {
+        this.subject = subject;
+        this.round = round;
+        this.random = random;
+        this.setting = setting;
+        faults = setting.patience().faults();
+        name = subject.name() + "-" + round;
+        pilot = new Pilot(name, setting.commander(), setting.patience(), setting.tally());
+        String text = subject.plan(round)
+                .replaceFirst("migration: .*", "migration: " + name)
+                .replaceFirst("reversible_for: .*", "reversible_for: " + WINDOW.toSeconds() + "s");
+        plan = AnyPlanFile.read(Path.of(setting.rig().file(name + ".yaml", text)));
+    }
+
+    void run() {
+        long clockChanges = faults.controllerClockChanges();
+        start();
+        // Even the shortest run goes forward and back once.
+        cutOver();
+        rollBack();
+        for (int steps = random.nextInt(2, 9); steps > 0 && !setting.isTimeUp().getAsBoolean(); steps--) {
+            wander();
+        }
+        contract();
+        // The window follows the leader's clock, and is promised only while that is right.
+        Duration window = clockChanges == 0 && faults.controllerClockChanges() == 0 ? WINDOW : Duration.ZERO;
+        ContractGates.check(pilot.calls(), window).forEach(setting.patience().diary()::violated);
+    }
+
+    private void wander() {
+        switch (random.nextInt(12)) {
+            case 0, 1, 2 -> cutOver();
+            case 3, 4 -> rollBack();
+            case 5, 6 -> overtake();
+            case 7 -> verify();
+            case 8 -> startAfresh(true, false);
+            case 9 ->
+                startAfresh(
+                        random.nextInt(4) == 0 && !(subject instanceof Subject.Move),
+                        !(subject instanceof Subject.Split));
+            default -> loseDisk();
+        }
+    }
+
+    private void start() {
+        if (random.nextInt(4) == 0) {
+            pilot.reach(startCommand(true), _ -> true);
+            if (pilot.attempt(new Command.Cutover(name, 100))) {
+                setting.patience()
+                        .diary()
+                        .violated(new Violation(Violation.Promise.P4, name + " was cut over before its copy"));
+            }
+            step(new Command.Resume(name), Pilot::isVerified, Layouts.BOTH);
+        } else if (random.nextInt(6) == 0) {
+            pilot.reach(startCommand(false), _ -> true);
+            Waiting.sleep(Duration.ofMillis(random.nextInt(2000)));
+            startAfresh(true, false);
+        } else {
+            step(startCommand(false), Pilot::isVerified, Layouts.BOTH);
+        }
+    }
+
+    private void cutOver() {
+        int percent = percent();
+        step(
+                new Command.Cutover(name, percent),
+                status -> status.phase() != Phase.CUTOVER && status.slicesCutOver() * 100 >= status.slices() * percent,
+                Layouts.BOTH);
+    }
+
+    private void rollBack() {
+        step(
+                rollback(false, false),
+                status -> status.phase() != Phase.ROLLBACK && status.slicesCutOver() == 0,
+                Layouts.BOTH);
+    }
+
+    /** A rollback that meets a cutover under way. */
+    private void overtake() {
+        pilot.attempt(new Command.Cutover(name, percent()));
+        Waiting.sleep(Duration.ofMillis(random.nextInt(1 << random.nextInt(9))));
+        rollBack();
+    }
+
+    private void verify() {
+        step(new Command.Verify(name), Pilot::isVerified, Layouts.BOTH);
+    }
+
+    private void startAfresh(boolean all, boolean detach) {
+        boolean removing = all || !detach;
+        step(rollback(removing, detach), in(removing ? Phase.ROLLED_BACK : Phase.DETACHED), Layouts.OLD);
+        start();
+    }
+
+    /** Either store of a move may lose writes that the other has. Only the new one may lose all. */
+    private void loseDisk() {
+        Fault kind = random.nextInt(3) == 0 ? Fault.EMPTY_DISK : Fault.OLD_DISK;
+        Faults.Disks disks = faults.disks(kind).orElse(null);
+        if (disks == null || !(subject instanceof Subject.Move move)) {
+            cutOver();
+            return;
+        }
+        List<String> servers = new ArrayList<>(move.serversToLose(move.oldStore(round + 1)));
+        if (kind == Fault.OLD_DISK) {
+            servers.addAll(move.serversToLose(move.oldStore(round)));
+        }
+        if (servers.isEmpty()) {
+            return;
+        }
+        String server = servers.get(random.nextInt(servers.size()));
+        if (kind == Fault.OLD_DISK) {
+            disks.backUp(server);
+        }
+        for (int steps = random.nextInt(1, 4); steps > 0; steps--) {
+            (random.nextBoolean() ? (Runnable) this::cutOver : (Runnable) this::rollBack).run();
+        }
+        if (random.nextBoolean()) {
+            pilot.attempt(random.nextBoolean() ? new Command.Cutover(name, percent()) : rollback(false, false));
+        }
+        disks.replace(server, kind);
+        verify();
+    }
+
+    /** Each gate is tried too early first. Whether a contract that is accepted had them behind it is checked afterwards. */
+    private void contract() {
+        Command contract = new Command.Contract(name);
+        List<Runnable> gates = List.of(
+                () -> pilot.reach(new Command.Cutover(name, 100), in(Phase.WINDOW)),
+                () -> {
+                    pilot.attempt(new Command.Approve(name));
+                },
+                () -> pilot.reach(new Command.Verify(name), Pilot::isVerified),
+                () -> pilot.reach(new Command.Approve(name), _ -> true));
+        for (Runnable gate : gates) {
+            if (pilot.attempt(contract)) {
+                break;
+            }
+            gate.run();
+        }
+        step(contract, in(Phase.CONTRACTED), Layouts.NEW);
+    }
+
+    /** Afterwards its clients must be served, and the layouts must hold what they were told. */
+    private void step(Command command, Predicate<MigrationStatus> goal, Layouts layouts) {
+        MigrationStatus status = pilot.reach(command, goal);
+        long enough = subject.served() + SERVED_BETWEEN_STEPS;
+        Waiting.sleep(Duration.ofMillis(random.nextInt(1000)));
+        setting.patience()
+                .until(
+                        "the clients of " + name + " are served",
+                        () -> Patience.unless(subject.served() >= enough, "too few are"));
+        setting.patience()
+                .retry("the layouts of " + name + " can be read", () -> subject.checkpoint(round, layouts, status));
+    }
+
+    private Command startCommand(boolean paused) {
+        return switch (plan) {
+            case PlanFile tables -> new Command.Start(tables.plan(), PACE, paused, null);
+            case IndexPlanFile index -> new Command.StartIndex(index.plan(), PACE, paused, null);
+        };
+    }
+
+    private Command rollback(boolean all, boolean detach) {
+        return new Command.Rollback(name, all, false, false, detach, false);
+    }
+
+    private int percent() {
+        return subject instanceof Subject.Rebuild || random.nextBoolean() ? 100 : random.nextInt(5, 75);
+    }
+
+    private static Predicate<MigrationStatus> in(Phase phase) {
+        return status -> status.phase() == phase;
+    }
+}
