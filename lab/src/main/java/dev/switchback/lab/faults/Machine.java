@@ -4,6 +4,7 @@ import dev.switchback.fleet.Members;
 import dev.switchback.lab.load.Waiting;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.InetAddress;
 import java.net.Socket;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -21,11 +22,17 @@ final class Machine {
     private static final Duration PATIENCE = Duration.ofMinutes(1);
     private static final Duration BETWEEN_LAUNCHES = Duration.ofSeconds(1);
 
-    /** In the order of machine.c. */
+    /** With the numbers that machine.c knows them by. */
     enum Disk {
-        HAS_ROOM,
-        NO_FILE_GROWS,
-        NO_WRITE_FITS
+        HAS_ROOM(0),
+        NO_FILE_GROWS(1),
+        NO_WRITE_FITS(2);
+
+        private final long dial;
+
+        Disk(long dial) {
+            this.dial = dial;
+        }
     }
 
     final String name;
@@ -147,7 +154,8 @@ final class Machine {
     }
 
     private boolean acceptsConnections() {
-        try (var _ = new Socket(Network.LOOPBACK, members.ports(name).getFirst())) {
+        try (var _ =
+                new Socket(InetAddress.getLoopbackAddress(), members.ports(name).getFirst())) {
             return true;
         } catch (IOException notYet) {
             return false;
@@ -157,7 +165,7 @@ final class Machine {
     /** In place, because the process has the file mapped. Under root, a store runs as another user. */
     private void writeDials() {
         ByteBuffer numbers = ByteBuffer.allocate(2 * Long.BYTES).order(ByteOrder.nativeOrder());
-        numbers.putLong(secondsAhead).putLong(disk.ordinal());
+        numbers.putLong(secondsAhead).putLong(disk.dial);
         try {
             Files.write(dials, numbers.array(), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
             Files.setPosixFilePermissions(dials, PosixFilePermissions.fromString("rw-r--r--"));

@@ -9,6 +9,7 @@ import static dev.switchback.lab.faults.Fault.OLD_DISK;
 import static dev.switchback.lab.faults.Fault.ONE_WAY_PARTITION;
 import static dev.switchback.lab.faults.Fault.PARTITION;
 import static dev.switchback.lab.faults.Fault.PAUSE;
+import static dev.switchback.lab.faults.Fault.RESTART;
 import static dev.switchback.lab.faults.Fault.SKEWED_CLOCK;
 import static dev.switchback.lab.faults.Machines.AGENT;
 import static dev.switchback.lab.faults.Machines.CONTROLLER;
@@ -68,6 +69,7 @@ public final class Nemesis implements Faults, Faults.Disks {
     @Override
     public void begin() {
         machines.network.tap((caller, server) -> (bytes, length) -> onRequest(caller, server, bytes, length));
+        machines.withRole(CONTROLLER).forEach(controller -> backUp(controller.name));
         armed.set(true);
         diary.inBackground(() -> {
             while (true) {
@@ -142,6 +144,7 @@ public final class Nemesis implements Faults, Faults.Disks {
 
     private void dealAtRandom() {
         Machine victim = victim(pick(ROLES, schedule), schedule);
+        List<Machine> alike = machines.withRole(victim.role);
         List<Fault> kinds =
                 Stream.of(Fault.values()).filter(kind -> suits(kind, victim)).toList();
         List<String> others = machines.network.others(victim.name);
@@ -151,11 +154,23 @@ public final class Nemesis implements Faults, Faults.Disks {
         Duration length = length(schedule);
         if (!kinds.isEmpty()) {
             Fault kind = pick(kinds, schedule);
-            if (reserve(victim)) {
-                Runnable undo = strike(kind, victim, peers, "", schedule);
-                Waiting.sleep(length);
-                undo.run();
+            boolean losesDisk = kind == OLD_DISK || kind == EMPTY_DISK;
+            // Only a minority may have lost its disk, and one is over that only once it is ready.
+            if (losesDisk && !alike.stream().allMatch(Machine::isReady)) {
+                return;
             }
+            boolean all =
+                    schedule.nextInt(4) == 0 && victim.role.equals(CONTROLLER) && (kind == KILL || kind == RESTART);
+            List<Runnable> undos = (all ? alike : List.of(victim))
+                    .stream()
+                            .filter(this::reserve)
+                            .map(reserved -> strike(kind, reserved, peers, "", schedule))
+                            .toList();
+            Waiting.sleep(length);
+            undos.forEach(Runnable::run);
+        }
+        if (victim.role.equals(CONTROLLER) && schedule.nextInt(4) == 0) {
+            backUp(victim.name);
         }
     }
 
@@ -240,8 +255,7 @@ public final class Nemesis implements Faults, Faults.Disks {
 
     private boolean suits(Fault kind, Machine victim) {
         return canDeal(kind)
-                && kind != OLD_DISK
-                && kind != EMPTY_DISK
+                && ((kind != OLD_DISK && kind != EMPTY_DISK) || victim.role.equals(CONTROLLER))
                 && (kind != FULL_DISK || Machines.WITH_DISKS.contains(victim.role));
     }
 

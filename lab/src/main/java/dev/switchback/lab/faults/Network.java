@@ -1,6 +1,7 @@
 package dev.switchback.lab.faults;
 
 import dev.switchback.fleet.Members;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
@@ -37,7 +38,7 @@ final class Network {
                 for (int port : members.ports(server)) {
                     relays.add(new Relay(
                             new InetSocketAddress(relaysOf(caller), port),
-                            new InetSocketAddress(LOOPBACK, port),
+                            new InetSocketAddress(InetAddress.getLoopbackAddress(), port),
                             hop(caller, server),
                             hop(server, caller),
                             (bytes, length) -> taps.apply(caller, server).onRequest(bytes, length)));

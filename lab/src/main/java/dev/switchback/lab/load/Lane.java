@@ -9,7 +9,6 @@ import io.vertx.core.Context;
 import io.vertx.core.Vertx;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpClientAgent;
-import io.vertx.core.http.HttpClientOptions;
 import io.vertx.core.http.HttpClientRequest;
 import io.vertx.core.http.HttpClientResponse;
 import io.vertx.core.http.HttpMethod;
@@ -49,9 +48,11 @@ final class Lane {
         this.context = context;
         this.sink = sink;
         authorization = "Bearer " + token;
-        client = vertx.createHttpClient(
-                new HttpClientOptions(),
-                new PoolOptions().setHttp1MaxSize(CONNECTIONS_PER_ROUTER).setMaxWaitQueueSize(MOST_WAITING));
+        client = vertx.httpClientBuilder()
+                .with(new PoolOptions().setHttp1MaxSize(CONNECTIONS_PER_ROUTER).setMaxWaitQueueSize(MOST_WAITING))
+                // A broken connection is in the history, and needs no line in the log.
+                .withConnectHandler(connection -> connection.exceptionHandler(_ -> {}))
+                .build();
     }
 
     void send(Workload.Request request, URI router, long scheduled) {

@@ -51,7 +51,7 @@ final class Pilot {
         long sent = System.nanoTime();
         Commander.Answer answer = commander.give(command);
         long done = System.nanoTime();
-        switch (answer) {
+        return switch (answer) {
             case Commander.Accepted(var reply) -> {
                 long epoch = command instanceof Command.Contract
                         ? leastConfirmedEpoch()
@@ -62,7 +62,7 @@ final class Pilot {
                     tally.count(words.getFirst());
                     diary.note(migration + ": " + String.join(" ", words) + ", at epoch " + reply.epoch());
                 }
-                return true;
+                yield true;
             }
             case Commander.Refused(var problem) -> {
                 calls.add(new OperatorCall(words, sent, done, Operator.REFUSED, problem.detail(), 0));
@@ -71,9 +71,9 @@ final class Pilot {
                             + codes(problem.blockers()));
                 }
                 lastRefusal = problem.detail();
-                return false;
+                yield false;
             }
-        }
+        };
     }
 
     /** Gives the command until it is accepted and the status is as wanted. */
