@@ -346,9 +346,10 @@ BEGIN
 END $switchback$;
 
 -- name: unfinished
+-- A restore can take the copy back under a round of verification, which must not then go ahead of it.
 SELECT r.id, coalesce(r.${progress}_to, r.after) AS "from", r.upto, r.${progress}_records AS done, l.round, l.readmit
 FROM ${move}.ranges r JOIN ${move}.links l USING (link)
-WHERE link = ? AND NOT r.${progress} AND NOT l.reconciling ORDER BY r.id
+WHERE link = ? AND NOT r.${progress} AND (r.copied OR '${progress}' = 'copied') AND NOT l.reconciling ORDER BY r.id
 
 -- name: look
 SELECT (SELECT to_json(s) FROM (${standing}) s) AS standing,
