@@ -53,7 +53,11 @@ public abstract class Steps implements AutoCloseable {
     Steps(Rig rig, Operator operator, Traffic load, String plan) {
         this.operator = operator;
         this.load = load;
-        migration = plan.lines().findFirst().orElseThrow().substring("migration: ".length());
+        migration = plan.lines()
+                .filter(line -> line.startsWith("migration: "))
+                .findFirst()
+                .orElseThrow()
+                .substring("migration: ".length());
         planFile = rig.file(
                 migration + ".yaml",
                 plan.replaceFirst("reversible_for: .*", "reversible_for: " + WINDOW.toSeconds() + "s"));
