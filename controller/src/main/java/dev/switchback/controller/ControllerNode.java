@@ -2,6 +2,7 @@ package dev.switchback.controller;
 
 import dev.switchback.node.NodeConfig;
 import dev.switchback.node.NodeServer;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.concurrent.ExecutorService;
@@ -19,11 +20,11 @@ public final class ControllerNode implements AutoCloseable {
 
     private final ExecutorService tasks = Executors.newVirtualThreadPerTaskExecutor();
     private final AtomicBoolean closed = new AtomicBoolean();
-    private final RaftMember raft;
+    private final Seat seat;
     private final NodeServer server;
 
-    private ControllerNode(RaftMember raft, NodeServer server) {
-        this.raft = raft;
+    private ControllerNode(Seat seat, NodeServer server) {
+        this.seat = seat;
         this.server = server;
     }
 
@@ -40,10 +41,10 @@ public final class ControllerNode implements AutoCloseable {
     static ControllerNode start(
             NodeConfig config, Path dataDir, Map<String, String> raftPeersByName, int entriesPerSnapshot) {
         Replica replica = new Replica();
-        RaftMember raft = RaftMember.start(config.name(), dataDir, raftPeersByName, replica, entriesPerSnapshot);
-        ControllerNode node = new ControllerNode(raft, new NodeServer(config, EVENT_LOOPS));
+        Seat seat = open(config, dataDir, raftPeersByName, replica, entriesPerSnapshot);
+        ControllerNode node = new ControllerNode(seat, new NodeServer(config, EVENT_LOOPS));
         try {
-            node.serve(config, replica);
+            node.serve(config, replica, new Peers(config, raftPeersByName));
         } catch (Throwable failure) {
             // Vert.x throws a checked exception, undeclared, when the port is taken.
             node.close();
@@ -52,23 +53,41 @@ public final class ControllerNode implements AutoCloseable {
         return node;
     }
 
-    private void serve(NodeConfig config, Replica replica) {
+    private static Seat open(
+            NodeConfig config, Path dataDir, Map<String, String> members, Replica replica, int entriesPerSnapshot) {
+        try {
+            DataFolder folder = new DataFolder(dataDir);
+            try {
+                return new Seat(config, folder, members, replica, entriesPerSnapshot);
+            } catch (IOException | RuntimeException unreadable) {
+                folder.close();
+                throw unreadable;
+            }
+        } catch (IOException failure) {
+            throw new IllegalStateException(
+                    config.name() + " cannot start from " + dataDir + ": " + failure.getMessage(), failure);
+        }
+    }
+
+    private void serve(NodeConfig config, Replica replica, Peers peers) {
         Inbox inbox = new Inbox(System::nanoTime);
-        Sequencer sequencer = new Sequencer(raft, replica, inbox, server.metrics());
-        Quorum quorum = new Quorum(config, raft, replica, sequencer);
+        Sequencer sequencer = new Sequencer(seat, replica, inbox, server.metrics());
+        Membership membership = new Membership(seat, peers);
+        Quorum quorum = new Quorum(seat, replica, sequencer, peers, membership);
         Confirmations confirmations = new Confirmations(quorum);
         OperatorApi operators = new OperatorApi(server, quorum, inbox, new Inspector(replica, config.token()));
         NodeApi nodes = new NodeApi(server, quorum, replica, confirmations, inbox, sequencer);
-        Gauges.register(server.metrics(), raft, replica);
-        server.listen(MAX_BODY_BYTES, quorum::ready, router -> {
+        Gauges.register(server.metrics(), seat, replica);
+        server.listen(MAX_BODY_BYTES, seat::ready, router -> {
             operators.mount(router);
             nodes.mount(router);
-            router.get(Peers.NAME_PATH).handler(server.blocking(_ -> config.name()));
+            new MembersApi(server, seat, peers).mount(router);
         });
         tasks.execute(sequencer::run);
         tasks.execute(confirmations::run);
         tasks.execute(quorum::catchUp);
-        raft.whenStopped(() -> {
+        tasks.execute(membership::run);
+        seat.whenBroken(() -> {
             if (!closed.get()) {
                 LOG.error("Raft has stopped on an error, so {} exits", config.name());
                 // On a thread of its own, because a shutdown hook that closes this node waits for Ratis's threads.
@@ -82,7 +101,7 @@ public final class ControllerNode implements AutoCloseable {
         if (closed.compareAndSet(false, true)) {
             tasks.shutdownNow();
             server.close();
-            raft.close();
+            seat.close();
         }
     }
 }

@@ -10,10 +10,10 @@ import java.util.function.Supplier;
 final class Gauges {
     private Gauges() {}
 
-    static void register(MeterRegistry metrics, RaftMember raft, Replica replica) {
+    static void register(MeterRegistry metrics, Seat seat, Replica replica) {
         Map<String, Supplier<Number>> gauges = Map.of(
                 "leader",
-                () -> raft.leads() ? 1 : 0,
+                () -> seat.leads() ? 1 : 0,
                 "revision",
                 () -> replica.state().revision(),
                 "routers",

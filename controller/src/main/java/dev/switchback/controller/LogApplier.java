@@ -85,13 +85,10 @@ final class LogApplier extends BaseStateMachine {
     }
 
     private Message apply(LogEntryProto logged) {
-        Stored.Entry entry = Stored.read(
-                logged.getStateMachineLogEntry().getLogData().toByteArray(),
-                Stored.Entry.class,
-                "log entry " + logged.getIndex());
+        Stored.Entry entry = readEntry(logged);
         boolean current = entry.basedOn() == replica.state().revision();
         if (current && !entry.events().isEmpty()) {
-            replica.advance(replica.state().apply(entry.events()));
+            replica.advance(entry.applyTo(replica.state()));
         }
         updateLastAppliedTermIndex(logged.getTerm(), logged.getIndex());
         return current ? APPLIED : STALE;
@@ -119,13 +116,23 @@ final class LogApplier extends BaseStateMachine {
     private void loadSnapshot() throws IOException {
         SingleFileSnapshotInfo latest = snapshots.loadLatestSnapshot();
         if (latest != null) {
-            Path file = latest.getFile().getPath();
-            State state = Stored.read(Files.readAllBytes(file), State.class, "snapshot " + file);
-            if (latest.getFile().getFileDigest() != null) {
-                MD5FileUtil.verifySavedMD5(file.toFile(), MD5FileUtil.computeMd5ForFile(file.toFile()));
-            }
-            replica.advance(state);
+            replica.advance(readSnapshot(latest.getFile().getPath()));
             setLastAppliedTermIndex(latest.getTermIndex());
         }
+    }
+
+    static State readSnapshot(Path file) throws IOException {
+        State state = Stored.read(Files.readAllBytes(file), State.class, "snapshot " + file);
+        if (MD5FileUtil.readStoredMd5ForFile(file.toFile()) != null) {
+            MD5FileUtil.verifySavedMD5(file.toFile(), MD5FileUtil.computeMd5ForFile(file.toFile()));
+        }
+        return state;
+    }
+
+    static Stored.Entry readEntry(LogEntryProto logged) {
+        return Stored.read(
+                logged.getStateMachineLogEntry().getLogData().toByteArray(),
+                Stored.Entry.class,
+                "log entry " + logged.getIndex());
     }
 }

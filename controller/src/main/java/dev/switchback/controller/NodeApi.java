@@ -112,7 +112,7 @@ final class NodeApi {
             quorum.read(null);
         }
         boolean news = replica.await(endsEarly.or(state -> feed.revision.applyAsLong(state) > held), wait);
-        if (!news && !quorum.ready()) {
+        if (!news && !quorum.followsLeader()) {
             // It may be cut off from the others, and must not keep its watchers from them.
             throw new ProblemException(503, "no_leader", "this controller knows of no leader");
         }

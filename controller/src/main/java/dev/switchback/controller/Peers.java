@@ -3,53 +3,77 @@ package dev.switchback.controller;
 import dev.switchback.node.NodeConfig;
 import dev.switchback.protocol.ApiClient;
 import dev.switchback.protocol.ProblemException;
+import java.net.URI;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
-import java.util.concurrent.Callable;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 
-/** Finds the other controllers' HTTP APIs by name, because Raft knows only their Raft ports. */
+/** Finds the other controllers' HTTP APIs, because Raft knows only their Raft ports. */
 final class Peers {
-    static final String NAME_PATH = "/v1/controllers/name";
-    private static final Duration NAME_WAIT = Duration.ofSeconds(2);
+    private static final Duration ANSWER_WAIT = Duration.ofSeconds(1);
 
-    private final List<ApiClient> controllers;
-    private final Map<String, ApiClient> byName = new ConcurrentHashMap<>();
+    private final String token;
+    private final Map<String, String> configured;
+    private final Set<URI> urls = ConcurrentHashMap.newKeySet();
+    private final Map<String, Found> byAddress = new ConcurrentHashMap<>();
 
-    Peers(NodeConfig config) {
-        controllers = config.controllers().stream()
-                .map(url -> new ApiClient(List.of(url), config.token()))
+    private record Found(String id, ApiClient client) {}
+
+    Peers(NodeConfig config, Map<String, String> raftPeersByName) {
+        token = config.token();
+        configured = raftPeersByName;
+        urls.addAll(config.controllers());
+    }
+
+    /** A replacement at another address is in nobody's flags, so it introduces itself. */
+    void greetedBy(Presence caller) {
+        if (!addressOf(caller).equals(configured.get(caller.name()))) {
+            urls.add(caller.url());
+        }
+    }
+
+    /** Asks all at once, so that paused ones cost one wait between them. */
+    Census census(Presence self) {
+        List<CompletableFuture<Optional<Presence>>> calls = urls.stream()
+                .map(url -> CompletableFuture.supplyAsync(() -> greet(url, self), Thread::startVirtualThread))
                 .toList();
+        List<Presence> all = new ArrayList<>(List.of(self));
+        for (CompletableFuture<Optional<Presence>> call : calls) {
+            call.join()
+                    .filter(other ->
+                            all.stream().noneMatch(known -> addressOf(known).equals(addressOf(other))))
+                    .ifPresent(all::add);
+        }
+        return new Census(self, List.copyOf(all));
     }
 
-    ApiClient named(String name) {
-        ApiClient known = byName.get(name);
-        if (known == null) {
-            known = find(name);
-            byName.put(name, known);
+    private Optional<Presence> greet(URI url, Presence self) {
+        ApiClient client = new ApiClient(List.of(url), token);
+        try {
+            Presence other = client.post(MembersApi.GREET, self, Presence.class, ANSWER_WAIT);
+            byAddress.put(addressOf(other), new Found(other.id(), client));
+            return Optional.of(other);
+        } catch (ProblemException silent) {
+            return Optional.empty();
         }
-        return known;
     }
 
-    /** Asks all at once, so that a paused one costs no time. */
-    private ApiClient find(String name) {
-        try (ExecutorService asking = Executors.newVirtualThreadPerTaskExecutor()) {
-            return asking.invokeAny(controllers.stream()
-                    .<Callable<ApiClient>>map(controller -> () -> Optional.of(controller)
-                            .filter(_ -> name.equals(controller.get(NAME_PATH, String.class, NAME_WAIT)))
-                            .orElseThrow())
-                    .toList());
-        } catch (InterruptedException stopping) {
-            Thread.currentThread().interrupt();
-            throw new ProblemException(503, "stopping", "the controller is stopping");
-        } catch (ExecutionException notFound) {
-            throw new ProblemException(
-                    503, "no_leader", "the leader, " + name + ", answers at none of the controllers' URLs");
-        }
+    ApiClient withId(String id) {
+        return byAddress.values().stream()
+                .filter(found -> found.id().equals(id))
+                .findAny()
+                .orElseThrow(() -> new ProblemException(
+                        503, "no_leader", RaftIds.nameOf(id) + " answers at none of the controllers' URLs"))
+                .client();
+    }
+
+    static String addressOf(Presence presence) {
+        return Objects.requireNonNull(presence.members().get(presence.name()));
     }
 }

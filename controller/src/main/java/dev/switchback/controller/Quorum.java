@@ -3,11 +3,11 @@ package dev.switchback.controller;
 import dev.switchback.core.Input;
 import dev.switchback.core.Outcome;
 import dev.switchback.core.state.State;
-import dev.switchback.node.NodeConfig;
 import dev.switchback.protocol.ApiClient;
 import dev.switchback.protocol.Problem;
 import dev.switchback.protocol.ProblemException;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
@@ -20,31 +20,33 @@ final class Quorum {
     private static final Duration FORWARD_WAIT = Duration.ofSeconds(8);
     private static final Duration APPLY_WAIT = Duration.ofSeconds(3);
 
-    private final RaftMember raft;
+    private final Seat seat;
     private final Replica replica;
     private final Sequencer sequencer;
     private final Peers peers;
-    private volatile boolean caughtUp;
+    private final Membership membership;
 
-    Quorum(NodeConfig config, RaftMember raft, Replica replica, Sequencer sequencer) {
-        this.raft = raft;
+    Quorum(Seat seat, Replica replica, Sequencer sequencer, Peers peers, Membership membership) {
+        this.seat = seat;
         this.replica = replica;
         this.sequencer = sequencer;
-        this.peers = new Peers(config);
+        this.peers = peers;
+        this.membership = membership;
     }
 
-    /** Whether, since its start, this controller has held a state that was then the latest. */
+    /** Whether, under its present Raft id, this controller has held a state that was then the latest. */
     boolean caughtUp() {
-        return caughtUp;
+        return seat.caughtUp();
     }
 
-    boolean ready() {
-        return caughtUp && raft.leader() != null;
+    boolean followsLeader() {
+        return seat.caughtUp() && seat.leaderId() != null;
     }
 
     @Nullable
     String leader() {
-        return raft.leader();
+        String id = seat.leaderId();
+        return id == null ? null : RaftIds.nameOf(id);
     }
 
     /** Fails with the refusal if there is one; with 503 if nothing was committed; with 504 if something may have been. */
@@ -57,28 +59,34 @@ final class Quorum {
         try {
             return after(new Proposal(new Input.Read(), lookAt));
         } catch (ProblemException failure) {
-            throw new ProblemException(503, "no_leader", failure.problem().detail());
+            throw explained(Problem.of(503, "no_leader", failure.problem().detail()));
         }
     }
 
     /** A state that includes the proposal's effects. */
     State after(Proposal proposal) {
+        String id = seat.id();
         long revision = propose(proposal).revision();
         if (!replica.await(state -> state.revision() >= revision, APPLY_WAIT)) {
             throw new ProblemException(503, "catching_up", "this controller is behind the leader");
         }
-        caughtUp = true;
-        return replica.state();
+        State state = replica.state();
+        // It fails if the id has changed, and with it the state may have gone back to a generation's origin.
+        seat.caughtUp(id);
+        return state;
     }
 
-    /** Runs until this controller has caught up, or is interrupted. */
+    /** Runs until interrupted, and catches up whenever this controller has a new Raft id. */
     void catchUp() {
-        while (!caughtUp && !Thread.currentThread().isInterrupted()) {
+        while (!Thread.currentThread().isInterrupted()) {
             try {
-                read(null);
+                if (!seat.caughtUp()) {
+                    read(null);
+                }
             } catch (ProblemException notYet) {
-                pause();
+                // The next round tries again.
             }
+            pause();
         }
     }
 
@@ -86,7 +94,7 @@ final class Quorum {
         long deadline = System.nanoTime() + RETRY_FOR.toNanos();
         ProblemException worst = Sequencer.noLeader();
         do {
-            String leader = raft.leader();
+            String leader = seat.leaderId();
             if (leader != null) {
                 try {
                     return unlessRefused(send(proposal, leader));
@@ -97,21 +105,36 @@ final class Quorum {
                     // Once a try may have been committed, no later one can show that it was not.
                     worst = worst.problem().status() == 504 ? worst : failure;
                 }
+            } else if (membership.obstacle().isPresent()) {
+                break;
             }
             pause();
         } while (deadline - System.nanoTime() > 0 && !Thread.currentThread().isInterrupted());
-        throw worst;
+        throw explained(worst.problem());
+    }
+
+    private ProblemException explained(Problem problem) {
+        return new ProblemException(membership
+                .obstacle()
+                .map(obstacle -> new Problem(
+                        problem.type(),
+                        problem.title(),
+                        problem.status(),
+                        problem.code(),
+                        obstacle.toString(),
+                        List.of(obstacle)))
+                .orElse(problem));
     }
 
     private Proposal.Result send(Proposal proposal, String leader) {
-        if (raft.leads()) {
+        if (seat.leads()) {
             return sequencer.decide(proposal);
         }
-        ApiClient client = peers.named(leader);
+        ApiClient client = peers.withId(leader);
         return Calls.whileWorthIt(
-                leader,
+                RaftIds.nameOf(leader),
                 () -> client.post(Proposal.PATH, proposal, Proposal.Result.class, FORWARD_WAIT),
-                () -> leader.equals(raft.leader()));
+                () -> leader.equals(seat.leaderId()));
     }
 
     private static Proposal.Result unlessRefused(Proposal.Result result) {

@@ -36,7 +36,7 @@ final class Sequencer {
     private static final int MAX_WAITING = 8192;
     private static final int MAX_BATCH = 256;
 
-    private final RaftMember raft;
+    private final Seat seat;
     private final Replica replica;
     private final Inbox inbox;
     private final Liveness liveness;
@@ -46,8 +46,8 @@ final class Sequencer {
 
     private record Pending(Input input, CompletableFuture<Proposal.Result> result) {}
 
-    Sequencer(RaftMember raft, Replica replica, Inbox inbox, MeterRegistry metrics) {
-        this.raft = raft;
+    Sequencer(Seat seat, Replica replica, Inbox inbox, MeterRegistry metrics) {
+        this.seat = seat;
         this.replica = replica;
         this.inbox = inbox;
         this.liveness = new Liveness(inbox);
@@ -56,7 +56,7 @@ final class Sequencer {
 
     /** Blocks until the proposal is decided and committed. Fails with 503 unless this controller leads. */
     Proposal.Result decide(Proposal proposal) {
-        if (!raft.leads()) {
+        if (!seat.leads()) {
             throw noLeader();
         }
         try {
@@ -110,7 +110,9 @@ final class Sequencer {
         }
     }
 
-    private void commit(List<Pending> batch) throws InterruptedException {
+    private void commit(List<Pending> batch) {
+        // Before the state, so that a decision never reaches the log of a later generation.
+        RaftMember raft = seat.raft();
         State base = replica.state();
         inbox.keepOnly(base.datasets().keySet());
         inbox.indexes().keepOnly(base.search().indexes().keySet());

@@ -1,6 +1,7 @@
 package dev.switchback.controller;
 
 import dev.switchback.core.state.Event;
+import dev.switchback.core.state.State;
 import dev.switchback.protocol.Json;
 import java.util.List;
 import tools.jackson.databind.JsonNode;
@@ -16,7 +17,11 @@ final class Stored {
      * One log entry. It takes effect only on the state that it was decided on, so neither a deposed leader nor an
      * append that timed out and commits later can put a stale decision into effect.
      */
-    record Entry(long basedOn, List<Event> events) {}
+    record Entry(long basedOn, List<Event> events) {
+        State applyTo(State state) {
+            return basedOn == state.revision() ? state.apply(events) : state;
+        }
+    }
 
     private record Envelope(int format, Object content) {}
 

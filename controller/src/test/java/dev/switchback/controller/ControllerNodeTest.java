@@ -27,6 +27,7 @@ import dev.switchback.protocol.spec.DatasetSpec;
 import dev.switchback.protocol.spec.Plan;
 import dev.switchback.protocol.spec.StoreSpec;
 import dev.switchback.protocol.spec.TableSpec;
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -200,6 +201,7 @@ class ControllerNodeTest {
                 .isIn(503, 504);
 
         trio.start((leader + 1) % 3);
+        trio.start((leader + 2) % 3);
         assertThat(send(define).changed()).isTrue();
     }
 
@@ -342,7 +344,8 @@ class ControllerNodeTest {
 
     /** Ratis keeps its files in GROUP/current and GROUP/sm, and may delete one while we look. */
     private List<Path> files(int member, String name) {
-        return Stream.of(trio.data(member).toFile().listFiles())
+        return Stream.of(trio.data(member).resolve("runs").toFile().listFiles())
+                .flatMap(run -> Stream.of(run.listFiles(File::isDirectory)))
                 .flatMap(group ->
                         Stream.of("current", "sm").map(folder -> group.toPath().resolve(folder)))
                 .flatMap(folder -> Stream.of(folder.toFile().list())

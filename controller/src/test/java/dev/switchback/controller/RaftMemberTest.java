@@ -6,10 +6,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.switchback.core.state.Event;
 import dev.switchback.protocol.ProblemException;
 import dev.switchback.protocol.spec.StoreSpec;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
@@ -23,18 +25,21 @@ class RaftMemberTest {
     private RaftMember raft;
 
     @BeforeEach
-    void startAlone(@TempDir Path dir) {
-        raft = RaftMember.start("alone", dir, Map.of("alone", "127.0.0.1:" + port), replica, 1000);
+    void startAlone(@TempDir Path dir) throws IOException {
+        String id = RaftIds.fresh("alone");
+        String address = "127.0.0.1:" + port;
+        raft = RaftMember.start(
+                id, address, new Generation(1, UUID.randomUUID(), Map.of(id, address)), dir, replica, 1000);
         Trio.eventually(raft::leads, leads -> leads);
     }
 
     @AfterEach
-    void stop() {
+    void stop() throws IOException {
         raft.close();
     }
 
     @Test
-    void anEntryDecidedOnAnEarlierStateHasNoEffect() throws InterruptedException {
+    void anEntryDecidedOnAnEarlierStateHasNoEffect() {
         raft.commit(defining("first"));
 
         assertThatThrownBy(() -> raft.commit(defining("second")))
@@ -54,6 +59,26 @@ class RaftMemberTest {
 
         assertThat(stopped.await(Trio.PATIENCE.toSeconds(), TimeUnit.SECONDS)).isTrue();
         Trio.eventually(raft::leads, leads -> !leads);
+    }
+
+    @Test
+    void anEmptySuccessorAtAVotersAddressDoesNotCountAsThatVoter(@TempDir Path dir) throws IOException {
+        Map<String, String> voters =
+                Map.of("a_1", "127.0.0.1:" + Trio.freePort(), "b_1", "127.0.0.1:" + Trio.freePort());
+        Generation pair = new Generation(1, UUID.randomUUID(), voters);
+        try (RaftMember a = RaftMember.start("a_1", voters.get("a_1"), pair, dir.resolve("a"), new Replica(), 1000);
+                RaftMember b =
+                        RaftMember.start("b_1", voters.get("b_1"), pair, dir.resolve("b"), new Replica(), 1000)) {
+            Trio.eventually(() -> a.leads() || b.leads(), led -> led);
+            RaftMember leader = a.leads() ? a : b;
+            String address = voters.get(leader == a ? "b_1" : "a_1");
+            (leader == a ? b : a).close();
+
+            try (RaftMember successor = RaftMember.start("c_1", address, pair, dir.resolve("c"), new Replica(), 1000)) {
+                assertThatThrownBy(() -> leader.commit(defining("lonely"))).isInstanceOf(ProblemException.class);
+                assertThat(successor.leaderId()).isNull();
+            }
+        }
     }
 
     private static Stored.Entry defining(String store) {

@@ -7,15 +7,18 @@ import dev.switchback.core.Input;
 import dev.switchback.core.Outcome;
 import dev.switchback.core.Rules;
 import dev.switchback.core.Views;
+import dev.switchback.node.NodeConfig;
 import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.Json;
 import dev.switchback.protocol.operator.Command;
 import dev.switchback.protocol.operator.CommandRequest;
 import dev.switchback.protocol.orders.MigrationOrders;
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -31,7 +34,7 @@ class StoredTest {
     private static final Path FIXTURE = Path.of("src/test/resources/format-1");
 
     @Test
-    void aFolderOfFormat1OpensWithTheSameStateAndGoesOn(@TempDir Path dir) throws IOException, InterruptedException {
+    void aFolderOfFormat1OpensWithTheSameStateAndGoesOn(@TempDir Path dir) throws IOException {
         Path data = dir.resolve("data");
         try (Stream<Path> files = Files.walk(FIXTURE.resolve("data"))) {
             for (Path file : files.toList()) {
@@ -40,10 +43,12 @@ class StoredTest {
         }
         JsonNode expected = Json.MAPPER.readTree(Files.readAllBytes(FIXTURE.resolve("state.json")));
         Replica replica = new Replica();
-        RaftMember raft =
-                RaftMember.start("alone", data, Map.of("alone", "127.0.0.1:" + Trio.freePort()), replica, 1000);
-        try {
-            Trio.eventually(raft::leads, leads -> leads);
+        NodeConfig config = new NodeConfig("alone", URI.create("http://127.0.0.1:1"), List.of(), Trio.TOKEN);
+        Map<String, String> members = Map.of("alone", "127.0.0.1:" + Trio.freePort());
+        try (Seat seat = new Seat(config, new DataFolder(data), members, replica, 1000)) {
+            Peers peers = new Peers(config, members);
+            new Founding(seat, peers).fromEveryDisk(peers.census(seat.presence()));
+            Trio.eventually(seat::leads, leads -> leads);
 
             assertHolds(Json.MAPPER.readTree(Json.bytes(replica.state())), expected, "state");
             assertThat(Views.routing(replica.state()).services()).isEmpty();
@@ -56,11 +61,9 @@ class StoredTest {
                     new Input.Operate(contract, null),
                     replica.state().at().plus(Duration.ofDays(1)));
             assertThat(decision.outcome()).isInstanceOf(Outcome.Accepted.class);
-            raft.commit(new Stored.Entry(replica.state().revision(), decision.events()));
+            seat.raft().commit(new Stored.Entry(replica.state().revision(), decision.events()));
             assertThat(replica.state().dataset("people").isIn(MigrationOrders.Stage.CONTRACTING))
                     .isTrue();
-        } finally {
-            raft.close();
         }
     }
 

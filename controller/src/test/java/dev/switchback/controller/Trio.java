@@ -5,7 +5,6 @@ import dev.switchback.protocol.ApiClient;
 import dev.switchback.protocol.ProblemException;
 import dev.switchback.protocol.operator.ClusterStatus;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.URI;
@@ -17,7 +16,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -28,6 +29,8 @@ final class Trio implements AutoCloseable {
     static final String TOKEN = "test-token";
     static final Duration PATIENCE = Duration.ofSeconds(60);
     static final int ENTRIES_PER_SNAPSHOT = 16;
+    private static final AtomicInteger NEXT_PORT =
+            new AtomicInteger(ThreadLocalRandom.current().nextInt(2000, 5000));
 
     private final Path dir;
     private final List<URI> urls = new ArrayList<>();
@@ -43,11 +46,15 @@ final class Trio implements AutoCloseable {
         startAll();
     }
 
+    /** Below the range of outgoing connections, which could take the port while its controller is stopped. */
     static int freePort() {
-        try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-            return socket.getLocalPort();
-        } catch (IOException failure) {
-            throw new UncheckedIOException(failure);
+        while (true) {
+            try (ServerSocket socket =
+                    new ServerSocket(NEXT_PORT.incrementAndGet(), 1, InetAddress.getLoopbackAddress())) {
+                return socket.getLocalPort();
+            } catch (IOException taken) {
+                // The next one may be free.
+            }
         }
     }
 
@@ -79,6 +86,20 @@ final class Trio implements AutoCloseable {
 
     void startAll() {
         IntStream.range(0, 3).forEach(this::start);
+        IntStream.range(0, 3).forEach(this::awaitReady);
+    }
+
+    /** Returns once it votes. */
+    void awaitReady(int member) {
+        eventually(() -> isReady(member), ready -> ready);
+    }
+
+    boolean isReady(int member) {
+        try (var _ = urls.get(member).resolve("/readyz").toURL().openStream()) {
+            return true;
+        } catch (IOException notReady) {
+            return false;
+        }
     }
 
     void start(int member) {

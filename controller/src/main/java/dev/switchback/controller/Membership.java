@@ -1,0 +1,112 @@
+package dev.switchback.controller;
+
+import dev.switchback.protocol.Blocker;
+import dev.switchback.protocol.Done;
+import dev.switchback.protocol.ProblemException;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.Objects;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Gets this controller into a group that has a leader, and keeps it in one. Its timing decides only who tries next. */
+final class Membership {
+    private static final Logger LOG = LoggerFactory.getLogger(Membership.class);
+    private static final Duration WHILE_READY = Duration.ofMillis(300);
+    private static final Duration WHILE_NOT = Duration.ofMillis(50);
+    /** Voters whose logs disagree on who votes may look like a majority, and yet elect nobody. */
+    private static final int ROUNDS_FOR_AN_ELECTION = 200;
+
+    private final Seat seat;
+    private final Peers peers;
+    private final Founding founding;
+    private volatile Census latest;
+    private volatile @Nullable Blocker refusal;
+    private int leaderlessRounds;
+    private String logged = "";
+
+    Membership(Seat seat, Peers peers) {
+        this.seat = seat;
+        this.peers = peers;
+        this.founding = new Founding(seat, peers);
+        Presence self = seat.presence();
+        this.latest = new Census(self, Collections.singletonList(self));
+    }
+
+    /** Runs until interrupted. */
+    void run() {
+        try {
+            while (true) {
+                try {
+                    latest = peers.census(seat.presence());
+                    step(latest);
+                } catch (ProblemException notYet) {
+                    LOG.debug("will try again: {}", notYet.problem().detail());
+                } catch (RuntimeException bug) {
+                    LOG.error("could not act on what the other controllers said", bug);
+                }
+                logObstacle();
+                Thread.sleep(seat.ready() ? WHILE_READY : WHILE_NOT);
+            }
+        } catch (InterruptedException stopping) {
+            Thread.currentThread().interrupt();
+        }
+    }
+
+    Census latest() {
+        return latest;
+    }
+
+    /** What keeps this controller from a leader until somebody acts. */
+    Optional<Blocker> obstacle() {
+        Census census = latest;
+        if (census.leader().isPresent()) {
+            return Optional.ofNullable(refusal);
+        }
+        return census.canElect() ? Optional.empty() : census.doubt();
+    }
+
+    private void step(Census census) {
+        Presence self = census.self();
+        Optional<Presence> leader = census.leader();
+        if (leader.isPresent() || census.doubt().isPresent()) {
+            leaderlessRounds = 0;
+        }
+        Optional<Presence> guide = census.cofounder().or(() -> leader);
+        if (self.waits() && guide.isPresent()) {
+            seat.take(self.id(), MembersApi.call(peers, guide.get(), MembersApi.ORIGIN, Generation.Origin.class));
+        } else if (leader.isPresent()) {
+            follow(self, leader.get());
+        } else if (census.doubt().isEmpty()
+                && self.name().equals(Collections.min(self.members().keySet()))
+                && (!census.canElect() || ++leaderlessRounds > ROUNDS_FOR_AN_ELECTION)) {
+            leaderlessRounds = 0;
+            founding.fromEveryDisk(census);
+        }
+    }
+
+    private void follow(Presence self, Presence leader) {
+        refusal = null;
+        if (!Objects.equals(self.generation(), leader.generation())) {
+            if (Census.generationOf(leader) >= Census.generationOf(self)) {
+                seat.leave(self.id());
+            }
+        } else if (!leader.hasAdmitted(self.id())) {
+            try {
+                peers.withId(leader.id()).post(MembersApi.ADMIT, self, Done.class, MembersApi.CALL_WAIT);
+            } catch (ProblemException refused) {
+                refusal = refused.problem().blockers().stream().findFirst().orElse(null);
+            }
+        }
+    }
+
+    private void logObstacle() {
+        String now = obstacle().map(Blocker::toString).orElse("");
+        if (!now.isEmpty() && !now.equals(logged)) {
+            LOG.warn("waiting: {}", now);
+        }
+        logged = now;
+    }
+}

@@ -1,0 +1,43 @@
+package dev.switchback.controller;
+
+import java.net.URI;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a controller tells the others of itself.
+ *
+ * @param members the Raft address of every controller, by name, as this one knows them
+ * @param saved the best log on its disk, if it has any
+ * @param generation the group in which it runs Raft, or null while it waits
+ * @param voters the ids of which a majority is needed: one set, or two during a change
+ */
+record Presence(
+        String id,
+        URI url,
+        Map<String, String> members,
+        SavedLog.@Nullable Position saved,
+        @Nullable Generation generation,
+        List<Set<String>> voters,
+        boolean leads,
+        boolean ready) {
+
+    String name() {
+        return RaftIds.nameOf(id);
+    }
+
+    boolean waits() {
+        return generation == null;
+    }
+
+    boolean votes() {
+        return voters.stream().anyMatch(ids -> ids.contains(id));
+    }
+
+    /** Whether it holds this id to be a voter, with no change under way. */
+    boolean hasAdmitted(String other) {
+        return voters.size() == 1 && voters.getFirst().contains(other);
+    }
+}

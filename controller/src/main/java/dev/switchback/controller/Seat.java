@@ -1,0 +1,212 @@
+package dev.switchback.controller;
+
+import dev.switchback.core.state.State;
+import dev.switchback.node.NodeConfig;
+import dev.switchback.protocol.ProblemException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * This controller's place among the voters. Under each Raft id it first waits, then runs Raft in one group from an
+ * empty log, and never again. So no vote or acknowledgement can be forgotten, whatever happens to the disk.
+ */
+final class Seat implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(Seat.class);
+
+    private final NodeConfig config;
+    private final DataFolder folder;
+    private final Replica replica;
+    private final int entriesPerSnapshot;
+    private final CompletableFuture<Void> broken = new CompletableFuture<>();
+    private volatile Run run;
+    private volatile @Nullable String caughtUpAs;
+    private volatile boolean closed;
+
+    private record Run(
+            String id,
+            Map<String, String> members,
+            @Nullable SavedLog saved,
+            @Nullable Generation generation,
+            @Nullable RaftMember raft) {}
+
+    Seat(NodeConfig config, DataFolder folder, Map<String, String> members, Replica replica, int entriesPerSnapshot)
+            throws IOException {
+        this.config = config;
+        this.folder = folder;
+        this.replica = replica;
+        this.entriesPerSnapshot = entriesPerSnapshot;
+        this.run = new Run(RaftIds.fresh(config.name()), members, folder.best().orElse(null), null, null);
+    }
+
+    String id() {
+        return run.id();
+    }
+
+    Presence presence() {
+        Run now = run;
+        RaftMember raft = now.raft();
+        return new Presence(
+                now.id(),
+                config.listen(),
+                membersOf(now),
+                now.saved() == null ? null : now.saved().position(),
+                now.generation(),
+                raft == null ? List.of() : raft.voters(),
+                raft != null && raft.leads(),
+                ready());
+    }
+
+    private static Map<String, String> membersOf(Run run) {
+        return run.raft() == null ? run.members() : run.raft().members().orElse(run.members());
+    }
+
+    /** Starts Raft, if this controller still waits under that id. One that is no founder must then be admitted. */
+    synchronized void take(String id, Generation.Origin origin) {
+        Run waiting = require(id);
+        if (waiting.generation() != null) {
+            throw changed();
+        }
+        Generation generation = origin.generation();
+        LOG.info("{} starts Raft in generation {}", id, generation.number());
+        // Before Raft starts, so that nobody is told that it waits once it may have voted.
+        run = new Run(id, waiting.members(), null, generation, null);
+        breakingOnFailure(() -> {
+            replica.advance(origin.state());
+            RaftMember raft = RaftMember.start(
+                    id,
+                    Objects.requireNonNull(waiting.members().get(config.name())),
+                    generation,
+                    folder.begin(id, origin),
+                    replica,
+                    entriesPerSnapshot);
+            raft.whenStopped(() -> broken.complete(null));
+            run = new Run(id, waiting.members(), null, generation, raft);
+        });
+    }
+
+    /** Stops Raft for good under that id, and waits under a new one. As safe as a crash, at any time. */
+    synchronized void leave(String id) {
+        Run left = require(id);
+        RaftMember raft = left.raft();
+        if (raft != null) {
+            LOG.info("{} leaves its group", id);
+            Map<String, String> members = membersOf(left);
+            run = new Run(id, members, null, left.generation(), null);
+            breakingOnFailure(() -> {
+                raft.close();
+                run = new Run(
+                        RaftIds.fresh(config.name()), members, folder.best().orElse(null), null, null);
+            });
+        }
+    }
+
+    State savedState(String id) {
+        SavedLog saved = require(id).saved();
+        if (saved == null) {
+            throw changed();
+        }
+        return saved.state();
+    }
+
+    Generation.Origin origin(String id) {
+        try {
+            return folder.originOf(require(id).id());
+        } catch (IOException notYet) {
+            throw changed();
+        }
+    }
+
+    /** Notes that, under this id, it has held a state that was then the latest. Earlier logs add nothing to that. */
+    void caughtUp(String id) {
+        if (!id.equals(caughtUpAs)) {
+            synchronized (this) {
+                if (require(id).raft() != null) {
+                    breakingOnFailure(() -> folder.forgetAllBut(id));
+                    caughtUpAs = id;
+                }
+            }
+        }
+    }
+
+    boolean caughtUp() {
+        return run.id().equals(caughtUpAs);
+    }
+
+    /** Whether it has caught up and is a full voter, so that the cluster can bear the loss of another. */
+    boolean ready() {
+        RaftMember raft = run.raft();
+        return raft != null && caughtUp() && raft.leaderId() != null && raft.admitted();
+    }
+
+    /** Whether it believes that it leads. Only a commit proves it. */
+    boolean leads() {
+        RaftMember raft = run.raft();
+        return raft != null && raft.leads();
+    }
+
+    @Nullable
+    String leaderId() {
+        RaftMember raft = run.raft();
+        return raft == null ? null : raft.leaderId();
+    }
+
+    /** Fails with 503 unless Raft runs. */
+    RaftMember raft() {
+        RaftMember raft = run.raft();
+        if (raft == null) {
+            throw Sequencer.noLeader();
+        }
+        return raft;
+    }
+
+    void whenBroken(Runnable action) {
+        var _ = broken.thenRun(action);
+    }
+
+    private interface DiskWork {
+        void run() throws IOException;
+    }
+
+    private void breakingOnFailure(DiskWork work) {
+        try {
+            work.run();
+        } catch (IOException | RuntimeException failure) {
+            LOG.error("{} cannot go on", config.name(), failure);
+            broken.complete(null);
+            throw changed();
+        }
+    }
+
+    private Run require(String id) {
+        Run now = run;
+        if (closed || !now.id().equals(id)) {
+            throw changed();
+        }
+        return now;
+    }
+
+    static ProblemException changed() {
+        return new ProblemException(503, "members_changed", "a controller started or stopped meanwhile; try again");
+    }
+
+    /** Waits for a start that is under way, and lets no other begin. */
+    @Override
+    public synchronized void close() {
+        closed = true;
+        try (folder) {
+            RaftMember raft = run.raft();
+            if (raft != null) {
+                raft.close();
+            }
+        } catch (IOException failure) {
+            throw new UncheckedIOException(failure);
+        }
+    }
+}

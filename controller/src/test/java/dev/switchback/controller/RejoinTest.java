@@ -1,0 +1,159 @@
+package dev.switchback.controller;
+
+import static dev.switchback.controller.Trio.PATIENCE;
+import static dev.switchback.controller.Trio.answered;
+import static dev.switchback.controller.Trio.eventually;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
+
+import dev.switchback.protocol.Blocker;
+import dev.switchback.protocol.ProblemException;
+import dev.switchback.protocol.operator.Command;
+import dev.switchback.protocol.operator.CommandReply;
+import dev.switchback.protocol.operator.CommandRequest;
+import dev.switchback.protocol.operator.History;
+import dev.switchback.protocol.spec.StoreSpec;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.UUID;
+import org.apache.ratis.util.FileUtils;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Controllers come back with disks that lack confirmed commands. */
+class RejoinTest {
+    @TempDir
+    private Path dir;
+
+    private Trio trio;
+
+    @BeforeEach
+    void startControllers() {
+        trio = new Trio(dir);
+    }
+
+    @AfterEach
+    void stopControllers() {
+        trio.close();
+    }
+
+    @Test
+    void twoDisksThatLackACommandWaitForTheThird() throws IOException {
+        define("early");
+        trio.stop(1);
+        Files.move(trio.data(1), dir.resolve("old"));
+        trio.start(1);
+        trio.awaitReady(1);
+        trio.stop(0);
+        define("late");
+        trio.close();
+        FileUtils.deleteFully(trio.data(1));
+        Files.move(dir.resolve("old"), trio.data(1));
+
+        trio.start(0);
+        trio.start(1);
+        expectStalled(0, "controller_silent");
+
+        trio.start(2);
+        expectEverywhere("early", "late");
+    }
+
+    @Test
+    void twoRestartWhileTheThirdRunsOn() throws IOException {
+        define("early");
+        trio.stop(0);
+        trio.stop(1);
+        FileUtils.deleteFully(trio.data(0));
+
+        trio.start(0);
+        expectStalled(2, "controller_silent");
+
+        trio.start(1);
+        define("late");
+        expectEverywhere("early", "late");
+    }
+
+    @Test
+    void everyDiskIsEmptiedInTurnAndNothingIsLost() throws IOException {
+        for (int member = 0; member < 3; member++) {
+            trio.stop(member);
+            define("without-" + member);
+            FileUtils.deleteFully(trio.data(member));
+            trio.start(member);
+            trio.awaitReady(member);
+        }
+        expectEverywhere("without-0", "without-1", "without-2");
+    }
+
+    @Test
+    void theOnlyDiskWithACommandSurvivesRejoinsThatNeverFinish() throws IOException {
+        trio.stop(0);
+        define("precious");
+        trio.stop(1);
+        Generation.Origin origin;
+        try (DataFolder folder = new DataFolder(trio.data(1))) {
+            origin = folder.originOf(SavedLog.filesIn(trio.data(1).resolve("runs"))
+                    .getFirst()
+                    .getFileName()
+                    .toString());
+            // What a crash leaves just after a rejoin has begun, and just before.
+            folder.begin(RaftIds.fresh("controller-1"), origin);
+            Files.createDirectory(trio.data(1).resolve("runs").resolve(RaftIds.fresh("controller-1")));
+        }
+        trio.stop(2);
+        FileUtils.deleteFully(trio.data(2));
+
+        trio.startAll();
+
+        expectEverywhere("precious");
+    }
+
+    @Test
+    void aMajorityOfEmptyDisksIsNotTakenForAFirstBoot() throws IOException {
+        define("early");
+        expectEverywhere("early");
+        trio.close();
+        FileUtils.deleteFully(trio.data(0));
+        FileUtils.deleteFully(trio.data(1));
+
+        List.of(0, 1, 2).forEach(trio::start);
+
+        expectStalled(0, "disks_lost");
+    }
+
+    private void expectStalled(int member, String code) {
+        eventually(
+                () -> catchThrowableOfType(ProblemException.class, () -> history(member)).problem().blockers().stream()
+                        .map(Blocker::code)
+                        .toList(),
+                List.of(code)::equals);
+        assertThat(trio.isReady(member)).isFalse();
+    }
+
+    private void expectEverywhere(String... stores) {
+        for (int member : List.of(0, 1, 2)) {
+            trio.awaitReady(member);
+            assertThat(answered(() -> history(member)).entries())
+                    .filteredOn(entry -> entry.action().equals("define_store"))
+                    .extracting(History.Entry::subject)
+                    .containsExactly(stores);
+        }
+    }
+
+    private History history(int member) {
+        return trio.only(member).get(History.PATH, History.class, PATIENCE);
+    }
+
+    private void define(String store) {
+        CommandRequest request = new CommandRequest(
+                UUID.randomUUID().toString(),
+                "ann",
+                false,
+                new Command.DefineStore(new StoreSpec(store, List.of("postgresql://a/db"))));
+        answered(() -> trio.any().post(CommandRequest.PATH, request, CommandReply.class, PATIENCE));
+    }
+}
