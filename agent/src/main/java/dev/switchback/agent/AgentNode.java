@@ -30,7 +30,8 @@ public final class AgentNode implements AutoCloseable {
         this.driver = driver;
         this.search = search;
         Signal news = new Signal();
-        this.shards = new Shards(config.name(), driver, search, server.metrics(), news);
+        this.shards =
+                new Shards(config.name(), driver, search, server.metrics(), news, ControllerLink.adoptionCheck(config));
         this.link = new ControllerLink(config, near, shards, news);
     }
 

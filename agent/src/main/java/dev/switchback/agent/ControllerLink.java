@@ -2,14 +2,17 @@ package dev.switchback.agent;
 
 import dev.switchback.node.NodeConfig;
 import dev.switchback.protocol.ApiClient;
-import dev.switchback.protocol.Done;
 import dev.switchback.protocol.ProblemException;
+import dev.switchback.protocol.orders.AdoptionCheck;
 import dev.switchback.protocol.orders.AgentCall;
 import dev.switchback.protocol.orders.AgentReport;
+import dev.switchback.protocol.orders.DatasetOrders;
 import dev.switchback.protocol.orders.Orders;
+import dev.switchback.protocol.orders.Trial;
 import java.net.URI;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -23,6 +26,7 @@ final class ControllerLink implements AutoCloseable {
     private final Shards shards;
     private final Signal news;
     private final Loops loops = new Loops();
+    private final Trials trials;
     private long revision;
     private boolean connected = true;
 
@@ -31,6 +35,21 @@ final class ControllerLink implements AutoCloseable {
         this.near = near;
         this.shards = shards;
         this.news = news;
+        this.trials = new Trials(shards::reaches);
+    }
+
+    /** Whether the log still has the adoption that these orders are for. With no answer, it has not. */
+    static Predicate<DatasetOrders> adoptionCheck(NodeConfig config) {
+        ApiClient controllers = new ApiClient(config.controllers(), config.token());
+        return orders -> {
+            try {
+                AdoptionCheck check = new AdoptionCheck(orders.name(), orders.shapedAt());
+                return controllers.post(AdoptionCheck.PATH, check, Boolean.class, REPORT_TIMEOUT);
+            } catch (ProblemException unanswered) {
+                LOG.debug("the adoption of {} waits for the controllers", orders.name(), unanswered);
+                return false;
+            }
+        };
     }
 
     void start() {
@@ -72,12 +91,13 @@ final class ControllerLink implements AutoCloseable {
 
     private void report(ApiClient controller) {
         try {
-            controller.post(
+            Trial.Wanted wanted = controller.post(
                     AgentReport.PATH,
                     new AgentReport(
-                            config.name(), shards.reports(), shards.indexes().reports()),
-                    Done.class,
+                            config.name(), shards.reports(), shards.indexes().reports(), trials.reached()),
+                    Trial.Wanted.class,
                     REPORT_TIMEOUT);
+            trials.want(wanted.trials());
         } catch (ProblemException e) {
             LOG.debug("a report was not taken, and the next one replaces it", e);
         }

@@ -14,11 +14,13 @@ import dev.switchback.protocol.orders.MoveOrders;
 import dev.switchback.protocol.orders.Orders;
 import dev.switchback.protocol.orders.ShardOrders;
 import dev.switchback.protocol.orders.ShardReport;
+import dev.switchback.protocol.orders.Trial;
 import dev.switchback.protocol.spec.Slicing;
 import dev.switchback.protocol.spec.StoreSpec;
 import dev.switchback.stores.api.SearchDriver;
 import dev.switchback.stores.api.Shard;
 import dev.switchback.stores.api.StoreDriver;
+import dev.switchback.stores.api.StoreException;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
 import java.util.HashMap;
@@ -72,6 +74,7 @@ final class Shards implements AutoCloseable {
     private final StoreDriver driver;
     private final MeterRegistry metrics;
     private final Signal news;
+    private final Predicate<DatasetOrders> stillAdopting;
     private final Indexes indexes;
     private final ExecutorService threads = Executors.newCachedThreadPool(
             Thread.ofPlatform().name("lane-", 0).daemon().factory());
@@ -83,7 +86,14 @@ final class Shards implements AutoCloseable {
     /** A dataset's orders, with objects that fit them. */
     private record Held(DatasetOrders orders, Shape shape, Map<Integer, Opened> opened) {}
 
-    Shards(String agent, StoreDriver driver, SearchDriver search, MeterRegistry metrics, Signal news) {
+    Shards(
+            String agent,
+            StoreDriver driver,
+            SearchDriver search,
+            MeterRegistry metrics,
+            Signal news,
+            Predicate<DatasetOrders> stillAdopting) {
+        this.stillAdopting = stillAdopting;
         this.indexes = new Indexes(agent, driver, search, threads, admission, news);
         this.agent = agent;
         this.driver = driver;
@@ -221,6 +231,20 @@ final class Shards implements AutoCloseable {
         }
     }
 
+    /** Whether every store of the shard or link answers a look. */
+    boolean reaches(Trial trial) {
+        Held dataset = held().get(trial.dataset());
+        if (dataset == null || trial.shard() >= dataset.orders().shards().size()) {
+            return false;
+        }
+        try {
+            Workplace.Sighting seen = open(dataset, trial.shard()).workplace().look(dataset.orders());
+            return seen.look().isPresent() || seen.released();
+        } catch (StoreException | ProblemException outOfReach) {
+            return false;
+        }
+    }
+
     List<ShardReport> reports() {
         return workers.values().stream()
                 .flatMap(worker -> worker.report().stream())
@@ -255,10 +279,10 @@ final class Shards implements AutoCloseable {
             }
             Shard whole = driver.open(dataset, index);
             IndexConfirmer confirmer = new IndexConfirmer(() -> indexes.couriers(dataset.name(), index));
+            Traffic traffic = new Traffic(whole.authority(), confirmer, dataset.slicing(), index, shared);
             return new Opened(
-                    new WholeShard(dataset, index, whole, driver::openRemnant),
-                    new WholeTraffic(
-                            new Traffic(whole.authority(), confirmer, dataset.slicing(), index, shared), confirmer),
+                    new WholeShard(dataset, index, whole, driver::openRemnant, stillAdopting, traffic::refusedWrites),
+                    new WholeTraffic(traffic, confirmer),
                     shared.latency());
         });
     }

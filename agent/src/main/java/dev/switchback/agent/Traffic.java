@@ -1,5 +1,6 @@
 package dev.switchback.agent;
 
+import dev.switchback.protocol.Blocker;
 import dev.switchback.protocol.ProblemException;
 import dev.switchback.protocol.data.DataReply;
 import dev.switchback.protocol.data.ListRequest;
@@ -20,6 +21,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** The routed reads and writes of one shard, or of one end of a link. */
 final class Traffic {
@@ -48,6 +50,7 @@ final class Traffic {
     private final Semaphore lists = new Semaphore(2, true);
     private final WriteLatency latency;
     private final Confirmer confirmer;
+    private volatile @Nullable Blocker refusedWrites;
     private volatile long readApartUntilNanos = System.nanoTime();
 
     /** What it has from its agent, and shares with the other end of a link. */
@@ -91,6 +94,11 @@ final class Traffic {
             inTurn(lists, pending, () -> Optional.of(page(request)));
             return pending.reply();
         });
+    }
+
+    /** Present from a write that the server itself refused, as with a full disk, until it takes one. */
+    Optional<Blocker> refusedWrites() {
+        return Optional.ofNullable(refusedWrites);
     }
 
     void expire() {
@@ -159,11 +167,18 @@ final class Traffic {
     private void write(List<Pending> group) {
         try {
             List<CompletableFuture<DataReply>> replies = send(group, GROUP_ROW_WAIT);
+            refusedWrites = null;
             for (Pending pending : group) {
                 var _ = pending.reply().thenRun(() -> latency.record(System.nanoTime() - pending.arrivedNanos()));
             }
             answer(group, replies);
         } catch (StoreException e) {
+            if (e.code().equals(StoreException.REFUSES_WRITES)) {
+                refusedWrites = Blocker.of(
+                        "store_refuses_writes",
+                        String.valueOf(e.getMessage()),
+                        "free its disk, or make it writable; this clears with the next write");
+            }
             boolean oneIsAtFault = e.kind() == StoreException.Kind.REJECTED || e.kind() == StoreException.Kind.FAILED;
             if (isTooLarge(e) && group.size() > 1) {
                 group.forEach(this::writeApart);

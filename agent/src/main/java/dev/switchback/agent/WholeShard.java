@@ -18,6 +18,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** An ordinary shard. After a move it also clears its share of the other store. */
@@ -27,9 +29,19 @@ final class WholeShard implements Workplace {
     private final int index;
     private final Shard shard;
     private final BiFunction<DatasetOrders, Integer, Remnant> remnants;
+    private final Predicate<DatasetOrders> stillAdopting;
+    private final Supplier<Optional<Blocker>> refusedWrites;
     private volatile @Nullable Leftovers cleared;
 
-    WholeShard(DatasetOrders orders, int index, Shard shard, BiFunction<DatasetOrders, Integer, Remnant> remnants) {
+    WholeShard(
+            DatasetOrders orders,
+            int index,
+            Shard shard,
+            BiFunction<DatasetOrders, Integer, Remnant> remnants,
+            Predicate<DatasetOrders> stillAdopting,
+            Supplier<Optional<Blocker>> refusedWrites) {
+        this.stillAdopting = stillAdopting;
+        this.refusedWrites = refusedWrites;
         this.name = orders.name() + "@" + orders.store().shardName(index);
         this.index = index;
         this.shard = shard;
@@ -59,7 +71,7 @@ final class WholeShard implements Workplace {
 
     @Override
     public void apply(DatasetOrders orders, LockAttempt attempt) {
-        shard.apply(orders, attempt);
+        shard.apply(orders, attempt.asking(() -> stillAdopting.test(orders)));
     }
 
     @Override
@@ -98,7 +110,7 @@ final class WholeShard implements Workplace {
 
     @Override
     public Optional<Blocker> trouble() {
-        return Optional.empty();
+        return refusedWrites.get();
     }
 
     @Override

@@ -71,7 +71,12 @@ class ShardWorkerTest {
     }
 
     private ShardWorker start(DatasetOrders orders) {
-        return ShardWorker.start(orders, 0, new WholeShard(orders, 0, shard, null), new WriteLatency(), new Signal());
+        return ShardWorker.start(
+                orders,
+                0,
+                new WholeShard(orders, 0, shard, null, _ -> true, Optional::empty),
+                new WriteLatency(),
+                new Signal());
     }
 
     private static Optional<String> waiting(ShardWorker worker) {

@@ -59,6 +59,11 @@ final class Controllers {
         return persist(false, () -> api.post(PlanDraft.PATH, request, PlanDraft.class, timeout));
     }
 
+    /** For a request that has no id, because repeating it finds its work done. */
+    CommandReply post(String path, Object request, boolean changes) {
+        return persist(changes, () -> api.post(path, request, CommandReply.class, REPLY_TIMEOUT.multipliedBy(3)));
+    }
+
     ClusterStatus status() {
         return get(ClusterStatus.PATH, ClusterStatus.class);
     }
@@ -89,7 +94,7 @@ final class Controllers {
         return INSPECTION_TIMEOUT;
     }
 
-    private <T> T get(String path, Class<T> reply) {
+    <T> T get(String path, Class<T> reply) {
         return persist(false, () -> api.get(path, reply, REPLY_TIMEOUT));
     }
 

@@ -98,7 +98,8 @@ final class StatusText {
                 .toList();
         String nodes = "leader " + Objects.requireNonNullElse(cluster.leader(), "unknown")
                 + "  routers " + health(cluster.routers().size(), behind, "behind")
-                + "  agents " + health(cluster.agents().size(), down, "down") + "\n";
+                + "  agents " + health(cluster.agents().size(), down, "down") + "\n"
+                + blockers("trouble", cluster.troubles());
         if (cluster.datasets().isEmpty() && cluster.migrations().isEmpty()) {
             return nodes + "no datasets\nnext: switchback adopt FILE\n";
         }

@@ -47,6 +47,8 @@ import picocli.CommandLine.Spec;
             HandoffVerbs.Contract.class,
             ReadingVerbs.AuditLog.class,
             Routers.class,
+            ControllerVerbs.class,
+            Readdress.class,
             FileVerbs.Check.class,
             FileVerbs.Schema.class,
             NodeVerbs.Controller.class,

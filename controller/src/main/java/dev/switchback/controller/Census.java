@@ -1,12 +1,14 @@
 package dev.switchback.controller;
 
 import dev.switchback.protocol.Blocker;
+import dev.switchback.protocol.operator.Members;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
 
@@ -83,9 +85,21 @@ record Census(Presence self, List<Presence> all) {
         if (!silent.isEmpty()) {
             return Optional.of(Blocker.of(
                     "controller_silent",
-                    "there is no majority of voters, and no answer from " + String.join(", ", silent)
-                            + "; a controller that has restarted cannot vouch for its own disk",
+                    "no answer from " + String.join(", ", silent)
+                            + ", and the rest have no majority, since one that has restarted cannot vouch for its"
+                            + " disk; control steps wait, and running routers and agents go on serving",
                     "start what is down, with an empty folder if its disk is lost; failing that, " + OVERRIDE));
+        }
+        Set<String> restored = namesOf(heard().stream()
+                .filter(other -> other.saved() != null && other.saved().generation() == Backups.GENERATION)
+                .toList());
+        if (!restored.isEmpty()
+                && best.filter(saved -> saved.generation() != Backups.GENERATION)
+                        .isPresent()) {
+            return Optional.of(Blocker.of(
+                    "backup_outranked",
+                    String.join(", ", restored) + " had a backup restored, and another has a log of its own",
+                    "restore the backup on every controller, or empty the folders that hold it"));
         }
         Set<String> empty = namesOf(heard().stream()
                 .filter(other -> other.waits() && other.saved() == null)
@@ -97,6 +111,24 @@ record Census(Presence self, List<Presence> all) {
                     "start them with their own folders; if those are lost, " + OVERRIDE));
         }
         return Optional.empty();
+    }
+
+    List<Members.Member> members() {
+        return new TreeMap<>(self.members())
+                .entrySet().stream()
+                        .map(member -> new Members.Member(
+                                member.getKey(),
+                                member.getValue(),
+                                at(member.getKey(), member.getValue())
+                                        .map(Presence::role)
+                                        .orElse(Members.Role.SILENT)))
+                        .toList();
+    }
+
+    Optional<Presence> at(String name, String address) {
+        return all.stream()
+                .filter(one -> one.name().equals(name) && Peers.addressOf(one).equals(address))
+                .findAny();
     }
 
     private static Set<String> namesOf(List<Presence> some) {

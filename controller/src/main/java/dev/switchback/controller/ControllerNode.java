@@ -72,16 +72,19 @@ public final class ControllerNode implements AutoCloseable {
     private void serve(NodeConfig config, Replica replica, Peers peers) {
         Inbox inbox = new Inbox(System::nanoTime);
         Sequencer sequencer = new Sequencer(seat, replica, inbox, server.metrics());
-        Membership membership = new Membership(seat, peers);
+        RouterCalls routerCalls = new RouterCalls(peers);
+        Membership membership = new Membership(seat, peers, routerCalls::noteListeners);
         Quorum quorum = new Quorum(seat, replica, sequencer, peers, membership);
         Confirmations confirmations = new Confirmations(quorum);
-        OperatorApi operators = new OperatorApi(server, quorum, inbox, new Inspector(replica, config.token()));
-        NodeApi nodes = new NodeApi(server, quorum, replica, confirmations, inbox, sequencer);
+        OperatorApi operators =
+                new OperatorApi(server, quorum, inbox, new Inspector(replica, config.token()), membership, routerCalls);
+        NodeApi nodes = new NodeApi(server, quorum, replica, confirmations, inbox, sequencer, routerCalls);
         Gauges.register(server.metrics(), seat, replica);
         server.listen(MAX_BODY_BYTES, seat::ready, router -> {
             operators.mount(router);
             nodes.mount(router);
             new MembersApi(server, seat, peers).mount(router);
+            new MemberCommands(server, seat, peers, membership, quorum).mount(router);
         });
         tasks.execute(sequencer::run);
         tasks.execute(confirmations::run);

@@ -16,8 +16,7 @@ import java.util.function.UnaryOperator;
  * still get a majority has to get it from those same ids, and an id runs in one group only.
  */
 final class Founding {
-    /** Past any generation that the controllers who were not heard can have reached without us. */
-    private static final long OVERRIDE_STRIDE = 1_000_000;
+    private static final long LEAP = 1_000_000;
 
     private final Seat seat;
     private final Peers peers;
@@ -31,7 +30,7 @@ final class Founding {
     void fromEveryDisk(Census first) {
         Census census = stopAll(first);
         if (census.doubt().isEmpty()) {
-            found(census, 1, state -> state);
+            found(census, false, state -> state);
         }
     }
 
@@ -41,7 +40,7 @@ final class Founding {
         if (!census.heardMajority()) {
             throw Seat.changed();
         }
-        found(census, OVERRIDE_STRIDE, record);
+        found(census, true, record);
     }
 
     private Census stopAll(Census census) {
@@ -55,7 +54,7 @@ final class Founding {
         return allWaiting();
     }
 
-    private void found(Census census, long stride, UnaryOperator<State> record) {
+    private void found(Census census, boolean inDoubt, UnaryOperator<State> record) {
         Optional<Presence> best = census.bestDisk();
         State state = best.map(holder -> holder.equals(census.self())
                         ? seat.savedState(holder.id())
@@ -75,7 +74,10 @@ final class Founding {
                                 .orElseGet(() -> RaftIds.fresh(name)),
                         address));
         long last = best.map(Presence::saved).map(SavedLog.Position::generation).orElse(0L);
-        Generation generation = new Generation(last + stride, UUID.randomUUID(), founders);
+        // A disk that was not heard of may turn up later, and must rank below what was confirmed meanwhile.
+        long number =
+                inDoubt || last == Backups.GENERATION ? Math.max(last + LEAP, System.currentTimeMillis()) : last + 1;
+        Generation generation = new Generation(number, UUID.randomUUID(), founders);
         seat.take(census.self().id(), new Generation.Origin(generation, record.apply(state)));
     }
 

@@ -28,6 +28,7 @@ final class Inbox implements Progress {
 
     private final LongSupplier clockNanos;
     private final IndexInbox indexes;
+    private final TrialDesk trials;
     private final Map<String, Long> agentHeardNanos = new HashMap<>();
     private final Map<Key, Slot> slots = new HashMap<>();
 
@@ -52,6 +53,11 @@ final class Inbox implements Progress {
     Inbox(LongSupplier clockNanos) {
         this.clockNanos = clockNanos;
         this.indexes = new IndexInbox(clockNanos);
+        this.trials = new TrialDesk(this);
+    }
+
+    TrialDesk trials() {
+        return trials;
     }
 
     IndexInbox indexes() {

@@ -113,6 +113,13 @@ final class LogApplier extends BaseStateMachine {
         stopped.complete(null);
     }
 
+    /** After one failed write, such as to a full disk, Ratis stays up and fails every later one. */
+    @Override
+    public void notifyLogFailed(Throwable cause, LogEntryProto entry) {
+        LOG.error("cannot write the log", cause);
+        stopped.complete(null);
+    }
+
     private void loadSnapshot() throws IOException {
         SingleFileSnapshotInfo latest = snapshots.loadLatestSnapshot();
         if (latest != null) {

@@ -5,8 +5,11 @@ import dev.switchback.protocol.Done;
 import dev.switchback.protocol.ProblemException;
 import java.time.Duration;
 import java.util.Collections;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -22,12 +25,14 @@ final class Membership {
     private final Seat seat;
     private final Peers peers;
     private final Founding founding;
+    private final Consumer<Census> listener;
     private volatile Census latest;
     private volatile @Nullable Blocker refusal;
     private int leaderlessRounds;
     private String logged = "";
 
-    Membership(Seat seat, Peers peers) {
+    Membership(Seat seat, Peers peers, Consumer<Census> listener) {
+        this.listener = listener;
         this.seat = seat;
         this.peers = peers;
         this.founding = new Founding(seat, peers);
@@ -40,8 +45,7 @@ final class Membership {
         try {
             while (true) {
                 try {
-                    latest = peers.census(seat.presence());
-                    step(latest);
+                    step(fresh());
                 } catch (ProblemException notYet) {
                     LOG.debug("will try again: {}", notYet.problem().detail());
                 } catch (RuntimeException bug) {
@@ -57,6 +61,37 @@ final class Membership {
 
     Census latest() {
         return latest;
+    }
+
+    Census fresh() {
+        Census census = peers.census(seat.presence());
+        latest = census;
+        listener.accept(census);
+        return census;
+    }
+
+    /** The controllers that are unwell, as of the latest census. */
+    List<Blocker> troubles() {
+        Optional<Blocker> obstacle = obstacle();
+        if (obstacle.isPresent()) {
+            return List.of(obstacle.get());
+        }
+        return latest.members().stream()
+                .flatMap(member -> switch (member.role()) {
+                    case LEADER, FOLLOWER -> Stream.<Blocker>empty();
+                    case SILENT ->
+                        Stream.of(Blocker.of(
+                                "controller_silent",
+                                member.name() + " does not answer; control steps go on while a majority keep running",
+                                "start it before restarting another; its folder may be old or empty"));
+                    case WAITING, REJOINING ->
+                        Stream.of(Blocker.of(
+                                "controller_rejoining",
+                                member.name() + " is not yet a voter with a leader",
+                                "wait before restarting another; if it lasts, see its log and check its Raft port, "
+                                        + member.address()));
+                })
+                .toList();
     }
 
     /** What keeps this controller from a leader until somebody acts. */

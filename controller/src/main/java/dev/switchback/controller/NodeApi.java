@@ -3,14 +3,17 @@ package dev.switchback.controller;
 import dev.switchback.core.Input;
 import dev.switchback.core.Views;
 import dev.switchback.core.state.Agent;
+import dev.switchback.core.state.Dataset;
 import dev.switchback.core.state.RollEntry;
 import dev.switchback.core.state.State;
 import dev.switchback.node.NodeServer;
 import dev.switchback.protocol.Done;
 import dev.switchback.protocol.Json;
 import dev.switchback.protocol.ProblemException;
+import dev.switchback.protocol.orders.AdoptionCheck;
 import dev.switchback.protocol.orders.AgentCall;
 import dev.switchback.protocol.orders.AgentReport;
+import dev.switchback.protocol.orders.DatasetOrders;
 import dev.switchback.protocol.routing.RouterCall;
 import io.vertx.ext.web.Router;
 import java.time.Duration;
@@ -27,6 +30,7 @@ final class NodeApi {
     private final Confirmations confirmations;
     private final Inbox inbox;
     private final Sequencer sequencer;
+    private final RouterCalls routerCalls;
     private final Feed routing = new Feed(state -> state.revisions().routing(), Views::routing);
     private final Feed orders = new Feed(state -> state.revisions().orders(), Views::orders);
 
@@ -36,7 +40,9 @@ final class NodeApi {
             Replica replica,
             Confirmations confirmations,
             Inbox inbox,
-            Sequencer sequencer) {
+            Sequencer sequencer,
+            RouterCalls routerCalls) {
+        this.routerCalls = routerCalls;
         this.server = server;
         this.quorum = quorum;
         this.replica = replica;
@@ -51,6 +57,8 @@ final class NodeApi {
         post(router, RouterCall.LEAVE, RouterCall.class, this::leave);
         post(router, AgentCall.WATCH, AgentCall.class, this::watchOrders);
         post(router, AgentReport.PATH, AgentReport.class, this::report);
+        post(router, AdoptionCheck.PATH, AdoptionCheck.class, this::isAdopting);
+        router.get(RouterCalls.PATH).handler(server.blocking(_ -> routerCalls.recent()));
         router.post(Proposal.PATH)
                 .handler(server.blocking(context -> sequencer.decide(NodeServer.body(context, Proposal.class))));
     }
@@ -60,6 +68,7 @@ final class NodeApi {
     }
 
     private Object join(RouterCall call) {
+        routerCalls.heard(call.name());
         return routing.of(quorum.after(new Proposal(new Input.Join(call.name(), call.url()), null)));
     }
 
@@ -69,6 +78,7 @@ final class NodeApi {
     }
 
     private Object watchRoutes(RouterCall call) {
+        routerCalls.heard(call.name());
         RollEntry entry = replica.state().routers().get(call.name());
         if (entry == null) {
             // This controller may only be behind, so the log has the last word.
@@ -104,7 +114,14 @@ final class NodeApi {
         if (inbox.take(report)) {
             sequencer.wake();
         }
-        return new Done();
+        return inbox.trials().take(report, replica.state());
+    }
+
+    private Object isAdopting(AdoptionCheck check) {
+        Dataset dataset = quorum.read(null).datasets().get(check.dataset());
+        return dataset != null
+                && dataset.stage() == DatasetOrders.Stage.ADOPTING
+                && dataset.adoptedAt().equals(check.adoptedAt());
     }
 
     private Object watch(Feed feed, long held, Duration wait, Predicate<State> endsEarly) {

@@ -1,5 +1,6 @@
 package dev.switchback.controller;
 
+import dev.switchback.protocol.operator.Members;
 import java.net.URI;
 import java.util.List;
 import java.util.Map;
@@ -30,6 +31,13 @@ record Presence(
 
     boolean waits() {
         return generation == null;
+    }
+
+    Members.Role role() {
+        if (ready) {
+            return leads ? Members.Role.LEADER : Members.Role.FOLLOWER;
+        }
+        return waits() ? Members.Role.WAITING : Members.Role.REJOINING;
     }
 
     boolean votes() {

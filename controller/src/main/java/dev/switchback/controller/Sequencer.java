@@ -1,14 +1,17 @@
 package dev.switchback.controller;
 
+import dev.switchback.core.Addresses;
 import dev.switchback.core.Decision;
 import dev.switchback.core.Detaches;
 import dev.switchback.core.Input;
 import dev.switchback.core.Rules;
+import dev.switchback.core.Takeovers;
 import dev.switchback.core.state.Dataset;
 import dev.switchback.core.state.Event;
 import dev.switchback.core.state.Index;
 import dev.switchback.core.state.State;
 import dev.switchback.protocol.ProblemException;
+import dev.switchback.protocol.operator.Command;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
 import java.time.Duration;
@@ -58,6 +61,11 @@ final class Sequencer {
     Proposal.Result decide(Proposal proposal) {
         if (!seat.leads()) {
             throw noLeader();
+        }
+        if (proposal.input() instanceof Input.Operate operate
+                && operate.request().command() instanceof Command.Readdress readdress) {
+            // Not a gate of the rules, because what agents cannot reach never enters the log.
+            Addresses.refuseWhileOldServerAnswers(replica.state(), inbox, readdress);
         }
         try {
             Optional<Dataset> dataset = Optional.ofNullable(proposal.lookAt()).flatMap(replica.state()::migrating);
@@ -121,6 +129,8 @@ final class Sequencer {
         }
         List<Pending> all = new ArrayList<>(batch);
         Detaches.due(base, inbox).forEach(detach -> all.add(new Pending(detach, new CompletableFuture<>())));
+        Takeovers.due(base, inbox, inbox.trials())
+                .ifPresent(cutOff -> all.add(new Pending(cutOff, new CompletableFuture<>())));
         all.addFirst(new Pending(new Input.ObserveIndexes(inbox.indexes().looks()), new CompletableFuture<>()));
         all.addFirst(new Pending(
                 new Input.Observe(inbox.looks(), liveness.of(base.agents().keySet())), new CompletableFuture<>()));

@@ -247,10 +247,10 @@ class ControllerNodeTest {
         eventually(() -> snapshots(0), found -> !found.isEmpty());
         trio.stop(0);
         Path snapshot = snapshots(0).getLast();
-        Files.writeString(snapshot, Files.readString(snapshot).replaceFirst("\"format\":3", "\"format\":4"));
+        Files.writeString(snapshot, Files.readString(snapshot).replaceFirst("\"format\":4", "\"format\":5"));
 
         assertThatThrownBy(() -> trio.start(0))
-                .hasMessageContaining("has format 4, and this release reads only formats 1 to 3");
+                .hasMessageContaining("has format 5, and this release reads only formats 1 to 4");
     }
 
     @Test

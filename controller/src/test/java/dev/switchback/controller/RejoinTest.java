@@ -12,6 +12,7 @@ import dev.switchback.protocol.operator.Command;
 import dev.switchback.protocol.operator.CommandReply;
 import dev.switchback.protocol.operator.CommandRequest;
 import dev.switchback.protocol.operator.History;
+import dev.switchback.protocol.operator.Members;
 import dev.switchback.protocol.spec.StoreSpec;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -123,6 +124,24 @@ class RejoinTest {
         List.of(0, 1, 2).forEach(trio::start);
 
         expectStalled(0, "disks_lost");
+    }
+
+    @Test
+    void aMemberAtAnotherAddressVotesOnceAnOperatorHasSaidSo() throws IOException {
+        define("early");
+        trio.stop(2);
+        FileUtils.deleteFully(trio.data(2));
+        String address = trio.startElsewhere(2);
+        expectStalled(2, "address_differs");
+
+        Members.Replace replace = new Members.Replace("ann", false, "controller-2", address);
+        answered(() -> trio.any().post(Members.Replace.PATH, replace, CommandReply.class, PATIENCE));
+        trio.awaitReady(2);
+        trio.stop(0);
+        define("late");
+
+        trio.start(0);
+        expectEverywhere("early", "late");
     }
 
     private void expectStalled(int member, String code) {

@@ -106,10 +106,18 @@ final class Trio implements AutoCloseable {
         running.put(
                 member,
                 ControllerNode.start(
-                        new NodeConfig(name(member), urls.get(member), urls, TOKEN),
+                        new NodeConfig(name(member), urls.get(member), List.copyOf(urls), TOKEN),
                         data(member),
-                        peers,
+                        Map.copyOf(peers),
                         ENTRIES_PER_SNAPSHOT));
+    }
+
+    /** Starts a stopped member on other ports, which only it knows of. Returns its Raft address. */
+    String startElsewhere(int member) {
+        urls.set(member, URI.create("http://127.0.0.1:" + freePort()));
+        peers.put(name(member), "127.0.0.1:" + freePort());
+        start(member);
+        return raftAddress(member);
     }
 
     void stop(int member) {

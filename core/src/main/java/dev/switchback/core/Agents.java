@@ -21,7 +21,12 @@ final class Agents {
         Checks.name("an agent", enrol.name());
         Checks.text("an agent's URL", enrol.url());
         Agent known = draft.state().agents().get(enrol.name());
-        Agent agent = new Agent(enrol.name(), enrol.url(), enrol.near(), known == null || known.live());
+        Agent agent = new Agent(
+                enrol.name(),
+                enrol.url(),
+                enrol.near(),
+                known == null || known.live(),
+                known == null ? List.of() : known.cutOff());
         if (!agent.equals(known)) {
             draft.emit(new Event.AgentSet(agent));
             draft.auditRoutine(agent.name(), "agent_enrolled", agent.name(), Epoch.NONE, agent.url());
@@ -32,7 +37,8 @@ final class Agents {
         for (Agent agent : draft.state().agents().values()) {
             boolean live = liveness.getOrDefault(agent.name(), agent.live());
             if (live != agent.live()) {
-                draft.emit(new Event.AgentSet(new Agent(agent.name(), agent.url(), agent.near(), live)));
+                draft.emit(
+                        new Event.AgentSet(new Agent(agent.name(), agent.url(), agent.near(), live, agent.cutOff())));
                 draft.auditRoutine(
                         Draft.CONTROLLER,
                         live ? "agent_live" : "agent_silent",
@@ -43,18 +49,37 @@ final class Agents {
         }
     }
 
+    static void markCutOff(Draft draft, Map<String, List<String>> cutOff) {
+        for (Agent agent : draft.state().agents().values()) {
+            List<String> shards = cutOff.getOrDefault(agent.name(), agent.cutOff());
+            if (!shards.equals(agent.cutOff())) {
+                draft.emit(
+                        new Event.AgentSet(new Agent(agent.name(), agent.url(), agent.near(), agent.live(), shards)));
+                draft.auditRoutine(
+                        Draft.CONTROLLER,
+                        shards.isEmpty() ? "agent_in_reach" : "agent_cut_off",
+                        agent.name(),
+                        Epoch.NONE,
+                        shards.isEmpty() ? "it reaches its shards again" : "from " + ShardBlockers.names(shards));
+            }
+        }
+    }
+
     /**
-     * Live agents first, and among those the near ones. The rest of the order is a rotation over all agents, live or
+     * Live agents first, among those the ones that are not cut off, and among those the near ones. The rest of the order is a rotation over all agents, live or
      * not, so that one agent's silence moves only its own shards. A link ranks them as its old shard does.
      */
     static List<Agent> ranked(State state, Dataset dataset, Shard shard) {
         List<Agent> agents = new ArrayList<>(state.agents().values());
         int home = dataset.slicing().link(shard.number()).from();
         String shardName = dataset.store().shardName(home);
+        String name = dataset.nameOf(shard);
         Collections.rotate(agents, -home);
         Map<Integer, List<Agent>> byRank = agents.stream()
                 .collect(Collectors.groupingBy(
-                        agent -> (agent.live() ? 0 : 2) + (agent.near().contains(shardName) ? 0 : 1),
+                        agent -> (agent.live() ? 0 : 4)
+                                + (agent.cutOff().contains(name) ? 2 : 0)
+                                + (agent.near().contains(shardName) ? 0 : 1),
                         TreeMap::new,
                         Collectors.toList()));
         return byRank.values().stream().flatMap(List::stream).toList();

@@ -116,6 +116,7 @@ final class Commands {
             case Command.Rollback rollback -> Handoffs.rollback(draft, rollback);
             case Command.Approve approve -> Migrations.approve(draft, approve.migration());
             case Command.Contract contract -> Migrations.contract(draft, contract.migration());
+            case Command.Readdress readdress -> Addresses.change(draft, readdress);
             case Command.RetireRouter retire -> Roll.retire(draft, retire.router());
             case Command.LeaveOldStore leave -> Migrations.leaveOldStore(draft, leave.migration());
             case Command.DefineService define -> Services.define(draft, define.service());
@@ -143,6 +144,7 @@ final class Commands {
             case Command.Rollback rollback -> new Label("rollback", rollback.migration());
             case Command.Approve approve -> new Label("approve", approve.migration());
             case Command.Contract contract -> new Label("contract", contract.migration());
+            case Command.Readdress readdress -> new Label("readdress", readdress.shard());
             case Command.RetireRouter retire -> new Label("retire_router", retire.router());
             case Command.LeaveOldStore leave -> new Label("leave_old_store", leave.migration());
             case Command.DefineService define ->

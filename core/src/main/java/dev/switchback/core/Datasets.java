@@ -96,7 +96,9 @@ final class Datasets {
         if (dataset.stage() == DatasetOrders.Stage.RELEASING) {
             return Commands.alreadySo(name + " is already being released", dataset.epoch());
         }
-        refuseIfMigrating(dataset);
+        if (dataset.moving() || !Contracts.giveUpStranded(draft, dataset)) {
+            refuseIfMigrating(dataset);
+        }
         Indexes.refuseIfIndexed(draft.state(), dataset, "which needs its versions");
         Gates.require(Services.againstRelease(draft.state(), dataset));
         draft.emit(new Event.StageEntered(name, DatasetOrders.Stage.RELEASING));

@@ -33,7 +33,7 @@ final class Gates {
                 Blocker.of(
                         "log_behind",
                         "the store holds an epoch that the controllers' log never gave it, so no more are given out",
-                        "start the controllers from their newest disks"));
+                        "restore a backup that is as new as the store; see docs/controller-recovery.md"));
     }
 
     /** What stops every step forward. */

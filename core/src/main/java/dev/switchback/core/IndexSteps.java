@@ -31,7 +31,8 @@ final class IndexSteps {
     static void advance(Draft draft) {
         for (String name : draft.state().search().indexes().keySet()) {
             Supplier<Index> index = () -> draft.state().search().index(name);
-            if (!draft.state().dataset(index.get().dataset()).logIsBehind()) {
+            String dataset = index.get().dataset();
+            if (!draft.state().dataset(dataset).logIsBehind() && !Recovery.awaits(draft.state(), dataset)) {
                 finishSwitch(draft, index.get());
                 serveFirst(draft, index.get());
                 stopWriting(draft, index.get());

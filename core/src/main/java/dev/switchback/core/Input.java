@@ -35,6 +35,12 @@ public sealed interface Input {
     /** What agents saw of indexes, in any order. */
     record ObserveIndexes(List<IndexReport> reports) implements Input {}
 
+    /** For each agent of which it has changed, the shards that it is cut off from. */
+    record CutOff(Map<String, List<String>> agents) implements Input {}
+
+    /** Records an operator's act that changes nothing else in the state. */
+    record Note(String actor, String action, String subject, String detail) implements Input {}
+
     record EnrolAgent(String name, String url, List<String> near) implements Input {}
 
     record Join(String router, String url) implements Input {}

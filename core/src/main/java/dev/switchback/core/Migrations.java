@@ -169,6 +169,13 @@ final class Migrations {
     }
 
     static Outcome leaveOldStore(Draft draft, String name) {
+        Dataset moving = draft.state().migrating(name).filter(Dataset::moving).orElse(null);
+        if (moving != null && Contracts.giveUpStranded(draft, moving)) {
+            return Commands.changed(
+                    name + " has ended without the shards that lost it, and store "
+                            + moving.store().name() + " is left as it is",
+                    draft.state().dataset(moving.name()).epoch());
+        }
         EndedMigration ended = draft.state().ended().get(name);
         if (ended == null || !ended.contracted()) {
             throw ProblemException.refused(

@@ -128,7 +128,7 @@ final class Milestones {
         }
     }
 
-    private static void end(Draft draft, Dataset dataset, boolean contracted) {
+    static void end(Draft draft, Dataset dataset, boolean contracted) {
         MigrationOrders orders = dataset.running().orders();
         Layout remaining = contracted ? orders.layout() : dataset.layout();
         EndedMigration ended =

@@ -100,6 +100,9 @@ final class Moves {
     /** Takes each move past any end that it has reached. A report may bring it there, and so may a command. */
     static void advance(Draft draft) {
         for (Dataset dataset : draft.state().datasets().values()) {
+            if (Recovery.awaits(draft.state(), dataset.name())) {
+                continue;
+            }
             if (dataset.ending() != null) {
                 finishIfCleared(draft, dataset, dataset.ending());
             } else if (dataset.moving()) {
@@ -158,7 +161,7 @@ final class Moves {
                 || (facts != null && shard.reported() && (facts.move() == null || ending.leftovers() == null));
     }
 
-    private static void end(Draft draft, Dataset dataset, boolean contracted) {
+    static void end(Draft draft, Dataset dataset, boolean contracted) {
         Migration migration = dataset.running();
         MoveOrders move = migration.move();
         Layout kept = contracted ? migration.orders().layout() : dataset.layout();

@@ -29,13 +29,17 @@ final class Reports {
                 reports.stream().collect(Collectors.groupingBy(ShardReport::dataset));
         for (Dataset before : draft.state().datasets().values()) {
             Map<Integer, Sighting> changed = sightings(before, byDataset.getOrDefault(before.name(), List.of()));
-            if (changed.isEmpty()) {
+            if (!changed.isEmpty()) {
+                draft.emit(new Event.ShardsSeen(before.name(), changed));
+            }
+            boolean recovering = Recovery.awaits(draft.state(), before.name());
+            if (recovering ? !Recovery.reconcile(draft, before.name()) : changed.isEmpty()) {
                 continue;
             }
-            draft.emit(new Event.ShardsSeen(before.name(), changed));
             if (!draft.state().dataset(before.name()).logIsBehind()) {
                 acceptDeclines(draft, draft.state().dataset(before.name()));
                 readmit(draft, draft.state().dataset(before.name()));
+                Contracts.repeatDeclined(draft, draft.state().dataset(before.name()));
             }
             Milestones.pass(draft, before);
         }

@@ -1,6 +1,7 @@
 package dev.switchback.core;
 
 import dev.switchback.core.state.State;
+import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.ProblemException;
 import java.time.Instant;
 import java.util.List;
@@ -29,6 +30,11 @@ public final class Rules {
                 case Input.ObserveIndexes observe -> {
                     IndexReports.take(draft, observe.reports());
                     IndexSteps.advance(draft);
+                }
+                case Input.CutOff cutOff -> Agents.markCutOff(draft, cutOff.agents());
+                case Input.Note note -> {
+                    Checks.text("the actor", note.actor());
+                    draft.audit(note.actor(), note.action(), note.subject(), Epoch.NONE, note.detail());
                 }
                 case Input.EnrolAgent enrol -> Agents.enrol(draft, enrol);
                 case Input.Join join -> Roll.join(draft, join);

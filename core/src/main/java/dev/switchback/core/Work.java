@@ -7,6 +7,7 @@ import dev.switchback.protocol.Blocker;
 import dev.switchback.protocol.orders.MigrationOrders;
 import dev.switchback.protocol.orders.ShardProgress;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -37,7 +38,8 @@ final class Work {
 
     /** What has stopped the work until an operator acts. */
     List<Blocker> halts() {
-        List<Blocker> halts = Gates.health(dataset);
+        List<Blocker> halts = new ArrayList<>(Contracts.stranded(dataset));
+        halts.addAll(Gates.health(dataset));
         halts.addAll(ShardBlockers.of(
                 dataset,
                 _ -> true,

@@ -155,6 +155,10 @@ final class Startup {
                 controllers.post(CommandRequest.PATH, request, CommandReply.class, COMMAND_TIMEOUT);
                 return;
             } catch (ProblemException failed) {
+                if (failed.problem().code().equals("store_in_use")) {
+                    // An operator has given one of its shards another address.
+                    return;
+                }
                 if (failed.problem().status() < 503 || System.nanoTime() - deadline > 0) {
                     throw failed;
                 }

@@ -29,6 +29,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -201,6 +202,9 @@ public final class NodeServer implements AutoCloseable {
                 context.failure() instanceof CompletionException wrapped ? wrapped.getCause() : context.failure();
         if (failure instanceof ProblemException known) {
             return known.problem();
+        }
+        if (failure instanceof RejectedExecutionException) {
+            return Problem.of(503, "stopping", "this node is shutting down");
         }
         return switch (context.statusCode()) {
             case 400 -> Problem.of(400, "bad_request", "the request's path, query or body is malformed");

@@ -63,7 +63,8 @@ public final class ApiClient {
             if (problem.status() != 503 && problem.status() != 504) {
                 throw new ProblemException(problem);
             }
-            if (failure.status() != 504) {
+            // One that says why outranks a later one that does not, unless that leaves the outcome in doubt.
+            if (failure.status() != 504 && (failure.blockers().isEmpty() || problem.status() == 504)) {
                 failure = problem;
             }
         }

@@ -12,7 +12,7 @@ import java.util.stream.Stream;
  * A libpq URL with its passwords taken out. No message repeats the URL, and a URL in which a password's end cannot be
  * told is refused.
  */
-record ShardUrl(String url, boolean hadPassword) {
+public record ShardUrl(String url, boolean hadPassword) {
     private static final Pattern PARTS = Pattern.compile(
             "(?<scheme>(?i:postgres(?:ql)?))://(?:(?<user>[^:/]*+)(?<password>:[^/]*)@)?(?<server>[^?]*+)"
                     + "(?:\\?(?<query>.*+))?");
@@ -20,7 +20,7 @@ record ShardUrl(String url, boolean hadPassword) {
             "(?:[^:/@]*+@)?" + "(?:(?:\\[[^\\]/@]*+]|[^:/@,]*+)(?::[0-9]{1,5})?(?:,|(?=/|$)))++" + "(?:/[^@]*+)?");
     private static final Set<String> SECRET_PARAMETERS = Set.of("password", "sslpassword");
 
-    static ShardUrl parse(String typed) {
+    public static ShardUrl parse(String typed) {
         Matcher parts = PARTS.matcher(typed);
         if (!parts.matches()) {
             throw new IllegalArgumentException("expected a URL like postgresql://user@host:5432/database");

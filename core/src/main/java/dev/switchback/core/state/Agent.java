@@ -1,6 +1,16 @@
 package dev.switchback.core.state;
 
 import java.util.List;
+import java.util.Objects;
 
-/** An enrolled agent. Being live only decides who is asked first; no safety rule rests on it. */
-public record Agent(String name, String url, List<String> near, boolean live) {}
+/**
+ * An enrolled agent. Being live or cut off only decides who is asked first; no safety rule rests on it.
+ *
+ * @param cutOff the names of the shards and links that it cannot reach, though another agent can
+ */
+public record Agent(String name, String url, List<String> near, boolean live, List<String> cutOff) {
+    /** Format 3 has no {@code cutOff}. */
+    public Agent {
+        cutOff = Objects.requireNonNullElse(cutOff, List.of());
+    }
+}

@@ -3,6 +3,7 @@ package dev.switchback.core.state;
 import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.LayoutId;
 import dev.switchback.protocol.orders.DatasetOrders;
+import dev.switchback.protocol.orders.Leftovers;
 import dev.switchback.protocol.orders.MigrationOrders;
 import dev.switchback.protocol.spec.DatasetSpec;
 import dev.switchback.protocol.spec.Layout;
@@ -13,6 +14,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -132,6 +134,26 @@ public record Dataset(
                 shape.shards(),
                 epoch.next(),
                 ending);
+    }
+
+    Dataset readdressed(StoreSpec next) {
+        Predicate<StoreSpec> same = known -> known.name().equals(next.name());
+        Leftovers left = ending == null ? null : ending.leftovers();
+        return new Dataset(
+                spec,
+                same.test(store) ? next : store,
+                slicing,
+                adoptedAt,
+                stage,
+                epoch,
+                reported,
+                layout,
+                moving() && same.test(running().move().store()) ? running().withStore(next) : migration,
+                shards,
+                shapedAt,
+                ending != null && left != null && same.test(left.store())
+                        ? ending.withLeftovers(new Leftovers(next, left.design(), left.move(), left.contracted()))
+                        : ending);
     }
 
     Dataset withIntents(Epoch counter, Map<Integer, Intent> intents) {

@@ -68,6 +68,14 @@ public sealed interface Event {
 
     record AgentSet(Agent agent) implements Event {}
 
+    /** From here on the state may lack commands that were confirmed. Every dataset waits to be reconciled. */
+    record Recovered(long revision, Map<String, Epoch> releasedEpochs) implements Event {}
+
+    record Reconciled(String dataset) implements Event {}
+
+    /** The same shards at other addresses, for everything that uses the store. */
+    record Readdressed(StoreSpec store) implements Event {}
+
     record Audited(History.Entry entry, boolean routine) implements Event {}
 
     record Answered(Receipt receipt) implements Event {}

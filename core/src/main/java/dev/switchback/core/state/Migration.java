@@ -140,6 +140,13 @@ public record Migration(
         });
     }
 
+    public Migration withRound(long round) {
+        return with(next -> {
+            next.verifyRound = round;
+            next.repair = null;
+        });
+    }
+
     public Migration withRollbackFlags(boolean closeNewTables, boolean cancelBlockers) {
         return with(next -> {
             next.closeNewTables = closeNewTables;

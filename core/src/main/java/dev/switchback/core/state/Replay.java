@@ -27,6 +27,7 @@ final class Replay {
     private List<Receipt> receipts;
     private Map<String, ServiceSpec> services;
     private Search search;
+    private List<String> recovering;
 
     Replay(State state) {
         revisions = state.revisions();
@@ -41,6 +42,7 @@ final class Replay {
         receipts = state.receipts();
         services = state.services();
         search = state.search();
+        recovering = state.recovering();
     }
 
     State apply(Event event) {
@@ -108,6 +110,19 @@ final class Replay {
             case Event.RoutersSet set -> routers = with(routers, set.routers());
             case Event.RouterRemoved removed -> routers = without(routers, removed.router());
             case Event.AgentSet set -> agents = with(agents, Map.of(set.agent().name(), set.agent()));
+            case Event.Recovered recovered -> {
+                revisions = new State.Revisions(recovered.revision(), recovered.revision(), recovered.revision());
+                releasedEpochs = with(releasedEpochs, recovered.releasedEpochs());
+                recovering = List.copyOf(datasets.keySet());
+            }
+            case Event.Reconciled reconciled ->
+                recovering = recovering.stream()
+                        .filter(name -> !name.equals(reconciled.dataset()))
+                        .toList();
+            case Event.Readdressed moved -> {
+                stores = with(stores, Map.of(moved.store().name(), moved.store()));
+                datasets.values().forEach(dataset -> put(dataset.readdressed(moved.store())));
+            }
             case Event.Audited audited -> audit = audit.with(audited.entry(), audited.routine());
             case Event.Answered answered -> receipts = append(receipts, answered.receipt(), RECEIPTS_KEPT);
         }
@@ -123,7 +138,8 @@ final class Replay {
                 audit,
                 receipts,
                 services,
-                search);
+                search,
+                recovering);
     }
 
     /** The list with one more item, less its oldest if it is full. */

@@ -15,6 +15,7 @@ import java.util.Optional;
  * @param at the time of the latest change
  * @param releasedEpochs where the counter of each released dataset stopped
  * @param receipts the answers to the latest commands, oldest first
+ * @param recovering the datasets whose stores may have been through steps that this state lacks
  */
 public record State(
         Revisions revisions,
@@ -28,12 +29,14 @@ public record State(
         AuditLog audit,
         List<Receipt> receipts,
         Map<String, ServiceSpec> services,
-        Search search) {
+        Search search,
+        List<String> recovering) {
 
-    /** Format 1 has no services, and format 2 no search. */
+    /** Format 1 has no services, format 2 no search, and format 3 no recovery. */
     public State {
         services = Objects.requireNonNullElse(services, Map.of());
         search = Objects.requireNonNullElse(search, Search.EMPTY);
+        recovering = Objects.requireNonNullElse(recovering, List.of());
     }
 
     public static final State EMPTY = new State(
@@ -48,7 +51,8 @@ public record State(
             AuditLog.EMPTY,
             List.of(),
             Map.of(),
-            Search.EMPTY);
+            Search.EMPTY,
+            List.of());
 
     /**
      * Counts of changes.

@@ -153,7 +153,7 @@ final class Cluster implements AutoCloseable {
         freeze(server);
         output(List.of("cp", "-a", disk(server), copy));
         thaw(server);
-        output(List.of("rm", copy + "/postmaster.pid"));
+        output(List.of("rm", "-f", copy + "/postmaster.pid"));
         return () -> {
             destroy(server);
             output(List.of("mv", copy, disk(server)));
@@ -229,7 +229,7 @@ final class Cluster implements AutoCloseable {
                 .forEach(store -> shards(store).execute("DROP SCHEMA public CASCADE; CREATE SCHEMA public"));
     }
 
-    private String disk(String server) {
+    String disk(String server) {
         return folder().resolve("data").resolve(server).toString();
     }
 
@@ -250,7 +250,7 @@ final class Cluster implements AutoCloseable {
         output(List.of("sh", "-c", "for pid in" + pids + "; do kill -" + signal + " $pid || ! kill -0 $pid; done"));
     }
 
-    private static String output(List<String> command) {
+    static String output(List<String> command) {
         try {
             Process process =
                     new ProcessBuilder(command).redirectErrorStream(true).start();

@@ -9,7 +9,11 @@ import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** The whole cluster, read through the log by {@code GET} on {@link #PATH}. */
+/**
+ * The whole cluster, read through the log by {@code GET} on {@link #PATH}.
+ *
+ * @param troubles every node and shard that is unwell: what that stalls, and what to do
+ */
 public record ClusterStatus(
         @Nullable String leader,
         List<DatasetStatus> datasets,
@@ -17,13 +21,30 @@ public record ClusterStatus(
         List<RouterStatus> routers,
         List<AgentStatus> agents,
         List<ServiceSpec> services,
-        List<MigrationStatus> indexes) {
+        List<MigrationStatus> indexes,
+        List<Blocker> troubles) {
     public static final String PATH = "/v1/status";
 
-    /** An earlier release sends no services and no indexes. */
+    /** An earlier release sends no services, indexes or troubles. */
     public ClusterStatus {
         services = Objects.requireNonNullElse(services, List.of());
         indexes = Objects.requireNonNullElse(indexes, List.of());
+        troubles = Objects.requireNonNullElse(troubles, List.of());
+    }
+
+    public ClusterStatus(
+            @Nullable String leader,
+            List<DatasetStatus> datasets,
+            List<MigrationStatus> migrations,
+            List<RouterStatus> routers,
+            List<AgentStatus> agents,
+            List<ServiceSpec> services,
+            List<MigrationStatus> indexes) {
+        this(leader, datasets, migrations, routers, agents, services, indexes, List.of());
+    }
+
+    public ClusterStatus withTroubles(List<Blocker> found) {
+        return new ClusterStatus(leader, datasets, migrations, routers, agents, services, indexes, found);
     }
 
     /**

@@ -31,6 +31,7 @@ import org.jspecify.annotations.Nullable;
     @JsonSubTypes.Type(value = Command.Rollback.class, name = "rollback"),
     @JsonSubTypes.Type(value = Command.Approve.class, name = "approve"),
     @JsonSubTypes.Type(value = Command.Contract.class, name = "contract"),
+    @JsonSubTypes.Type(value = Command.Readdress.class, name = "readdress"),
     @JsonSubTypes.Type(value = Command.RetireRouter.class, name = "retire_router"),
     @JsonSubTypes.Type(value = Command.DefineService.class, name = "define_service"),
     @JsonSubTypes.Type(value = Command.RemoveService.class, name = "remove_service"),
@@ -102,6 +103,9 @@ public sealed interface Command {
 
     /** After a move's contract: gives up on dropping the old layout, from a store that may be gone for good. */
     record LeaveOldStore(String migration) implements Command {}
+
+    /** The shard, such as {@code main-3}, is now found at this URL. */
+    record Readdress(String shard, String url) implements Command {}
 
     record RetireRouter(String router) implements Command {}
 

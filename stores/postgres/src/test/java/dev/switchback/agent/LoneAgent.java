@@ -22,7 +22,7 @@ public final class LoneAgent implements AutoCloseable {
     private long seen;
 
     public LoneAgent(StoreDriver driver) {
-        shards = new Shards(NAME, driver, null, new SimpleMeterRegistry(), news);
+        shards = new Shards(NAME, driver, null, new SimpleMeterRegistry(), news, _ -> true);
     }
 
     public void obey(DatasetOrders orders) {

@@ -160,6 +160,7 @@ final class Installer {
                 dataset.layout().tables().stream().map(TableSpec::name).toList();
         site.step(tables, LockMode.WRITERS, session -> {
             session.begin("");
+            Adoptions.claim(session, site.names(), attempt);
             Keys keys = DatasetCheck.keysOf(
                     session,
                     site.names(),

@@ -5,6 +5,7 @@ import dev.switchback.protocol.Route;
 import dev.switchback.protocol.orders.DatasetOrders;
 import dev.switchback.protocol.orders.MigrationOrders;
 import dev.switchback.protocol.orders.MirrorFacts;
+import dev.switchback.protocol.orders.MoveFacts;
 import dev.switchback.protocol.orders.ShardFacts;
 import dev.switchback.protocol.spec.Plan;
 import dev.switchback.stores.api.Look;
@@ -84,7 +85,8 @@ record Looker(Site site) {
                             seen.routes(),
                             installed.layout(),
                             mirror,
-                            null),
+                            // Orders that know nothing of a move must not be taken to fit this shard.
+                            installed.moving() ? new MoveFacts(false, false, List.of()) : null),
                     seen.outdated() && installed.expansion() == null && !installed.moving(),
                     installed.attached(),
                     seen.copied() ? seen.copiedRecords() : Math.max(seen.totalRecords(), seen.copiedRecords()),

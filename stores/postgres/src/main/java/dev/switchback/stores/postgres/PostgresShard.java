@@ -24,7 +24,11 @@ record PostgresShard(Site site) implements Shard {
 
     @Override
     public Optional<Look> look(DatasetOrders orders) {
-        return new Looker(site).look(orders);
+        Optional<Look> look = new Looker(site).look(orders);
+        if (look.isEmpty() && orders.stage() == DatasetOrders.Stage.RELEASING) {
+            Adoptions.requireNone(site);
+        }
+        return look;
     }
 
     @Override

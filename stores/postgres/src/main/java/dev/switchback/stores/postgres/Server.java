@@ -4,22 +4,26 @@ import com.zaxxer.hikari.HikariConfig;
 import com.zaxxer.hikari.HikariDataSource;
 import dev.switchback.protocol.ProblemException;
 import dev.switchback.stores.api.StoreException;
-import java.net.ConnectException;
 import java.net.URLDecoder;
 import java.nio.charset.StandardCharsets;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Objects;
 import java.util.Properties;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.postgresql.jdbcurlresolver.PgPassParser;
+import org.postgresql.util.PSQLException;
+import org.postgresql.util.PSQLState;
 
 /** The connections to one shard's database. Passwords come from the agent's pgpass file. */
 final class Server implements AutoCloseable {
     private static final Pattern LIBPQ_URL =
             Pattern.compile("postgres(?:ql)?://(?:([^@/]*)@)?([^/?]+)(/[^?]*)?(?:\\?(.*))?");
+    private static final String DEFAULT_PORT = "5432";
     private static final int FOREGROUND_CONNECTIONS = 12;
     private static final int BACKGROUND_CONNECTIONS = 16;
     private static final int WAITS_FOR_A_CONNECTION = 12;
@@ -27,6 +31,7 @@ final class Server implements AutoCloseable {
     // Two pools, so that traffic keeps the sessions that have its plans cached and never waits for the copy's.
     private final HikariDataSource foreground;
     private final HikariDataSource background;
+    private final Connections connections = new Connections();
     private volatile boolean refusing;
 
     Server(String url) {
@@ -58,7 +63,8 @@ final class Server implements AutoCloseable {
                 return open(pool.getConnection());
             } catch (SQLException e) {
                 Throwable reason = Objects.requireNonNullElse(e.getCause(), e);
-                refusing = reason.getCause() instanceof ConnectException;
+                // A pool that is merely busy gives no cause.
+                refusing = reason instanceof PSQLException failed && isNoServer(failed);
                 if (waits == WAITS_FOR_A_CONNECTION) {
                     throw unreachable(reason);
                 }
@@ -66,9 +72,16 @@ final class Server implements AutoCloseable {
         }
     }
 
-    private static Session open(Connection connection) throws SQLException {
+    /** Refused, unanswered, or with no primary among the URL's hosts. */
+    private static boolean isNoServer(SQLException failure) {
+        return PSQLState.CONNECTION_UNABLE_TO_CONNECT.getState().equals(failure.getSQLState());
+    }
+
+    private Session open(Connection connection) throws SQLException {
         try {
-            return new Session(connection, SessionSettings.of(connection));
+            Session session = new Session(connection, SessionSettings.of(connection));
+            connections.opened(connection, session);
+            return session;
         } catch (StoreException | SQLException e) {
             try (connection) {
                 throw unreachable(e);
@@ -86,6 +99,9 @@ final class Server implements AutoCloseable {
         try (var _ = DriverManager.getConnection(pool.getJdbcUrl(), properties)) {
             refusing = false;
         } catch (SQLException e) {
+            if (isNoServer(e)) {
+                connections.unanswered();
+            }
             throw unreachable(e);
         }
     }
@@ -109,7 +125,14 @@ final class Server implements AutoCloseable {
         }
         config.addDataSourceProperty("ApplicationName", "switchback");
         config.addDataSourceProperty("socketTimeout", Long.toString(replyTimeout.toSeconds()));
-        config.addDataSourceProperty("loginTimeout", "3");
+        List<String> hosts = List.of(parts.group(2).split(","));
+        config.addDataSourceProperty("loginTimeout", Integer.toString(3 * hosts.size()));
+        if (hosts.size() > 1) {
+            findPrimary(
+                    config,
+                    hosts,
+                    Objects.requireNonNullElse(parts.group(3), "/").substring(1));
+        }
         config.addDataSourceProperty("tcpKeepAlive", "true");
         config.addDataSourceProperty("logServerErrorDetail", "false");
         // Until SessionSettings knows that no pooler is in between.
@@ -121,6 +144,25 @@ final class Server implements AutoCloseable {
         config.setValidationTimeout(1_000);
         config.setInitializationFailTimeout(-1);
         return new HikariDataSource(config);
+    }
+
+    private static void findPrimary(HikariConfig config, List<String> hosts, String database) {
+        config.addDataSourceProperty("targetServerType", "primary");
+        // So that a host that has vanished leaves time to try the next.
+        config.addDataSourceProperty("connectTimeout", "2");
+        config.addDataSourceProperty("sslResponseTimeout", "2000");
+        // The driver would look for all of the hosts as one name in the password file.
+        String user = Objects.requireNonNullElse(config.getUsername(), System.getProperty("user.name"));
+        hosts.stream()
+                .map(host -> host.split(":(?=\\d+$)"))
+                .map(host -> PgPassParser.getPassword(
+                        host[0],
+                        host.length > 1 ? host[1] : DEFAULT_PORT,
+                        URLDecoder.decode(database, StandardCharsets.UTF_8),
+                        user))
+                .filter(Objects::nonNull)
+                .findFirst()
+                .ifPresent(password -> config.addDataSourceProperty("password", password));
     }
 
     @Override

@@ -1,0 +1,32 @@
+package dev.switchback.cli;
+
+import dev.switchback.cli.files.ShardUrl;
+import dev.switchback.protocol.operator.Command;
+import picocli.CommandLine;
+import picocli.CommandLine.Parameters;
+
+/** Gives a shard another URL. */
+@CommandLine.Command(
+        name = "readdress",
+        description = "Change a shard's URL, as after a failover or to list its standbys.")
+final class Readdress extends ChangingVerb {
+    @Parameters(index = "0", paramLabel = "SHARD", description = "Such as main-0.")
+    private String shard;
+
+    @Parameters(index = "1", paramLabel = "URL", description = "A libpq URL, which may list several hosts.")
+    private String url;
+
+    @Override
+    Command command() {
+        ShardUrl parsed;
+        try {
+            parsed = ShardUrl.parse(url);
+        } catch (IllegalArgumentException unreadable) {
+            throw misuse(String.valueOf(unreadable.getMessage()));
+        }
+        if (parsed.hadPassword()) {
+            output().note("note: the password is not sent; agents read theirs from their pgpass file");
+        }
+        return new Command.Readdress(shard, parsed.url());
+    }
+}

@@ -1,0 +1,119 @@
+package dev.switchback.core;
+
+import dev.switchback.core.state.Dataset;
+import dev.switchback.core.state.Event;
+import dev.switchback.core.state.Shard;
+import dev.switchback.core.state.State;
+import dev.switchback.protocol.Epoch;
+import dev.switchback.protocol.ProblemException;
+import dev.switchback.protocol.operator.Command;
+import dev.switchback.protocol.spec.Link;
+import dev.switchback.protocol.spec.StoreSpec;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Locale;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Changing a shard's URL. Whatever server answers there has a run of its own, so it is readmitted as after a restart. */
+public final class Addresses {
+    private static final Pattern HOSTS_AND_DATABASE = Pattern.compile("://(?:[^@/]*@)?([^/?]*)([^?]*)");
+
+    private Addresses() {}
+
+    private record Named(StoreSpec store, int shard) {
+        String name() {
+            return store.shardName(shard);
+        }
+
+        String url() {
+            return store.shards().get(shard);
+        }
+    }
+
+    static Outcome change(Draft draft, Command.Readdress command) {
+        Named shard = find(draft.state(), command.shard());
+        if (shard.url().equals(command.url())) {
+            return Commands.alreadySo(shard.name() + " is already at " + command.url(), Epoch.NONE);
+        }
+        List<String> urls = new ArrayList<>(shard.store().shards());
+        urls.set(shard.shard(), command.url());
+        StoreSpec store = new StoreSpec(shard.store().name(), List.copyOf(urls));
+        Checks.store(store);
+        all(draft.state())
+                .filter(other -> other.store().equals(shard.store()) || isInUse(draft.state(), other.store()))
+                .filter(other -> overlap(other.url(), command.url()) && !overlap(other.url(), shard.url()))
+                .findAny()
+                .ifPresent(other -> {
+                    throw ProblemException.refused(
+                            "shard_shared",
+                            "that URL names the database of " + other.name(),
+                            "give the address of " + shard.name() + "'s own server");
+                });
+        draft.emit(new Event.Readdressed(store));
+        return Commands.changed(shard.name() + " is now at " + command.url(), Epoch.NONE);
+    }
+
+    /** Two primaries would each take some of the writes, so a server that still answers may not be left behind. */
+    public static void refuseWhileOldServerAnswers(State state, Progress progress, Command.Readdress command) {
+        Named named = find(state, command.shard());
+        if (overlap(named.url(), command.url())) {
+            return;
+        }
+        for (Dataset dataset : state.datasets().values()) {
+            for (Shard shard : dataset.shards()) {
+                Link link = dataset.slicing().link(shard.number());
+                boolean isOld = dataset.store().equals(named.store()) && link.from() == named.shard();
+                boolean isNew = dataset.moving()
+                        && dataset.running().move().store().equals(named.store())
+                        && link.to() == named.shard();
+                // A server that has lost our schema takes no routed write, so the wrong address can be put right.
+                if ((isOld || isNew)
+                        && !dataset.lostSchema(shard)
+                        && progress.of(dataset.name(), shard.number())
+                                .filter(heard -> heard.recent()
+                                        && heard.reach() != Progress.Reach.ALL
+                                        && (isNew || heard.reach() == Progress.Reach.NONE))
+                                .isEmpty()) {
+                    throw ProblemException.refused(
+                            "old_server_answers",
+                            "no agent has found " + named.name() + " out of reach at its present address",
+                            "stop that server first, or keep it among the URL's hosts");
+                }
+            }
+        }
+    }
+
+    private static boolean isInUse(State state, StoreSpec store) {
+        return state.datasets().values().stream()
+                .flatMap(dataset -> Views.layouts(dataset).stream())
+                .anyMatch(layout -> layout.store().equals(store.name()));
+    }
+
+    private static Named find(State state, String shard) {
+        return all(state)
+                .filter(each -> each.name().equals(shard))
+                .findAny()
+                .orElseThrow(() -> Checks.unknown("shard", shard));
+    }
+
+    private static Stream<Named> all(State state) {
+        return state.stores().values().stream()
+                .flatMap(store -> IntStream.range(0, store.shards().size()).mapToObj(shard -> new Named(store, shard)));
+    }
+
+    private static boolean overlap(String one, String other) {
+        return !Collections.disjoint(databases(one), databases(other));
+    }
+
+    private static List<String> databases(String url) {
+        Matcher parts = HOSTS_AND_DATABASE.matcher(url);
+        Checks.require(parts.find(), "bad_store", "expected a URL like postgresql://user@host:5432/database");
+        return Stream.of(parts.group(1).toLowerCase(Locale.ROOT).split(","))
+                .map(host -> host.replaceFirst(":5432$", "") + parts.group(2))
+                .toList();
+    }
+}

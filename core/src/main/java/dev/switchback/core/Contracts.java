@@ -1,0 +1,102 @@
+package dev.switchback.core;
+
+import dev.switchback.core.state.Dataset;
+import dev.switchback.core.state.Shard;
+import dev.switchback.protocol.Blocker;
+import dev.switchback.protocol.Epoch;
+import dev.switchback.protocol.LayoutId;
+import dev.switchback.protocol.Route;
+import dev.switchback.protocol.orders.MigrationOrders;
+import dev.switchback.protocol.orders.MirrorFacts;
+import dev.switchback.protocol.orders.ShardFacts;
+import java.util.List;
+import java.util.function.Predicate;
+
+/** The ways on for a committed contract that a restored or lost shard cannot follow. There is no way back by then. */
+final class Contracts {
+    private Contracts() {}
+
+    /** A shard that was restored to before its verdict declines the new authority. With a verdict it is asked again. */
+    static void repeatDeclined(Draft draft, Dataset dataset) {
+        if (!dataset.isIn(MigrationOrders.Stage.CONTRACTING) || dataset.moving()) {
+            return;
+        }
+        LayoutId next = dataset.running().layoutId();
+        Predicate<Shard> fitAgain = shard -> {
+            ShardFacts facts = shard.seen().facts();
+            MirrorFacts mirror = shard.mirror(next);
+            return facts != null
+                    && facts.routes()
+                            .contains(new Route(
+                                    shard.intent().epoch(), dataset.layout().id()))
+                    && mirror.built()
+                    && mirror.verifiedRound() >= dataset.running().verifyRound()
+                    && mirror.faults().isEmpty();
+        };
+        List<String> names =
+                dataset.shards().stream().filter(fitAgain).map(dataset::nameOf).toList();
+        if (!names.isEmpty()) {
+            Epoch epoch = draft.raise(
+                    dataset.name(), fitAgain, (shard, raised) -> shard.intent().raised(raised));
+            draft.audit(
+                    Draft.CONTROLLER,
+                    "contract_repeated",
+                    dataset.running().name(),
+                    epoch,
+                    ShardBlockers.names(names) + " had declined it, and is verified again");
+        }
+    }
+
+    /** What {@code status} says of the shards that can never finish. */
+    static List<Blocker> stranded(Dataset dataset) {
+        return ShardBlockers.where(
+                dataset,
+                shard -> dataset.isIn(MigrationOrders.Stage.CONTRACTING) && isStranded(dataset, shard),
+                Blocker.of(
+                        "contract_stranded",
+                        "the store has lost the new layout, and contract cannot be undone",
+                        "restore a later disk, or give it up: switchback "
+                                + (dataset.moving()
+                                        ? "contract --leave-old-store "
+                                                + dataset.running().name()
+                                        : "release " + dataset.name())));
+    }
+
+    /** Ends a contract that only stranded shards keep from ending, and leaves their tables as they are. */
+    static boolean giveUpStranded(Draft draft, Dataset dataset) {
+        if (stranded(dataset).isEmpty()
+                || !dataset.shards().stream()
+                        .allMatch(shard -> isStranded(dataset, shard)
+                                || (dataset.moving()
+                                        ? shard.alone()
+                                        : shard.holdsOnly(dataset.running().layoutId())))) {
+            return false;
+        }
+        List<String> names = dataset.shards().stream()
+                .filter(shard -> isStranded(dataset, shard))
+                .map(dataset::nameOf)
+                .toList();
+        draft.audit(
+                Draft.CONTROLLER,
+                "contract_abandoned",
+                dataset.running().name(),
+                dataset.epoch(),
+                "on " + ShardBlockers.names(names));
+        if (dataset.moving()) {
+            Moves.end(draft, dataset, true);
+            Moves.stopClearing(draft, draft.state().dataset(dataset.name()));
+        } else {
+            Milestones.end(draft, dataset, true);
+        }
+        return true;
+    }
+
+    private static boolean isStranded(Dataset dataset, Shard shard) {
+        ShardFacts facts = shard.seen().facts();
+        return dataset.lostSchema(shard)
+                || (facts != null
+                        && !dataset.moving()
+                        && facts.mirror() == null
+                        && !facts.layout().equals(dataset.running().layoutId()));
+    }
+}

@@ -1,0 +1,75 @@
+package dev.switchback.core;
+
+import dev.switchback.core.state.Event;
+import dev.switchback.core.state.Index;
+import dev.switchback.core.state.IndexMigration;
+import dev.switchback.core.state.Migration;
+import dev.switchback.core.state.State;
+import dev.switchback.protocol.Epoch;
+import dev.switchback.protocol.LayoutId;
+import dev.switchback.protocol.Route;
+import dev.switchback.protocol.orders.MirrorFacts;
+import dev.switchback.protocol.search.IndexOrders;
+import dev.switchback.protocol.search.IndexReport;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** The part of a {@link Recovery} that is about a dataset's indexes. It follows a lost switch, and no other step. */
+final class IndexRecovery {
+    private IndexRecovery() {}
+
+    static boolean hasSeen(Index index, int shard) {
+        return index.seen().get(shard).ordersEpoch().equals(index.epoch());
+    }
+
+    /** Whether the shard holds just the layouts that the state knows of, if it has been under lost orders. */
+    static boolean explains(Index index, int shard) {
+        IndexReport.Facts facts = index.seen().get(shard).facts();
+        Set<LayoutId> held = facts.layouts().stream().map(MirrorFacts::layout).collect(Collectors.toSet());
+        return !facts.epoch().isAfter(index.epoch())
+                || held.equals(
+                        index.staying().stream().map(work -> work.layout().id()).collect(Collectors.toSet()));
+    }
+
+    static Epoch highestEpoch(State state, String dataset) {
+        return state.search().indexesOf(dataset).stream()
+                .flatMap(index -> Stream.concat(
+                        index.seen().stream().map(seen -> seen.facts().epoch()),
+                        Stream.ofNullable(index.served()).map(Route::epoch)))
+                .reduce(Epoch.NONE, Epoch::max);
+    }
+
+    static void follow(Draft draft, String dataset, Epoch epoch) {
+        draft.state().search().indexesOf(dataset).forEach(index -> {
+            Index next = index.withEpoch(epoch);
+            IndexOrders.Attached own = index.own();
+            if (own != null) {
+                next = next.withOwn(pastLostRounds(index, own));
+            }
+            Route meant = index.serving();
+            Route served = index.served();
+            boolean switched = meant != null && served != null && served.epoch().isAfter(meant.epoch());
+            if (meant != null) {
+                next = next.withServing(new Route(epoch, (served != null && switched ? served : meant).authority()));
+            }
+            IndexMigration migration = index.migration();
+            if (migration != null) {
+                migration = migration.withWork(pastLostRounds(index, migration.work()));
+                next = next.withMigration(
+                        switched
+                                ? migration.withHandoff(Migration.Handoff.intended(epoch, next.cutOver()))
+                                : migration);
+            }
+            draft.emit(new Event.IndexSet(next));
+        });
+    }
+
+    private static IndexOrders.Attached pastLostRounds(Index index, IndexOrders.Attached work) {
+        long round = index.seen().stream()
+                .flatMap(seen -> seen.facts().layouts().stream())
+                .mapToLong(MirrorFacts::verifiedRound)
+                .reduce(work.verifyRound(), Math::max);
+        return new IndexOrders.Attached(work.layout(), work.paused(), work.throttle(), round + Recovery.STRIDE, false);
+    }
+}

@@ -1,0 +1,215 @@
+package dev.switchback.core;
+
+import dev.switchback.core.state.Dataset;
+import dev.switchback.core.state.Event;
+import dev.switchback.core.state.Index;
+import dev.switchback.core.state.IndexSighting;
+import dev.switchback.core.state.Intent;
+import dev.switchback.core.state.Migration;
+import dev.switchback.core.state.Shard;
+import dev.switchback.core.state.Sighting;
+import dev.switchback.core.state.State;
+import dev.switchback.protocol.Blocker;
+import dev.switchback.protocol.Epoch;
+import dev.switchback.protocol.LayoutId;
+import dev.switchback.protocol.Route;
+import dev.switchback.protocol.orders.DatasetOrders;
+import dev.switchback.protocol.orders.MigrationOrders.Stage;
+import dev.switchback.protocol.orders.MirrorFacts;
+import dev.switchback.protocol.orders.ShardFacts;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+
+/**
+ * Going on from a state that may lack confirmed commands: a backup, or the disks of some of the controllers. A dataset
+ * gets no epoch until all of its stores have shown what they hold. Their word is then taken for every step that the state
+ * has the plan for, and the dataset stays halted if they have been through any other.
+ */
+public final class Recovery {
+    /** Past any epoch or verify round that was given out and has reached no store, such as one that a paused agent holds. */
+    static final long STRIDE = 10_000;
+
+    private Recovery() {}
+
+    /** The state with which the controllers start again. */
+    public static State begin(State saved, String actor, String action, String detail, Instant now) {
+        Checks.text("the actor", actor);
+        Draft draft = new Draft(saved, now);
+        Map<String, Epoch> released = new TreeMap<>(saved.releasedEpochs());
+        released.replaceAll((_, epoch) -> new Epoch(epoch.value() + STRIDE));
+        // Agents and routers listen only to higher revisions, and the leader commits under a million a second.
+        draft.emit(new Event.Recovered(Math.max(saved.revision() + 1, now.toEpochMilli() * 1000), released));
+        for (Dataset dataset : saved.datasets().values()) {
+            Map<Integer, Sighting> unseen = new TreeMap<>();
+            dataset.shards()
+                    .forEach(shard -> unseen.put(
+                            shard.number(),
+                            Sighting.awaited(shard.seen().routes(), shard.seen().servers())));
+            draft.emit(new Event.ShardsSeen(dataset.name(), unseen));
+        }
+        for (Index index : saved.search().indexes().values()) {
+            Map<Integer, IndexSighting> unseen = new TreeMap<>();
+            for (int shard = 0; shard < index.seen().size(); shard++) {
+                unseen.put(shard, IndexSighting.NONE);
+            }
+            draft.emit(new Event.IndexSeen(index.name(), unseen));
+        }
+        draft.audit(actor, action, "controllers", Epoch.NONE, detail);
+        return draft.state();
+    }
+
+    static boolean awaits(State state, String dataset) {
+        return state.recovering().contains(dataset);
+    }
+
+    /** Why this dataset has not been reconciled, if it is waiting to be. */
+    static List<Blocker> blockers(State state, Dataset dataset) {
+        if (!awaits(state, dataset.name())) {
+            return List.of();
+        }
+        List<Index> indexes = state.search().indexesOf(dataset.name());
+        return ShardBlockers.of(dataset, _ -> true, shard -> {
+            ShardFacts facts = shard.seen().facts();
+            if ((facts != null && stageOf(dataset, shard, facts).isEmpty())
+                    || !indexes.stream().allMatch(index -> IndexRecovery.explains(index, shard.number()))) {
+                return List.of(Blocker.of(
+                        "log_behind",
+                        "the store has been through a step of " + dataset.name()
+                                + " that the recovered controllers know nothing of, and is left as it is",
+                        "restore a backup that is as new as the store; see docs/controller-recovery.md"));
+            }
+            boolean seen = (facts != null || (shard.released() && !dataset.moving()) || isNotYetAdopted(dataset))
+                    && indexes.stream().allMatch(index -> IndexRecovery.hasSeen(index, shard.number()));
+            return seen
+                    ? List.of()
+                    : List.of(Blocker.of(
+                            "recovering",
+                            dataset.name() + " gets no epoch until the recovered controllers have seen this store",
+                            "bring its servers and an agent up"));
+        });
+    }
+
+    /** A shard with nothing of ours reports nothing during an adoption, and no step but the adoption can follow. */
+    private static boolean isNotYetAdopted(Dataset dataset) {
+        return dataset.stage() == DatasetOrders.Stage.ADOPTING
+                && dataset.shards().stream().allMatch(shard -> shard.seen().facts() == null);
+    }
+
+    /** What a store shows has become of the dataset's migration. */
+    private enum Found {
+        AS_KNOWN,
+        CONTRACTED,
+        DISCARDED
+    }
+
+    /** Empty if no command that the state has the plan for leads to these facts. */
+    private static Optional<Found> stageOf(Dataset dataset, Shard shard, ShardFacts facts) {
+        Migration migration = dataset.migration();
+        if (facts.move() != null && !dataset.moving() && (dataset.ending() == null || shard.aheadOfLog())) {
+            return Optional.empty();
+        }
+        if (!shard.aheadOfLog()) {
+            return Optional.of(Found.AS_KNOWN);
+        }
+        boolean old = facts.layout().equals(dataset.layout().id());
+        MirrorFacts mirror = facts.mirror();
+        if (migration == null) {
+            return Optional.of(Found.AS_KNOWN).filter(_ -> old && mirror == null);
+        }
+        if (mirror != null && !mirror.layout().equals(migration.layoutId())) {
+            return Optional.empty();
+        }
+        boolean alone = facts.move() == null ? mirror == null : facts.move().alone();
+        if (!alone || !dataset.isIn(Stage.MIRRORING)) {
+            return Optional.of(Found.AS_KNOWN)
+                    .filter(_ -> (old || facts.layout().equals(migration.layoutId()))
+                            && (alone || !dataset.isIn(Stage.DETACHED)));
+        }
+        if (Shard.count(facts.routes(), migration.layoutId()) == facts.routes().size()) {
+            return Optional.of(Found.CONTRACTED);
+        }
+        return Optional.of(Found.DISCARDED).filter(_ -> old && !dataset.moving());
+    }
+
+    /** Raises every fence past all lost epochs, with the authority that its store holds. Returns whether it could. */
+    static boolean reconcile(Draft draft, String name) {
+        Dataset dataset = draft.state().dataset(name);
+        if (!blockers(draft.state(), dataset).isEmpty()) {
+            return false;
+        }
+        List<Found> found = new ArrayList<>();
+        Epoch highest = IndexRecovery.highestEpoch(draft.state(), name).max(dataset.epoch());
+        for (Shard shard : dataset.shards()) {
+            ShardFacts facts = shard.seen().facts();
+            if (facts != null) {
+                found.add(stageOf(dataset, shard, facts).orElseThrow());
+                highest = highest.max(facts.epoch());
+            }
+        }
+        Found outcome = Stream.of(Found.CONTRACTED, Found.DISCARDED)
+                .filter(found::contains)
+                .findFirst()
+                .orElse(Found.AS_KNOWN);
+        Epoch epoch = new Epoch(highest.value() + STRIDE);
+        Map<Integer, Intent> intents = new TreeMap<>();
+        dataset.shards().forEach(shard -> intents.put(shard.number(), intent(dataset, shard, outcome, epoch)));
+        draft.emit(new Event.Reconciled(name));
+        draft.emit(new Event.IntentsSet(name, epoch, intents));
+        String detail = "every store has been seen";
+        if (dataset.isIn(Stage.MIRRORING)) {
+            detail += followMigration(draft, dataset, outcome, epoch);
+        }
+        IndexRecovery.follow(draft, name, epoch);
+        draft.audit(Draft.CONTROLLER, "reconciled", name, epoch, detail);
+        return true;
+    }
+
+    private static Intent intent(Dataset dataset, Shard shard, Found outcome, Epoch epoch) {
+        Intent known = shard.intent();
+        ShardFacts facts = shard.seen().facts();
+        if (outcome != Found.AS_KNOWN) {
+            LayoutId kept = outcome == Found.CONTRACTED
+                    ? dataset.running().layoutId()
+                    : dataset.layout().id();
+            return known.handing(_ -> true, kept, epoch);
+        }
+        Intent.Readmit readmit = known.readmit();
+        if (facts == null || !dataset.isIn(Stage.MIRRORING)) {
+            // A detach that its store has yet to apply holds only for the run that it names.
+            return readmit != null && readmit.epoch().equals(known.epoch()) && !shard.reported()
+                    ? known.admitting(readmit.boot(), epoch)
+                    : known.raised(epoch);
+        }
+        List<Route> routes = Looks.later(known.routes(), facts.routes());
+        Intent held = new Intent(known.epoch(), routes, readmit);
+        // Two stores may be anywhere in the middle of a lost intent, and only a readmit starts from any such point.
+        return dataset.moving() && !ShardFacts.newBootOf(facts.boot()).isEmpty()
+                ? held.admitting(facts.boot(), epoch)
+                : held.raised(epoch);
+    }
+
+    /** No approval or verdict from before the recovery lets a contract through. Returns words for the audit log. */
+    private static String followMigration(Draft draft, Dataset before, Found outcome, Epoch epoch) {
+        Migration migration = before.running();
+        if (outcome != Found.AS_KNOWN) {
+            boolean contracted = outcome == Found.CONTRACTED;
+            draft.emit(new Event.MigrationSet(migration.withStage(contracted ? Stage.CONTRACTING : Stage.DISCARDING)));
+            return ", and " + migration.name() + " had been " + (contracted ? "contracted" : "removed");
+        }
+        long round = before.shards().stream()
+                .mapToLong(shard -> shard.mirror(migration.layoutId()).verifiedRound())
+                .reduce(migration.verifyRound(), Math::max);
+        int cutOver = draft.state().dataset(before.name()).slicesIntendedFor(migration.layoutId());
+        Migration next = migration.withRound(round + STRIDE);
+        // The lost commands may have been a rollback and another cutover, so the window starts again.
+        boolean handed = before.logIsBehind() && (cutOver > 0 || migration.handoff() != null);
+        draft.emit(new Event.MigrationSet(
+                handed ? next.withHandoff(Migration.Handoff.intended(epoch, cutOver > 0)) : next));
+        return ", and " + cutOver + " of " + before.slices() + " slices of " + migration.name() + " are cut over";
+    }
+}

@@ -1,0 +1,85 @@
+package dev.switchback.core;
+
+import dev.switchback.core.state.Agent;
+import dev.switchback.core.state.Dataset;
+import dev.switchback.core.state.State;
+import dev.switchback.protocol.Blocker;
+import dev.switchback.protocol.orders.ShardFacts;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/** The routers, agents and shards that are unwell, whether or not a migration is waiting for them. */
+public final class Troubles {
+    private static final Set<String> OUTAGES =
+            Set.of("store_unreachable", "store_refuses_writes", "old_store_refuses", Detaches.MIRROR_UNAVAILABLE);
+
+    private Troubles() {}
+
+    public static List<Blocker> of(State state, Progress progress, Predicate<String> routerIsSilent) {
+        List<Blocker> troubles = new ArrayList<>();
+        List<String> routers =
+                state.routers().keySet().stream().filter(routerIsSilent).toList();
+        if (!routers.isEmpty()) {
+            troubles.add(Blocker.of(
+                    "router_silent",
+                    ShardBlockers.names(routers)
+                            + ": stopped calling the controllers; after the next cutover it blocks contract",
+                    "restart it, or run: switchback routers retire " + routers.getFirst()));
+        }
+        troubles.addAll(agents(state));
+        state.datasets().values().forEach(dataset -> troubles.addAll(shards(state, progress, dataset)));
+        return troubles.stream().distinct().toList();
+    }
+
+    private static List<Blocker> agents(State state) {
+        List<Blocker> troubles = new ArrayList<>();
+        List<String> silent = state.agents().values().stream()
+                .filter(agent -> !agent.live())
+                .map(Agent::name)
+                .toList();
+        if (!silent.isEmpty()) {
+            troubles.add(Blocker.of(
+                    "agent_silent",
+                    ShardBlockers.names(silent) + ": stopped reporting; "
+                            + (silent.size() == state.agents().size()
+                                    ? "with no agent left, every step and all routed traffic wait"
+                                    : "other agents have its shards"),
+                    "restart it"));
+        }
+        state.agents().values().stream()
+                .filter(agent -> agent.live() && !agent.cutOff().isEmpty())
+                .forEach(agent -> troubles.add(Blocker.of(
+                        "agent_cut_off",
+                        agent.name() + " cannot reach " + ShardBlockers.names(agent.cutOff())
+                                + "; an agent that can has taken over",
+                        "check its network and its password file")));
+        return troubles;
+    }
+
+    private static List<Blocker> shards(State state, Progress progress, Dataset dataset) {
+        List<Blocker> troubles = new ArrayList<>(Recovery.blockers(state, dataset));
+        troubles.addAll(ShardBlockers.of(dataset, _ -> true, shard -> {
+            ShardFacts facts = shard.seen().facts();
+            Stream<Blocker> outage = progress
+                    .of(dataset.name(), shard.number())
+                    .filter(heard -> heard.recent() && !dataset.shapedAt().isAfter(heard.ordersEpoch()))
+                    .map(heard -> heard.figures().waiting())
+                    .filter(blocker -> OUTAGES.contains(blocker.code()))
+                    .map(blocker -> Blocker.of(
+                            blocker.code(),
+                            "its routed writes and its steps wait: " + blocker.message(),
+                            blocker.next()))
+                    .stream();
+            Stream<Blocker> restart = Stream.of(Blocker.of(
+                            "readmitting",
+                            "its routed traffic of " + dataset.name() + " waits for a new epoch",
+                            "wait; that needs no command"))
+                    .filter(_ -> facts != null && !facts.admitted() && !dataset.lostSchema(shard) && !dataset.moving());
+            return Stream.concat(outage, restart).limit(1).toList();
+        }));
+        return troubles;
+    }
+}

@@ -1,0 +1,108 @@
+package dev.switchback.core;
+
+import static dev.switchback.core.Scenario.CONTRACT;
+import static dev.switchback.core.Scenario.CUTOVER;
+import static dev.switchback.core.Scenario.DATASET;
+import static dev.switchback.core.Scenario.ROLLBACK;
+import static dev.switchback.core.Scenario.ROLLBACK_ALL;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.switchback.core.state.State;
+import dev.switchback.protocol.Epoch;
+import dev.switchback.protocol.operator.MigrationStatus.Phase;
+import dev.switchback.protocol.orders.DatasetOrders;
+import org.junit.jupiter.api.Test;
+
+/** The controllers go back to an earlier state, and the stores do not. */
+class RecoveryTest {
+    private static Scenario restore(Scenario scenario, State backup) {
+        scenario.state = Recovery.begin(backup, "ann", "restore", "", scenario.now);
+        return scenario;
+    }
+
+    @Test
+    void noEpochIsGivenOutUntilEveryStoreHasBeenSeen() {
+        Scenario scenario = Scenario.verified();
+        State backup = scenario.state;
+        Epoch lost = scenario.reply(CUTOVER).epoch();
+        scenario.fence(2);
+        long heldByAgents = Views.orders(scenario.state).revision();
+
+        restore(scenario, backup).report(0).report(1);
+
+        assertThat(scenario.refusal(ROLLBACK_ALL)).containsExactly("recovering");
+        assertThat(Views.orders(scenario.state).revision()).isGreaterThan(heldByAgents);
+        scenario.report(2).settle();
+        assertThat(scenario.status().epoch()).isGreaterThan(lost);
+        assertThat(scenario.status().slicesCutOver())
+                .isEqualTo(scenario.status().slices() / 3);
+    }
+
+    @Test
+    void aLostOrderThatReachedNoStoreIsFencedOut() {
+        Scenario scenario = Scenario.verified();
+        State backup = scenario.state;
+        DatasetOrders heldByASleeper = scenario.run(CUTOVER).orders();
+
+        restore(scenario, backup).settle();
+        scenario.shards.forEach(shard -> shard.fence(heldByASleeper));
+
+        assertThat(scenario.settle().status().slicesCutOver()).isZero();
+    }
+
+    @Test
+    void aLostRollbackStandsAndSoDoesNoApproval() {
+        Scenario scenario = Scenario.approved();
+        State backup = scenario.state;
+        scenario.run(ROLLBACK).settle();
+
+        restore(scenario, backup).settle();
+
+        assertThat(scenario.status().slicesCutOver()).isZero();
+        assertThat(scenario.refusal(CONTRACT)).contains("not_cut_over", "not_approved");
+    }
+
+    @Test
+    void aContractThatOneStoreHasAppliedIsFinished() {
+        Scenario scenario = Scenario.approved();
+        State backup = scenario.state;
+        scenario.run(CONTRACT).fence(1).work(1);
+
+        assertThat(restore(scenario, backup).settle().status().phase()).isEqualTo(Phase.CONTRACTED);
+    }
+
+    @Test
+    void aLostRemovalIsNotStartedAgain() {
+        Scenario scenario = Scenario.verified();
+        State backup = scenario.state;
+        scenario.run(ROLLBACK_ALL).settle();
+
+        assertThat(restore(scenario, backup).settle().status().phase()).isEqualTo(Phase.ROLLED_BACK);
+    }
+
+    @Test
+    void searchesStayOnTheIndexThatALostCutoverChose() {
+        IndexScenario world = IndexScenario.verified();
+        State backup = world.rules.state;
+        Epoch lost = world.run(IndexScenario.CUTOVER).settle().fence.epoch();
+
+        restore(world.rules, backup).settle();
+        world.settle().rules.settle();
+
+        assertThat(world.settle().fence.authority()).isEqualTo(world.newest());
+        assertThat(world.fence.epoch()).isGreaterThan(lost);
+    }
+
+    @Test
+    void aMigrationThatTheBackupHasNoPlanForHaltsTheDataset() {
+        Scenario scenario = Scenario.adopted();
+        State backup = scenario.state;
+        scenario.run(Scenario.START).settle().run(CUTOVER).settle();
+
+        restore(scenario, backup).settle();
+
+        assertThat(scenario.refusal(Scenario.RELEASE)).containsExactly("log_behind");
+        assertThat(scenario.state.dataset(DATASET).epoch())
+                .isEqualTo(backup.dataset(DATASET).epoch());
+    }
+}

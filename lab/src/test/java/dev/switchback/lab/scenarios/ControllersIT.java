@@ -1,0 +1,134 @@
+package dev.switchback.lab.scenarios;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.switchback.lab.history.Snapshot.Layouts;
+import dev.switchback.lab.job.Operator;
+import dev.switchback.protocol.Epoch;
+import dev.switchback.protocol.operator.MigrationStatus;
+import dev.switchback.protocol.operator.MigrationStatus.Phase;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Controller processes come back with disks, or a backup, that lack a confirmed cutover or contract. */
+class ControllersIT extends OperationsScenario {
+
+    @Test
+    void twoDisksFromBeforeACutoverWaitForTheThird() {
+        start("--wait");
+        Runnable oldDisk = cluster.snapshotDisk("controller-0");
+        cluster.kill("controller-1");
+        awaitTrouble("controller_silent", "controller-1");
+        run("cutover");
+
+        cluster.freeze("controller-2");
+        oldDisk.run();
+        var restart = inBackground(cluster::restartWhatIsDown);
+        await(
+                "the two say whom they wait for",
+                () -> operator.attempt("controllers").output().contains("no answer from controller-2"));
+        records.put(ANN, employee(history(1))).expect(201);
+
+        cluster.kill("controller-2");
+        restart.join();
+        MigrationStatus status = awaitRestAt(Phase.WINDOW);
+        assertThat(status.slicesCutOver()).isEqualTo(status.slices());
+        assertThat(operator.run("history", migration).output()).contains("cutover_reported");
+    }
+
+    @Test
+    void anOverrideGoesOnWithoutTheOnlyDiskThatKnowsOfACutoverAndKeepsIt() {
+        startLoad();
+        start("--wait");
+        Runnable oldDisk = cluster.snapshotDisk("controller-0");
+        cluster.kill("controller-1");
+        run("cutover");
+        Epoch lost = status().epoch();
+        cluster.freeze("controller-2");
+        oldDisk.run();
+        var restart = inBackground(cluster::restartWhatIsDown);
+        await(
+                "a majority is up",
+                () -> operator.attempt("controllers", "recover", "--dry-run")
+                        .output()
+                        .contains("controller-0, controller-1"));
+
+        operator.run("controllers", "recover", "--yes");
+        restart.join();
+        cluster.thaw("controller-2");
+
+        awaitNoTrouble("controller_silent");
+        awaitNoTrouble("controller_rejoining");
+        expectCutoverKept(lost);
+        assertThat(operator.run("history", "controllers").output()).contains("recover");
+        run("rollback");
+        expectPromisesKept(Layouts.BOTH);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aBackupFromBeforeACutoverUndoesNeitherItNorALaterContract(boolean move) {
+        moves = move;
+        startLoad();
+        start("--wait");
+        String backup = cluster.file("backup.json", "");
+        operator.run("controllers", "backup", backup);
+        run("cutover");
+        Epoch lost = status().epoch();
+
+        restore(backup);
+        expectCutoverKept(lost);
+        assertThat(refused("contract", "--yes").codes()).contains("not_approved");
+        load.checkpoint(Layouts.BOTH);
+
+        if (!move) {
+            finish();
+            lost = status().epoch();
+            restore(backup);
+            assertThat(awaitRestAt(Phase.CONTRACTED).epoch()).isGreaterThan(lost);
+            refused("rollback");
+        }
+        letWritesThrough();
+        assertThat(load.check(move ? Layouts.BOTH : Layouts.NEW)).isEmpty();
+    }
+
+    @Test
+    void aBackupFromBeforeAMoveLeavesItsStoresAlone() {
+        moves = true;
+        String early = cluster.file("early.json", "");
+        String late = cluster.file("late.json", "");
+        operator.run("controllers", "backup", early);
+        startAndCutOver();
+        records.put(ANN, employee(history(1))).expect(201);
+        operator.run("controllers", "backup", late);
+
+        restore(early);
+        awaitTrouble("log_behind", "main-0");
+        assertThat(blockersOf(Operator.REFUSED, "release", DATASET).codes()).contains("log_behind");
+
+        restore(late);
+        awaitRestAt(Phase.WINDOW);
+        putUntilAcknowledged(ANN, 2);
+        expectPayInBothStores(ANN, "2");
+    }
+
+    private void restore(String backup) {
+        cluster.kill(CONTROLLERS);
+        for (String controller : CONTROLLERS) {
+            String data = cluster.disk(controller);
+            operator.expect(Operator.REFUSED, "controllers", "restore", backup, "--data", data);
+            Cluster.output(List.of("rm", "-r", data));
+            operator.run("controllers", "restore", backup, "--data", data);
+        }
+        cluster.restartWhatIsDown();
+    }
+
+    private void expectCutoverKept(Epoch lost) {
+        MigrationStatus status = awaitRestAt(Phase.WINDOW);
+        assertThat(status.slicesCutOver()).isEqualTo(status.slices());
+        assertThat(status.epoch()).isGreaterThan(lost);
+        assertThat(putUntilAcknowledged(ANN, 1).layout()).isEqualTo(migration);
+    }
+}

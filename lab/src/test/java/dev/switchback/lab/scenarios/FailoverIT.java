@@ -1,0 +1,127 @@
+package dev.switchback.lab.scenarios;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.switchback.client.SwitchbackClient;
+import dev.switchback.client.SwitchbackDataSource;
+import dev.switchback.fleet.FleetSpec;
+import dev.switchback.lab.history.Snapshot.Layouts;
+import dev.switchback.lab.job.Operator;
+import dev.switchback.lab.load.Tokens;
+import dev.switchback.protocol.Version;
+import dev.switchback.protocol.operator.MigrationStatus.Phase;
+import java.net.URI;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.List;
+import java.util.Map;
+import javax.sql.DataSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.postgresql.ds.PGSimpleDataSource;
+
+/** Under load, a shard fails over to a real standby that its URL lists, and then back to one that it does not. */
+class FailoverIT extends OperationsScenario {
+    private static final String SHARD = "main-0";
+    private static final String SPARE = "spare-0";
+
+    @Override
+    FleetSpec fleetSpec() {
+        return new FleetSpec(Cluster.SHARDS, 2, 2, Map.of("other", 1, "spare", 1));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void thePromotedStandbyIsFollowedAndReadmitted(boolean move) {
+        moves = move;
+        String programs;
+        try (SqlSession superuser = new SqlSession(cluster.asSuperuser("main"), 0)) {
+            programs = superuser.text("SELECT setting FROM pg_config WHERE name = 'BINDIR'");
+        }
+        String own = address("main");
+        String spare = address("spare");
+        cluster.kill(SPARE);
+        Standby standby = Standby.of(cluster, SPARE, SHARD, programs);
+        assertThat(blockersOf(Operator.REFUSED, "readdress", SHARD, url(spare)).codes())
+                .containsExactly("old_server_answers");
+        // The standby first, so that an agent which took any host that answers would fail.
+        operator.run("readdress", SHARD, url(spare + "," + own));
+        SwitchbackDataSource wrapped = wrapperOver(spare + "," + own);
+        startLoad();
+        start("--wait");
+        Version before = putUntilAcknowledged(ANN, 1).version();
+        writeUntilCommitted(wrapped, 2);
+
+        cluster.kill(SHARD);
+        awaitTrouble("store_unreachable", SHARD);
+        standby.promote();
+        assertThat(firstAnswer(() -> records.get(ANN)).expect(200).json().findValuesAsString("gross"))
+                .containsExactly("2");
+        assertThat(putUntilAcknowledged(ANN, 3).version().epoch()).isGreaterThan(before.epoch());
+        writeUntilCommitted(wrapped, 4);
+        assertThat(payByRouter(ANN)).containsExactly("4");
+        awaitRestAt(Phase.VERIFIED);
+        run("cutover");
+
+        operator.run("readdress", SHARD, url(spare));
+        standby = Standby.of(cluster, SHARD, SPARE, programs);
+        putUntilAcknowledged(ANN, 5);
+        cluster.kill(SPARE);
+        standby.promote();
+        awaitTrouble("store_unreachable", SHARD);
+        operator.run("readdress", SHARD, url(own));
+        assertThat(firstAnswer(() -> records.get(ANN)).expect(200).json().findValuesAsString("gross"))
+                .containsExactly("5");
+        awaitRestAt(Phase.WINDOW);
+        run("rollback");
+        run("verify");
+        expectPromisesKept(Layouts.BOTH);
+        Cluster.output(List.of("rm", "-r", cluster.disk(SPARE)));
+        cluster.restartWhatIsDown();
+    }
+
+    private URI first(String store) {
+        return URI.create(cluster.shards(store).urls().getFirst());
+    }
+
+    private String address(String store) {
+        return first(store).getHost() + ":" + first(store).getPort();
+    }
+
+    private String url(String hosts) {
+        return "postgresql://" + first("main").getUserInfo() + "@" + hosts
+                + first("main").getPath();
+    }
+
+    private SwitchbackDataSource wrapperOver(String hosts) {
+        SwitchbackClient client = SwitchbackClient.builder()
+                .routers(cluster.fleet().routers().stream().map(URI::create).toList())
+                .token(Tokens.of(cluster.fleet()))
+                .build();
+        URI second = URI.create(cluster.shards().urls().getLast());
+        return SwitchbackDataSource.builder(client, DATASET)
+                .store("main", List.of(source(hosts), source(second.getHost() + ":" + second.getPort())))
+                .build();
+    }
+
+    private DataSource source(String hosts) {
+        String[] login = first("main").getUserInfo().split(":", 2);
+        PGSimpleDataSource source = new PGSimpleDataSource();
+        source.setUrl("jdbc:postgresql://" + hosts + first("main").getPath() + "?targetServerType=primary");
+        source.setUser(login[0]);
+        source.setPassword(login[1]);
+        return source;
+    }
+
+    private static void writeUntilCommitted(SwitchbackDataSource wrapped, int gross) {
+        await("wrapped SQL commits", () -> {
+            try (Connection connection = wrapped.getConnection(ANN);
+                    Statement statement = connection.createStatement()) {
+                return statement.executeUpdate(update(ANN, history(gross))) == 1;
+            } catch (SQLException notYet) {
+                return false;
+            }
+        });
+    }
+}

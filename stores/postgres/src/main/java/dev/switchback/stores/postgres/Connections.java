@@ -1,0 +1,71 @@
+package dev.switchback.stores.postgres;
+
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.WeakHashMap;
+import org.postgresql.PGConnection;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Breaks the connections to a host that has vanished. A chunk or a validation may rightly take hours, so it has no time
+ * limit of its own, and TCP may take as long to notice. Looks do have one, and then ask for a new connection.
+ */
+final class Connections {
+    private static final Logger LOG = LoggerFactory.getLogger(Connections.class);
+    private static final Duration REPLY_LIMIT = Duration.ofSeconds(10);
+    /** Longer than a busy server keeps a new connection waiting. */
+    private static final Duration SILENCE = Duration.ofSeconds(10);
+
+    private final Map<Connection, String> runs = new WeakHashMap<>();
+    private long answeredNanos = System.nanoTime();
+
+    /** A new connection that finds another run of the server, as after a failover, shows that the earlier ones are dead. */
+    void opened(Connection pooled, Session session) throws SQLException {
+        Connection connection = (Connection) pooled.unwrap(PGConnection.class);
+        synchronized (this) {
+            answeredNanos = System.nanoTime();
+            if (runs.containsKey(connection)) {
+                return;
+            }
+        }
+        int usualLimit = pooled.getNetworkTimeout();
+        session.awaitRepliesFor(REPLY_LIMIT);
+        String run = session.texts("SELECT extract(epoch FROM pg_postmaster_start_time())")
+                .getFirst();
+        session.awaitRepliesFor(Duration.ofMillis(usualLimit));
+        breakAllBut(run);
+        synchronized (this) {
+            runs.put(connection, run);
+        }
+    }
+
+    /** An attempt to connect got no answer, not even a refusal. */
+    void unanswered() {
+        boolean gone;
+        synchronized (this) {
+            gone = System.nanoTime() - answeredNanos > SILENCE.toNanos();
+        }
+        if (gone) {
+            breakAllBut("");
+        }
+    }
+
+    private void breakAllBut(String run) {
+        List<Connection> dead = new ArrayList<>();
+        synchronized (this) {
+            runs.entrySet().removeIf(entry -> !entry.getValue().equals(run) && dead.add(entry.getKey()));
+        }
+        for (Connection connection : dead) {
+            try {
+                connection.abort(Runnable::run);
+            } catch (SQLException e) {
+                LOG.debug("a dead connection could not be broken", e);
+            }
+        }
+    }
+}
