@@ -99,7 +99,7 @@ final class Courier {
             sender.undo(sent, rejection);
         } catch (StoreException e) {
             if (e.kind() == StoreException.Kind.REJECTED) {
-                notUndone = "the old store has rejected a write that cannot be undone: " + Trouble.withoutValues(e);
+                notUndone = "the old store has rejected a write that cannot be undone: " + e.getMessage();
             }
             throw e;
         }

@@ -52,7 +52,7 @@ final class Rounds<T> {
                 return result;
             } catch (StoreException e) {
                 StoreException named = e.about(receiver);
-                failure = Trouble.withoutValues(named);
+                failure = named.getMessage();
                 throw named;
             } finally {
                 deliveringSinceNanos = null;

@@ -91,17 +91,9 @@ final class Trouble {
         yields = 0;
     }
 
-    /** The server's words on a rejected value may quote it. */
-    static String withoutValues(RuntimeException failure) {
-        String message = String.valueOf(failure.getMessage());
-        return failure instanceof StoreException store && store.kind() == StoreException.Kind.REJECTED
-                ? message.replaceAll(": \".*\"", "")
-                : message;
-    }
-
     private synchronized int fail(RuntimeException failure) {
         StoreException.Kind kind = failure instanceof StoreException store ? store.kind() : StoreException.Kind.FAILED;
-        String message = withoutValues(failure);
+        String message = String.valueOf(failure.getMessage());
         failures++;
         Blocker next = switch (kind) {
             case UNREACHABLE, LOST ->

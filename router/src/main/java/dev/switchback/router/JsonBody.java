@@ -60,7 +60,8 @@ final class JsonBody {
             TokenStreamLocation at = malformed.getLocation();
             throw bad("the body is not valid JSON"
                     + (at == null ? "" : " at line " + at.getLineNr() + ", column " + at.getColumnNr()) + ": "
-                    + malformed.getOriginalMessage());
+                    // The parser quotes a bare word, which is part of a record.
+                    + malformed.getOriginalMessage().replaceFirst("(?s)^(Unrecognized token) '.*?':", "$1:"));
         }
     }
 

@@ -38,25 +38,43 @@ public final class StoreException extends RuntimeException {
     private final Kind kind;
     private final String code;
     private final transient List<Holder> holders;
+    private final @Nullable String writersMessage;
 
     public StoreException(Kind kind, String code, String message, @Nullable Throwable cause) {
-        this(kind, code, message, cause, List.of());
+        this(kind, code, message, cause, List.of(), null);
     }
 
-    private StoreException(Kind kind, String code, String message, @Nullable Throwable cause, List<Holder> holders) {
+    private StoreException(
+            Kind kind,
+            String code,
+            String message,
+            @Nullable Throwable cause,
+            List<Holder> holders,
+            @Nullable String writersMessage) {
         super(message, cause);
         this.kind = kind;
         this.code = code;
         this.holders = holders;
+        this.writersMessage = writersMessage;
     }
 
     public StoreException heldUpBy(List<Holder> others) {
-        return new StoreException(kind, code, getMessage(), this, others);
+        return new StoreException(kind, code, getMessage(), this, others, writersMessage);
     }
 
     /** For a caller that works on more than one shard. */
     public StoreException about(String shard) {
-        return new StoreException(kind, code, shard + ": " + getMessage(), this, holders);
+        return new StoreException(kind, code, shard + ": " + getMessage(), this, holders, writersMessage);
+    }
+
+    /** For what the user's own trigger says to whoever wrote. It may quote a record, so it is kept out of the message. */
+    public StoreException tellingTheWriter(String words) {
+        return new StoreException(kind, code, getMessage(), getCause(), holders, words);
+    }
+
+    /** Only for the reply to the request that failed: never for a log or a status. */
+    public String writersMessage() {
+        return Objects.requireNonNullElse(writersMessage, getMessage());
     }
 
     @Override

@@ -5,7 +5,6 @@ import dev.switchback.stores.api.StoreException.Kind;
 import java.sql.SQLException;
 import java.util.Objects;
 import java.util.Set;
-import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.postgresql.util.PSQLException;
 import org.postgresql.util.ServerErrorMessage;
@@ -30,8 +29,6 @@ final class Errors {
     /** The classes in which a function says that it will not or cannot run, however often it is asked. */
     private static final Pattern LASTING = Pattern.compile("(0A|28|3F|42)...|55000");
 
-    private static final Pattern INNERMOST_FUNCTION = Pattern.compile("(?m)^(?:PL/pgSQL|SQL) function (.*)");
-
     private Errors() {}
 
     /**
@@ -45,10 +42,8 @@ final class Errors {
                 || cause.getServerErrorMessage() == null) {
             return failure;
         }
-        Matcher function = INNERMOST_FUNCTION.matcher(
-                String.valueOf(cause.getServerErrorMessage().getWhere()));
-        boolean lasting = failure.code().equals("42501")
-                || (function.find() && !function.group(1).matches("\"?switchback(fn|old|ix)_.*"));
+        boolean lasting =
+                failure.code().equals("42501") || Redaction.aroseInUsersFunction(cause.getServerErrorMessage());
         return lasting ? new StoreException(Kind.REJECTED, "refused_by_store", failure.getMessage(), cause) : failure;
     }
 
@@ -66,7 +61,7 @@ final class Errors {
         }
         String message = String.valueOf(server.getMessage());
         if (!SYSTEM_CLASSES.contains(state.substring(0, 2))) {
-            return new StoreException(Kind.REJECTED, codeOfRejection(state, server), message, error);
+            return rejection(state, server);
         }
         return switch (state) {
             case "55P03", "40001", "40P01" -> new StoreException(Kind.CONTENDED, "contended", message, error);
@@ -79,6 +74,18 @@ final class Errors {
             case "2BP01" -> new StoreException(Kind.FAILED, state, message + ": " + server.getDetail(), error);
             default -> new StoreException(Kind.FAILED, state, message, error);
         };
+    }
+
+    /** It has no cause, because a logged stack trace would show the server's own words. */
+    private static StoreException rejection(String state, ServerErrorMessage server) {
+        if (ReplyLimit.isExceededIn(server)) {
+            return ReplyLimit.exceeded();
+        }
+        StoreException rejection =
+                new StoreException(Kind.REJECTED, codeOfRejection(state, server), Redaction.of(server), null);
+        return Redaction.isUsersOwn(server)
+                ? rejection.tellingTheWriter(String.valueOf(server.getMessage()))
+                : rejection;
     }
 
     private static String codeOfRejection(String state, ServerErrorMessage server) {

@@ -5,6 +5,7 @@ import dev.switchback.stores.api.StoreException.Kind;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongFunction;
+import org.postgresql.util.ServerErrorMessage;
 
 /**
  * Bounds the memory that records take on their way out. A request's size says nothing about its reply's, so each call
@@ -26,7 +27,7 @@ final class ReplyLimit {
     /** {@code call} takes the bytes allowed. */
     static <T> T within(long expectedBytes, boolean oneRequest, LongFunction<T> call) {
         try {
-            return attempt(call, expectedBytes);
+            return call.apply(expectedBytes);
         } catch (StoreException e) {
             if (!oneRequest || !e.code().equals(StoreException.TOO_LARGE)) {
                 throw e;
@@ -34,25 +35,22 @@ final class ReplyLimit {
         }
         awaitTurn();
         try {
-            return attempt(call, Math.max(expectedBytes, MOST_BYTES));
+            return call.apply(Math.max(expectedBytes, MOST_BYTES));
         } finally {
             LARGE_CALLS.release();
         }
     }
 
-    private static <T> T attempt(LongFunction<T> call, long allowedBytes) {
-        try {
-            return call.apply(allowedBytes);
-        } catch (StoreException e) {
-            if (e.kind() == Kind.REJECTED && String.valueOf(e.getMessage()).contains(MARKER)) {
-                throw new StoreException(
-                        Kind.REJECTED,
-                        StoreException.TOO_LARGE,
-                        "the records of the reply are over the limit of " + MOST_BYTES + " bytes; nothing was changed",
-                        e);
-            }
-            throw e;
-        }
+    static boolean isExceededIn(ServerErrorMessage error) {
+        return String.valueOf(error.getMessage()).contains(MARKER);
+    }
+
+    static StoreException exceeded() {
+        return new StoreException(
+                Kind.REJECTED,
+                StoreException.TOO_LARGE,
+                "the records of the reply are over the limit of " + MOST_BYTES + " bytes; nothing was changed",
+                null);
     }
 
     private static void awaitTurn() {

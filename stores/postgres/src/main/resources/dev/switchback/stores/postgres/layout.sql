@@ -145,7 +145,7 @@ ${normalize}
 ) q)
 
 -- name: reason_of_error
--- The server names constraints in class 23, and quotes values elsewhere.
+-- The server names constraints in class 23, and quotes values elsewhere. Redaction.java says how.
 CASE WHEN SQLSTATE LIKE '23%' THEN SQLERRM
      WHEN SQLSTATE LIKE 'P0%' THEN 'a function of the mapping raised an error'
-     ELSE regexp_replace(SQLERRM, '".*"', '"..."') END
+     ELSE regexp_replace(regexp_replace(SQLERRM, '("|[^ -~]).*("|[^ -~])', '"..."'), ': [-0-9].*', ': ...') END
