@@ -3,6 +3,7 @@ package dev.switchback.client;
 import dev.switchback.protocol.Backoff;
 import dev.switchback.protocol.Json;
 import dev.switchback.protocol.Problem;
+import dev.switchback.protocol.Trust;
 import java.net.ConnectException;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -14,6 +15,7 @@ import java.nio.ByteBuffer;
 import java.nio.CharBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.nio.charset.StandardCharsets;
+import java.security.cert.CertificateException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -38,12 +40,7 @@ final class Routers {
     private final AtomicInteger preferred;
     private final AtomicInteger turn;
 
-    // With HTTP/2, one lost connection would leave every write on it unknown.
-    private final HttpClient http = HttpClient.newBuilder()
-            .version(HttpClient.Version.HTTP_1_1)
-            .proxy(HttpClient.Builder.NO_PROXY)
-            .connectTimeout(CONNECT_TIMEOUT)
-            .build();
+    private final HttpClient http;
 
     /**
      * One request.
@@ -60,13 +57,19 @@ final class Routers {
         }
     }
 
-    Routers(List<URI> urls, String token, Duration retryFor, Duration timeout) {
+    Routers(List<URI> urls, String token, Duration retryFor, Duration timeout, @Nullable Trust trust) {
         this.urls = urls;
         this.authorization = "Bearer " + token;
         this.retryFor = retryFor;
         this.timeout = timeout;
         this.preferred = new AtomicInteger(ThreadLocalRandom.current().nextInt(urls.size()));
         this.turn = new AtomicInteger(preferred.get());
+        // With HTTP/2, one lost connection would leave every write on it unknown.
+        HttpClient.Builder builder = HttpClient.newBuilder()
+                .version(HttpClient.Version.HTTP_1_1)
+                .proxy(HttpClient.Builder.NO_PROXY)
+                .connectTimeout(CONNECT_TIMEOUT);
+        this.http = (trust == null ? builder : builder.sslContext(trust.context())).build();
     }
 
     /** Returns a success, or fails with a {@link SwitchbackException}. */
@@ -138,7 +141,9 @@ final class Routers {
             response = answer.get(patience.toNanos(), TimeUnit.NANOSECONDS);
         } catch (ExecutionException failed) {
             Throwable cause = failed.getCause();
-            boolean sent = !(cause instanceof ConnectException || cause instanceof HttpConnectTimeoutException);
+            boolean sent = !(cause instanceof ConnectException
+                    || cause instanceof HttpConnectTimeoutException
+                    || refusedCertificate(cause));
             throw unanswered(sent && !request.repeatable(), router + ": " + cause);
         } catch (TimeoutException late) {
             answer.cancel(true);
@@ -152,6 +157,11 @@ final class Routers {
             return response;
         }
         throw failure(request, response, router);
+    }
+
+    /** Only this failure of TLS is sure to have come before the request was sent. */
+    private static boolean refusedCertificate(@Nullable Throwable failure) {
+        return failure != null && (failure instanceof CertificateException || refusedCertificate(failure.getCause()));
     }
 
     private static SwitchbackException failure(Request request, HttpResponse<String> response, URI router) {

@@ -1,8 +1,12 @@
 package dev.switchback.client;
 
+import dev.switchback.protocol.ProblemException;
+import dev.switchback.protocol.Trust;
 import java.net.URI;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The routers of one cluster. It is safe to share between threads, and one is enough for a process. */
 public final class SwitchbackClient {
@@ -30,6 +34,7 @@ public final class SwitchbackClient {
     public static final class Builder {
         private List<URI> routers = List.of();
         private String token = "";
+        private @Nullable Trust trust;
         private Duration retryFor = Duration.ofSeconds(5);
         // A router retries for 5 s, and then gives a write 8 s. Its answer says more than our own timeout would.
         private Duration timeout = Duration.ofSeconds(15);
@@ -39,7 +44,8 @@ public final class SwitchbackClient {
         public Builder routers(List<URI> urls) {
             for (URI url : urls) {
                 if (url.getHost() == null || !String.valueOf(url.getScheme()).matches("(?i)https?")) {
-                    throw new IllegalArgumentException("a router's URL is http://host:port, not " + url);
+                    throw new IllegalArgumentException(
+                            "a router's URL is https://host:port or http://host:port, not " + url);
                 }
             }
             routers = List.copyOf(urls);
@@ -47,8 +53,18 @@ public final class SwitchbackClient {
         }
 
         /** White space around it, such as a token file's last line break, is ignored. */
-        public Builder token(String clusterToken) {
-            token = clusterToken.strip();
+        public Builder token(String secret) {
+            token = secret.strip();
+            return this;
+        }
+
+        /** The PEM file of the authority that signed the routers' certificates. By default the JVM's are trusted. */
+        public Builder trust(Path authorities) {
+            try {
+                trust = Trust.in(authorities);
+            } catch (ProblemException unusable) {
+                throw new IllegalArgumentException(unusable.getMessage(), unusable);
+            }
             return this;
         }
 
@@ -66,9 +82,9 @@ public final class SwitchbackClient {
 
         public SwitchbackClient build() {
             if (routers.isEmpty() || token.isEmpty()) {
-                throw new IllegalStateException("a client needs at least one router, and the cluster's token");
+                throw new IllegalStateException("a client needs at least one router, and a token");
             }
-            return new SwitchbackClient(new Routers(routers, token, retryFor, timeout));
+            return new SwitchbackClient(new Routers(routers, token, retryFor, timeout, trust));
         }
     }
 }

@@ -9,11 +9,13 @@ import io.vertx.core.Context;
 import io.vertx.core.Vertx;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpClientAgent;
+import io.vertx.core.http.HttpClientOptions;
 import io.vertx.core.http.HttpClientRequest;
 import io.vertx.core.http.HttpClientResponse;
 import io.vertx.core.http.HttpMethod;
 import io.vertx.core.http.PoolOptions;
 import io.vertx.core.http.RequestOptions;
+import io.vertx.core.net.TrustOptions;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
@@ -48,7 +50,10 @@ final class Lane {
         this.context = context;
         this.sink = sink;
         authorization = "Bearer " + token;
+        HttpClientOptions options = new HttpClientOptions();
+        Authorities.named().ifPresent(trust -> options.setTrustOptions(TrustOptions.wrap(trust.managers())));
         client = vertx.httpClientBuilder()
+                .with(options)
                 .with(new PoolOptions().setHttp1MaxSize(CONNECTIONS_PER_ROUTER).setMaxWaitQueueSize(MOST_WAITING))
                 // A broken connection is in the history, and needs no line in the log.
                 .withConnectHandler(connection -> connection.exceptionHandler(_ -> {}))
@@ -74,6 +79,7 @@ final class Lane {
             sent = System.nanoTime();
             client.request(new RequestOptions()
                             .setMethod(HttpMethod.valueOf(request.kind().name()))
+                            .setSsl("https".equals(router.getScheme()))
                             .setHost(router.getHost())
                             .setPort(router.getPort())
                             .setURI(recordsPath + request.key())

@@ -15,6 +15,7 @@ import dev.switchback.lab.faults.Relay;
 import dev.switchback.lab.history.Diary;
 import dev.switchback.lab.job.Applications;
 import dev.switchback.lab.job.Rig;
+import dev.switchback.lab.load.Authorities;
 import dev.switchback.protocol.Json;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -100,6 +101,7 @@ public final class Torture implements Callable<Integer> {
     private final Diary diary = new Diary();
 
     public static void main(String[] arguments) {
+        Authorities.trustEverywhere();
         System.exit(commandLine().execute(arguments));
     }
 

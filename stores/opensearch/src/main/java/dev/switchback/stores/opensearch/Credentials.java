@@ -1,21 +1,18 @@
 package dev.switchback.stores.opensearch;
 
+import dev.switchback.protocol.ProblemException;
+import dev.switchback.protocol.Trust;
 import dev.switchback.stores.api.StoreException;
 import java.io.IOException;
-import java.io.InputStream;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
-import java.security.KeyStore;
-import java.security.cert.Certificate;
-import java.security.cert.CertificateFactory;
 import java.util.Base64;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import javax.net.ssl.SSLContext;
-import javax.net.ssl.TrustManagerFactory;
 
 /** The passwords that an agent gives to clusters, and the certificates that it knows them by. */
 final class Credentials {
@@ -46,27 +43,11 @@ final class Credentials {
 
     SSLContext trust() {
         try {
-            if (certificateFile.isEmpty()) {
-                return SSLContext.getDefault();
-            }
-            KeyStore trusted = KeyStore.getInstance(KeyStore.getDefaultType());
-            trusted.load(null, null);
-            try (InputStream pem = Files.newInputStream(Path.of(certificateFile))) {
-                for (Certificate certificate :
-                        CertificateFactory.getInstance("X.509").generateCertificates(pem)) {
-                    trusted.setCertificateEntry("certificate-" + trusted.size(), certificate);
-                }
-            }
-            if (trusted.size() == 0) {
-                throw unusable(CERTIFICATES + " names " + certificateFile + ", which holds no certificate");
-            }
-            TrustManagerFactory managers = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
-            managers.init(trusted);
-            SSLContext context = SSLContext.getInstance("TLS");
-            context.init(null, managers.getTrustManagers(), null);
-            return context;
-        } catch (IOException | GeneralSecurityException failed) {
-            throw unusable("cannot read the certificates that " + CERTIFICATES + " names: " + failed);
+            return certificateFile.isEmpty()
+                    ? SSLContext.getDefault()
+                    : Trust.in(Path.of(certificateFile)).context();
+        } catch (ProblemException | GeneralSecurityException failed) {
+            throw unusable("cannot use the certificates that " + CERTIFICATES + " names: " + failed.getMessage());
         }
     }
 

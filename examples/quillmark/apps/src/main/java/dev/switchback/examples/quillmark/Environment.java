@@ -24,10 +24,11 @@ final class Environment {
     }
 
     static SwitchbackClient client() throws IOException {
-        return SwitchbackClient.builder()
+        SwitchbackClient.Builder client = SwitchbackClient.builder()
                 .routers(urls("SWITCHBACK_ROUTERS"))
-                .token(Files.readString(Path.of(variable("SWITCHBACK_TOKEN_FILE"))))
-                .build();
+                .token(Files.readString(Path.of(variable("SWITCHBACK_TOKEN_FILE"))));
+        String authorities = System.getenv().getOrDefault("SWITCHBACK_TLS_CA", "");
+        return (authorities.isBlank() ? client : client.trust(Path.of(authorities))).build();
     }
 
     /** A pool for each {@code postgresql://user:password@host:port/database}, in the order of the store's shards. */
