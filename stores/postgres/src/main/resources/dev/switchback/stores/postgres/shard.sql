@@ -34,8 +34,10 @@ LEFT JOIN ${state}.mirror m ON true,
 (SELECT bool_and(copied) AS copied, sum(copied_records) AS copied_records, sum(verified_records) AS verified_records FROM ${state}.ranges) r
 
 -- name: flagged
-(SELECT json_build_object('count', count(*), 'keys', coalesce((array_agg(label))[:20], '{}'), 'reasons', coalesce((array_agg(DISTINCT reason))[:4], '{}'))
- FROM (SELECT label, ${reason} AS reason FROM ${rows} ORDER BY ${order} LIMIT ${countLimit}) some_rows)
+-- From PostgreSQL 16 on, the DISTINCT of one aggregate reorders the input of the others, so the keys state their order.
+(SELECT json_build_object('count', count(*), 'keys', coalesce((array_agg(label ORDER BY place))[:20], '{}'), 'reasons', coalesce((array_agg(DISTINCT reason))[:4], '{}'))
+ FROM (SELECT *, row_number() OVER () AS place
+       FROM (SELECT label, ${reason} AS reason FROM ${rows} ORDER BY ${order} LIMIT ${countLimit}) first_rows) some_rows)
 
 -- name: replica_lag
 (SELECT (extract(epoch FROM max(replay_lag)) * 1000)::bigint FROM pg_stat_replication)
