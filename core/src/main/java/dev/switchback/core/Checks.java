@@ -4,6 +4,7 @@ import dev.switchback.protocol.ProblemException;
 import dev.switchback.protocol.orders.Throttle;
 import dev.switchback.protocol.search.IndexPlan;
 import dev.switchback.protocol.search.SearchStoreSpec;
+import dev.switchback.protocol.spec.Naming;
 import dev.switchback.protocol.spec.Plan;
 import dev.switchback.protocol.spec.StoreSpec;
 import java.time.Duration;
@@ -13,10 +14,6 @@ import java.util.regex.Pattern;
 
 /** Checks of the values in an input that need no state. Each fails with a 400. */
 final class Checks {
-    /** Short enough for a store to build its own identifiers from. */
-    private static final Pattern DATASET = Pattern.compile("[a-z][a-z0-9_-]{0,39}");
-
-    private static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9_.-]{0,127}");
     private static final Pattern PASSWORD = Pattern.compile("://[^/@?:]*:[^/@?]*@|[?&](ssl)?password=");
     private static final Pattern SEARCH_URL = Pattern.compile("https?://([^/@:?#\\s]+@)?[^/@?#\\s]+(/[^?#\\s]*)?");
     private static final Pattern IN_SEARCH_STORE = Pattern.compile("(?![_+-]|\\.\\.?$)[^\\\\/*?\"<>|,#:\\s]{1,200}");
@@ -28,19 +25,15 @@ final class Checks {
     private Checks() {}
 
     static void plainName(String kind, String name) {
-        require(
-                DATASET.matcher(name).matches(),
-                "bad_name",
-                "'" + name + "' cannot name " + kind
-                        + ": use up to 40 lower-case letters, digits, '_' and '-', with a letter first");
+        name(Naming.PLAIN, kind, name);
     }
 
     static void name(String kind, String name) {
-        require(
-                NAME.matcher(name).matches(),
-                "bad_name",
-                "'" + name + "' cannot name " + kind
-                        + ": use up to 128 letters, digits, '_', '.' and '-', with a letter or digit first");
+        name(Naming.USUAL, kind, name);
+    }
+
+    private static void name(Naming naming, String kind, String name) {
+        naming.objection(kind, name).ifPresent(objection -> require(false, "bad_name", objection));
     }
 
     static void text(String what, String text) {

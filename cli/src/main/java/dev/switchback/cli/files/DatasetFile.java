@@ -1,6 +1,7 @@
 package dev.switchback.cli.files;
 
 import dev.switchback.protocol.spec.DatasetSpec;
+import dev.switchback.protocol.spec.Naming;
 import dev.switchback.protocol.spec.Placement;
 import dev.switchback.protocol.spec.TableSpec;
 import java.nio.file.Path;
@@ -37,7 +38,7 @@ public record DatasetFile(DatasetSpec dataset, @Nullable StoreDefinition store) 
 
     private static DatasetSpec dataset(Fields file, String store) {
         return new DatasetSpec(
-                file.required("dataset").text(),
+                file.required("dataset").name(Naming.PLAIN, "a dataset"),
                 store,
                 tables(file.required("tables")),
                 file.optional("placement").map(DatasetFile::placement).orElse(null));

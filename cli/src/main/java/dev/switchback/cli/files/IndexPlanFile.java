@@ -1,6 +1,7 @@
 package dev.switchback.cli.files;
 
 import dev.switchback.protocol.search.IndexPlan;
+import dev.switchback.protocol.spec.Naming;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -29,8 +30,8 @@ public record IndexPlanFile(IndexPlan plan, @Nullable SearchStoreDefinition stor
         // An empty "existing" is a slip, and must not build a new index in place of adopting one.
         String existing = index.has("existing") ? index.required("existing").text() : null;
         IndexPlan plan = new IndexPlan(
-                file.required("migration").text(),
-                file.required("dataset").text(),
+                file.required("migration").name(Naming.USUAL, "a migration"),
+                file.required("dataset").name(Naming.PLAIN, "a dataset"),
                 PlanFile.window(file),
                 name,
                 index.optional("alias").map(YamlValue::text).orElse(name),

@@ -1,5 +1,6 @@
 package dev.switchback.cli.files;
 
+import dev.switchback.protocol.spec.Naming;
 import dev.switchback.protocol.spec.Plan;
 import dev.switchback.protocol.spec.TableSpec;
 import java.time.Duration;
@@ -40,8 +41,8 @@ public record PlanFile(Plan plan, @Nullable StoreDefinition store) implements An
         YamlValue store = to.required("store");
         StoreDefinition definition = StoreDefinition.in(store);
         Plan plan = new Plan(
-                file.required("migration").text(),
-                file.required("dataset").text(),
+                file.required("migration").name(Naming.USUAL, "a migration"),
+                file.required("dataset").name(Naming.PLAIN, "a dataset"),
                 window(file),
                 definition == null ? store.text() : definition.spec().name(),
                 to.optional("keep").map(YamlValue::names).orElse(List.of()),

@@ -1,5 +1,6 @@
 package dev.switchback.cli.files;
 
+import dev.switchback.protocol.spec.Naming;
 import dev.switchback.protocol.spec.ServiceSpec;
 import java.nio.file.Path;
 import java.util.Map;
@@ -17,8 +18,8 @@ public final class ServiceFile {
             backends.put(backend.key().text(), withoutLastSlash(backend.value()));
         }
         return new ServiceSpec(
-                file.required("service").text(),
-                file.required("dataset").text(),
+                file.required("service").name(Naming.USUAL, "a service"),
+                file.required("dataset").name(Naming.PLAIN, "a dataset"),
                 withoutLastSlash(file.required("path")),
                 backends);
     }

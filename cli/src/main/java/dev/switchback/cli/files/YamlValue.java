@@ -1,5 +1,6 @@
 package dev.switchback.cli.files;
 
+import dev.switchback.protocol.spec.Naming;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -47,6 +48,13 @@ record YamlValue(YamlFile file, Node node, String path) {
             throw error("expected a single value, found " + kind());
         }
         return scalar.getValue().strip();
+    }
+
+    String name(Naming naming, String kind) {
+        naming.objection(kind, text()).ifPresent(objection -> {
+            throw error(objection);
+        });
+        return text();
     }
 
     /** The text, read by a parser that explains a refusal in an {@link IllegalArgumentException}. */

@@ -143,6 +143,7 @@ class PlanFileTest {
             SELECT id AS order_id FROM record; | '' | to.tables.lines.rows: needs a value
             rows: | row: | :14:7: to.tables.lines: unknown field 'row'; did you mean 'rows'?
             {record_key: id} | '' | to.tables.heads: the field 'record_key' is missing
+            dataset: orders | dataset: Orders | :2:10: dataset: 'Orders' cannot name a dataset
             '  keep' | keep | not valid YAML
             FROM heads | FROM\u00A0heads | :18:9: to.record: a no-break space
             SELECT id AS | SELECT \u2018x\u2019 AS | :14:20: to.tables.lines.rows: a left single quotation mark
