@@ -32,6 +32,7 @@ final class Forwarder {
     // An agent that says "not now" for this long may be the only one that is cut off from the shard.
     private static final Duration REFUSING_BEFORE_NEXT_AGENT = Duration.ofMillis(200);
     private static final String MIRROR_UNAVAILABLE = "mirror_unavailable";
+    private static final String OVERLOADED = "overloaded";
     private static final int HTTP2_WINDOW_BYTES = 1 << 20;
 
     private final Vertx vertx;
@@ -196,7 +197,10 @@ final class Forwarder {
         }
 
         private void failed(Problem problem) {
-            if (problem.status() == 503) {
+            if (problem.code().equals(OVERLOADED)) {
+                // Sending it again and again would multiply the load that the agent is shedding.
+                result.fail(new ProblemException(problem));
+            } else if (problem.status() == 503) {
                 if (problem.code().equals(MIRROR_UNAVAILABLE)) {
                     mirrorUnavailable = problem;
                 }

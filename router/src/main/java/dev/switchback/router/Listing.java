@@ -71,7 +71,13 @@ final class Listing {
             pageChars += record.length();
             position = position.at(position.shard(), key);
         }
-        return position.shard() == shards ? Future.succeededFuture(new Replies.Page(records, null)) : fill();
+        if (position.shard() == shards) {
+            return Future.succeededFuture(new Replies.Page(records, null));
+        }
+        // Learning whether more follows would fetch as many bytes again.
+        return pageChars >= Limits.PAGE_BYTES
+                ? Future.succeededFuture(new Replies.Page(records, position.text()))
+                : fill();
     }
 
     /** A limit is an upper bound, and any page may be shorter, so one above the maximum is no error. */

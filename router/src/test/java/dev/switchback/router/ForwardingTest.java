@@ -70,6 +70,19 @@ class ForwardingTest extends RouterFixture {
     }
 
     @Test
+    void whatAnAgentShedsIsNotSentAgain() throws IOException {
+        start(patient());
+        agent.willAnswer(DataReply.failed(503, "overloaded", "no room"));
+
+        HttpResponse<String> shed = put(KEY);
+
+        assertProblem(shed, 503, "overloaded");
+        assertThat(header(shed, "Retry-After")).isNotEmpty();
+        assertThat(agent.requests).hasSize(1);
+        assertThat(spareAgent.requests).isEmpty();
+    }
+
+    @Test
     void aRefusalIsPassedOnWithItsRoute() throws IOException {
         start(patient());
         agent.willAnswer(DataReply.failed(404, "not_found", "no such record"), DataReply.failed(422, "misfit", "no"));

@@ -24,7 +24,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Calls the functions of routed.sql. */
 final class PostgresAuthority implements Authority {
-    private static final int LIST_BYTES = 4 << 20;
+    /** A router's page ends there too. */
+    private static final int LIST_BYTES = 1 << 20;
+
     private static final String MIRRORED = "MIRRORED";
     private static final String UNSETTLED = "UNSETTLED";
 
