@@ -183,6 +183,10 @@ final class Rig implements AutoCloseable {
         shard.apply(orders, PATIENT);
     }
 
+    DatasetOrders orders() {
+        return orders;
+    }
+
     Site site() {
         return ((PostgresShard) shard).site();
     }
