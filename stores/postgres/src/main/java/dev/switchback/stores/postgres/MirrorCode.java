@@ -3,6 +3,7 @@ package dev.switchback.stores.postgres;
 import dev.switchback.protocol.spec.TableSpec;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Function;
 
 /** Fills in mirror.sql, backfill.sql and verify.sql. */
@@ -31,13 +32,13 @@ record MirrorCode(Blueprint blueprint, LayoutCode layouts) {
                                         .with("matches", blueprint.keys().matches("t.", child.key()))
                                         .render("mirror#orphan_check")))
                 .with(
-                        "jsonNullChecks",
+                        "blurChecks",
                         Sql.lines(
-                                withNullableJson(),
+                                withBlurrableColumns(),
                                 child -> scope.with("rows", layouts.heldForKeys(child))
-                                        .with("holdsJsonNull", holdsJsonNull(child))
+                                        .with("holdsBlurred", holdsBlurred(child))
                                         .with("tableName", Sql.literal(child.name()))
-                                        .render("mirror#json_null_check")))
+                                        .render("mirror#blur_check")))
                 .render("mirror#functions");
     }
 
@@ -74,12 +75,12 @@ record MirrorCode(Blueprint blueprint, LayoutCode layouts) {
                 .with(
                         "jsonNulls",
                         Sql.lines(
-                                withNullableJson(),
+                                withBlurrableColumns(),
                                 child -> "UNION SELECT %s FROM (%s) t WHERE %s"
                                         .formatted(
                                                 keys.of("t.", child.key()),
                                                 layouts.heldForKeys(child),
-                                                holdsJsonNull(child))))
+                                                holdsBlurred(child))))
                 .with("everyKey", Sql.join("\nUNION ", all, this::keysInRange))
                 .with("everyRow", layouts.everyRow())
                 .with(
@@ -107,21 +108,33 @@ record MirrorCode(Blueprint blueprint, LayoutCode layouts) {
                         key);
     }
 
-    private List<MappedTable> withNullableJson() {
+    private List<MappedTable> withBlurrableColumns() {
         return oldChildren().stream()
-                .filter(child -> !holdsJsonNull(child).isEmpty())
+                .filter(child -> !holdsBlurred(child).isEmpty())
                 .toList();
     }
 
-    /** A condition, or nothing: contract would drop a JSON null of {@code t} that its record shows as SQL's null. */
-    private String holdsJsonNull(MappedTable child) {
-        return Sql.join(
-                " OR ",
-                blueprint.oldOnlyColumns(child).stream()
-                        .filter(column ->
-                                child.source() == TableSpec.Source.ARRAY && column.isJson() && !column.notNull())
-                        .toList(),
-                column -> "to_jsonb(t." + column.quoted() + ") = 'null'");
+    /** A condition, or nothing: {@code t} holds a value that its record's array shows as another, which contract would keep. */
+    private String holdsBlurred(MappedTable child) {
+        return child.source() != TableSpec.Source.ARRAY
+                ? ""
+                : String.join(
+                        " OR ",
+                        blueprint.oldOnlyColumns(child).stream()
+                                .flatMap(column -> isBlurred(column).stream())
+                                .toList());
+    }
+
+    /** As jsonb, JSON's null is SQL's, -0 is 0, and every array starts at 1. */
+    private static Optional<String> isBlurred(Table.Column column) {
+        String value = "t." + column.quoted();
+        return Optional.ofNullable(
+                switch (column.baseType()) {
+                    case "json", "jsonb" -> column.notNull() ? null : "to_jsonb(" + value + ") = 'null'";
+                    case "real", "double precision" -> value + "::text = '-0'";
+                    case "real[]", "double precision[]" -> value + "::text ~ '^[[]|[{,]-0[,}]'";
+                    default -> column.baseType().endsWith("[]") ? value + "::text LIKE '[%'" : null;
+                });
     }
 
     /** Old tables whose rows would be lost at contract if they had no root row. */

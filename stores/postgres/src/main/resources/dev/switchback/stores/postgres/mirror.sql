@@ -18,7 +18,7 @@ DECLARE
   _ignored text := ${code}.require_same(_keys, _records, ${code}.load_new(_keys));
 BEGIN
 ${orphanChecks}
-${jsonNullChecks}
+${blurChecks}
 END $switchback$;
 
 CREATE FUNCTION ${code}.misfits_refused(k ${code}.key) RETURNS boolean LANGUAGE sql STABLE AS $switchback$
@@ -122,7 +122,7 @@ GROUP BY n / ${batchSize} ORDER BY n / ${batchSize}
     RAISE foreign_key_violation USING MESSAGE = format('%s has rows for it, but %s has none', ${tableName}, ${rootName});
   END IF;
 
--- name: json_null_check
-  IF EXISTS (SELECT FROM (${rows}) t WHERE ${holdsJsonNull}) THEN
-    RAISE check_violation USING MESSAGE = format('%s holds a JSON null, which the record cannot tell from NULL', ${tableName});
+-- name: blur_check
+  IF EXISTS (SELECT FROM (${rows}) t WHERE ${holdsBlurred}) THEN
+    RAISE check_violation USING MESSAGE = format('%s holds a JSON null, a negative zero or an array that does not start at 1, which the record cannot show', ${tableName});
   END IF;

@@ -123,6 +123,54 @@ class CasesTest {
         }
     }
 
+    /** In New York, 01:30 comes twice on that day. */
+    @ParameterizedTest
+    @EnumSource
+    void microsecondsAndAnAmbiguousHourStayExactInEveryZone(Way way) throws SQLException {
+        String columns = "id integer PRIMARY KEY, at timestamptz, wall timestamp, span interval";
+        String insert = "SET LOCAL timezone = '%s'; INSERT INTO %s VALUES (%d, '2026-11-01 01:30:00.000001%s',"
+                + " '2026-03-08 02:30:00.999999', '1 mon -1 day 0.000001 s')";
+        String exact = "SELECT concat_ws(' ', extract(epoch FROM at), extract(epoch FROM wall),"
+                + " extract(day FROM span), extract(microseconds FROM span)) FROM %s ORDER BY id";
+        try (Migrating run = way.adopt("CREATE TABLE items (" + columns + ")", replace("id", columns))) {
+            run.old().write(insert.formatted("America/New_York", "items", 1, "-04"));
+            run.start().fill().write(insert.formatted("America/New_York", "items", 2, "-05"));
+            run.cutOver().write(insert.formatted("Australia/Lord_Howe", "goods", 3, "-04"));
+            Rig.served(run.send(Kind.PUT, "4", run.records().get(List.of("2")).replace("\"id\":2", "\"id\":4")));
+
+            String first = "1793511000.000001 1772937000.999999 -1 1";
+            String second = "1793514600.000001 1772937000.999999 -1 1";
+            assertThat(run.newTexts(exact.formatted("goods"))).containsExactly(first, second, first, second);
+            assertThat(run.old().texts(exact.formatted("items"))).containsExactly(first, second, first, second);
+        }
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void identityKeysAndGeneratedColumnsAreCopiedAndMirrored(Way way) throws SQLException {
+        String columns = "id integer GENERATED ALWAYS AS IDENTITY PRIMARY KEY, code text,"
+                + " loud text GENERATED ALWAYS AS (upper(code)) STORED";
+        String plan = """
+                dataset: {items: [id]}
+                to:
+                  keep: [items]
+                  drop_at_contract: [items.extra]
+                  create: CREATE TABLE goods (id integer PRIMARY KEY, extra text, size integer GENERATED ALWAYS AS (length(extra)) STORED)
+                  tables: {goods: {record_key: [id], rows: 'SELECT id, extra FROM record WHERE extra IS NOT NULL'}}
+                  record: SELECT id, code, loud, goods.extra FROM items LEFT JOIN goods USING (id)""";
+        try (Migrating run = way.start(
+                "CREATE TABLE items (" + columns + ", extra text); INSERT INTO items (code, extra) VALUES ('a', 'x')",
+                plan)) {
+            run.fill().write("INSERT INTO items (code, extra) VALUES ('b', 'xx')");
+            run.cutOver()
+                    .write("INSERT INTO items (code) VALUES ('c'); INSERT INTO goods SELECT max(id), 'xxx' FROM items");
+            assertThat(run.newTexts("SELECT loud || size FROM items JOIN goods USING (id) ORDER BY id"))
+                    .containsExactly("A1", "B2", "C3");
+            assertThat(run.old().texts("SELECT loud || extra FROM items ORDER BY id"))
+                    .containsExactly("Ax", "Bxx", "Cxxx");
+        }
+    }
+
     @ParameterizedTest
     @EnumSource
     void aLargeValueIsUnchangedWhileAnotherColumnChanges(Way way) throws SQLException {

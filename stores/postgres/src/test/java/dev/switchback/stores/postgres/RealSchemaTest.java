@@ -123,7 +123,7 @@ class RealSchemaTest {
     }
 
     @ParameterizedTest
-    @EnumSource(names = "MOVE")
+    @EnumSource
     void aValueThatARecordsArrayCannotShowIsAMisfit(Way way) throws SQLException {
         String schema = """
                 CREATE TABLE items (id integer PRIMARY KEY);
