@@ -1,5 +1,6 @@
 package dev.switchback.stores.api;
 
+import dev.switchback.protocol.operator.Misfits;
 import dev.switchback.protocol.operator.PlanDraft;
 import dev.switchback.protocol.operator.PlanPreview;
 import dev.switchback.protocol.orders.DatasetOrders;
@@ -17,6 +18,11 @@ public interface StoreDriver extends AutoCloseable {
 
     /** Changes nothing. Fails with a {@code ProblemException} if no plan can do what the statement does. */
     PlanDraft draft(PlanDraft.Question question);
+
+    /** Changes nothing. Tries the plan on as many records as the time allows. */
+    Misfits misfits(Misfits.OfPlan question);
+
+    Misfits misfits(Misfits.Noted question);
 
     /** Connects only when first used. */
     Shard open(DatasetOrders dataset, int shard);

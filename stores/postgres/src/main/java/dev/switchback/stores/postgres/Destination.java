@@ -29,7 +29,13 @@ record Destination(
      *
      * @param missing the objects that {@code create} carries over
      */
-    record Outcome(List<String> missing, String create, String atContract, Rehearsal sample, Remarks remarks) {}
+    record Outcome(
+            List<String> missing,
+            String create,
+            String atContract,
+            Blueprint blueprint,
+            Rehearsal sample,
+            Remarks remarks) {}
 
     Outcome rehearse(int release, List<Origin.Sample> samples) {
         String scratch = Shadows.freshSchema();
@@ -95,16 +101,21 @@ record Destination(
                 + Sql.lines(blocks, block -> block.onNewShard(0))
                 + Sql.lines(origin.cargo().afterCopy(), Attachment::sql));
         run("SAVEPOINT contract;" + Sql.script(atContract) + "ROLLBACK TO contract");
+        Blueprint blueprint = land(samples, next, planned, Names.of(scratch));
         return new Outcome(
                 unpacker.missing(),
                 Sql.script(List.of(given, Sql.script(additions))),
                 Sql.script(atContract),
-                land(samples, next, planned, Names.of(scratch)),
+                blueprint,
+                Rehearsal.of(
+                        session,
+                        blueprint,
+                        samples.stream().mapToInt(Origin.Sample::size).sum()),
                 remarks);
     }
 
     /** The sample stands in a table as the old layout, so the checks and the mirror are those of a plan in one database. */
-    private Rehearsal land(List<Origin.Sample> samples, Layout next, Map<String, List<String>> planned, Names names) {
+    private Blueprint land(List<Origin.Sample> samples, Layout next, Map<String, List<String>> planned, Names names) {
         Keys keys = new Keys(names, slicing.towards(null), origin.keyColumns());
         String table = names.state() + "." + SAMPLE_TABLE;
         session.execute(Installer.createState(keys, request.layout().id()));
@@ -129,11 +140,8 @@ record Destination(
                 origin.doomed().stream().filter(each -> each.column() != null).toList();
         Expansion expansion =
                 new Expansion(next.id(), List.of(), planned, List.of(), List.of(), List.of(), columns, List.of());
-        return Rehearsal.of(
-                session,
-                Blueprint.single(session, keys, 1, sampled, List.of(), List.of())
-                        .beside(session, next, expansion, false),
-                samples.stream().mapToInt(Origin.Sample::size).sum());
+        return Blueprint.single(session, keys, 1, sampled, List.of(), List.of())
+                .beside(session, next, expansion, false);
     }
 
     /** The installer will drop what an abandoned move left here, so the rehearsal does too. */

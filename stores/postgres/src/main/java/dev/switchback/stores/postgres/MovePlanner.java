@@ -21,7 +21,25 @@ import java.util.stream.Stream;
 record MovePlanner(Inspector inspector, Inspection.OfPlan request, StoreSpec target) {
     private static final int NAMES_SHOWN = 5;
 
-    PlanPreview preview() {
+    /**
+     * What is known before anything is built on a new shard.
+     *
+     * @param slicing the new store's
+     */
+    record Groundwork(
+            Inspection.OfPlan request,
+            Slicing slicing,
+            List<Origin> origins,
+            List<DatabaseTraits> databases,
+            List<SequenceBlock> blocks,
+            Remarks remarks) {
+        Destination.Outcome rehearse(Session session, int newShard, List<Origin.Sample> samples) {
+            return new Destination(session, request, request.slicing().towards(slicing), origins.getFirst(), blocks)
+                    .rehearse(databases.get(newShard).release(), samples);
+        }
+    }
+
+    Groundwork groundwork() {
         Plan plan = request.plan();
         if (plan.addToOld() != null) {
             throw ProblemException.refused(
@@ -55,27 +73,32 @@ record MovePlanner(Inspector inspector, Inspection.OfPlan request, StoreSpec tar
                                 .stream())
                 .toList();
         refusals.throwIfAny();
+        return new Groundwork(request, slicing, origins, databases, blocks, remarks);
+    }
 
+    PlanPreview preview() {
+        Groundwork groundwork = groundwork();
+        StoreSpec store = request.store();
+        Slicing slicing = groundwork.slicing();
+        Origin origin = groundwork.origins().getFirst();
+        Remarks remarks = groundwork.remarks();
         List<Origin.Sample> samples = samples(slicing);
         List<Destination.Outcome> outcomes = inspector.onEveryShard(
-                target,
-                (session, shard) -> new Destination(
-                                session, request, request.slicing().towards(slicing), origin, blocks)
-                        .rehearse(databases.get(shard).release(), shard == 0 ? samples : List.of()));
+                target, (session, shard) -> groundwork.rehearse(session, shard, shard == 0 ? samples : List.of()));
         requireAlike(
                 target,
                 outcomes.stream().map(MovePlanner::fingerprints).toList(),
                 "give every new shard the same objects and roles");
         Destination.Outcome outcome = outcomes.getFirst();
         remarks.addAll(outcome.remarks());
-        blocks.forEach(block -> remarks.note(block.note()));
+        groundwork.blocks().forEach(block -> remarks.note(block.note()));
 
-        Transplant transplant = transplant(origin, outcome, blocks);
-        long records = origins.stream()
+        Transplant transplant = transplant(origin, outcome, groundwork.blocks());
+        long records = groundwork.origins().stream()
                 .mapToLong(each -> each.mapping().root().table().rows())
                 .sum();
         return new Preview(
-                        plan,
+                        request.plan(),
                         List.of(outcome.sample()),
                         records,
                         Math.min(store.shards().size(), slicing.shards()))

@@ -1,6 +1,7 @@
 package dev.switchback.stores.postgres;
 
 import dev.switchback.protocol.ProblemException;
+import dev.switchback.protocol.operator.Misfits;
 import dev.switchback.protocol.operator.PlanDraft;
 import dev.switchback.protocol.operator.PlanPreview;
 import dev.switchback.protocol.orders.DatasetOrders;
@@ -91,6 +92,16 @@ public final class PostgresDriver implements StoreDriver {
     @Override
     public PlanDraft draft(PlanDraft.Question question) {
         return inspector.onShard(question.store(), 0, (session, _) -> new Drafter(session, question).draft());
+    }
+
+    @Override
+    public Misfits misfits(Misfits.OfPlan question) {
+        return new LookAhead(inspector, question).run();
+    }
+
+    @Override
+    public Misfits misfits(Misfits.Noted question) {
+        return MisfitList.noted(inspector, question);
     }
 
     @Override

@@ -23,9 +23,10 @@ record Rehearsal(
     static final int SAMPLE = 400;
     private static final int SAMPLE_UNDER_LOCK = 40;
 
-    /** A rehearsal, and what it learned of the plan. */
+    /** A rehearsal, and what it learned of the plan. {@code real} is the old layout, where the blueprint has its copies. */
     record Outcome(
             Rehearsal sample,
+            Mapping real,
             Blueprint blueprint,
             Optional<Blocker> dependents,
             String scratchSchema,
@@ -91,6 +92,7 @@ record Rehearsal(
         Blueprint blueprint = alone.beside(session, next, expansion, false);
         return new Outcome(
                 of(session, blueprint, shadowed ? SAMPLE : SAMPLE_UNDER_LOCK),
+                old,
                 blueprint,
                 dependents,
                 id,

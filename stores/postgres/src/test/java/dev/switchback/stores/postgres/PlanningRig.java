@@ -6,6 +6,7 @@ import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.Json;
 import dev.switchback.protocol.LayoutId;
 import dev.switchback.protocol.Route;
+import dev.switchback.protocol.operator.Misfits;
 import dev.switchback.protocol.operator.PlanPreview;
 import dev.switchback.protocol.orders.DatasetOrders;
 import dev.switchback.protocol.orders.Inspection;
@@ -21,6 +22,7 @@ import dev.switchback.protocol.spec.Plan;
 import dev.switchback.protocol.spec.Slicing;
 import dev.switchback.protocol.spec.StoreSpec;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -71,6 +73,18 @@ final class PlanningRig implements AutoCloseable {
     }
 
     PlanPreview planTowards(List<Database> shards) {
+        return driver.rehearse(moveTo(shards));
+    }
+
+    /** With no new shards, the plan stays in the old store. */
+    Misfits lookAhead(Duration time) {
+        Inspection.OfPlan plan = next.isEmpty()
+                ? new Inspection.OfPlan(store("main", old), slicing, layout, Fixtures.plan(spec.path("to")), null)
+                : moveTo(next);
+        return driver.misfits(new Misfits.OfPlan(plan, time));
+    }
+
+    private Inspection.OfPlan moveTo(List<Database> shards) {
         Plan to = Fixtures.plan(spec.path("to"));
         Placement placement =
                 spec.has("placement") ? Json.MAPPER.treeToValue(spec.get("placement"), Placement.class) : null;
@@ -88,7 +102,7 @@ final class PlanningRig implements AutoCloseable {
                 to.addToOld(),
                 placement,
                 null);
-        return driver.rehearse(new Inspection.OfPlan(store("main", old), slicing, layout, plan, store("next", shards)));
+        return new Inspection.OfPlan(store("main", old), slicing, layout, plan, store("next", shards));
     }
 
     /** Plans, makes the new store's objects and guards the old one's. */

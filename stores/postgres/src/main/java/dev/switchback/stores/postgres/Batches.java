@@ -1,0 +1,127 @@
+package dev.switchback.stores.postgres;
+
+import dev.switchback.protocol.spec.Slicing;
+import dev.switchback.protocol.spec.StoreSpec;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** The real records of one shard of a new layout, for a {@link LookAhead}. */
+sealed interface Batches {
+    int SIZE = 1000;
+
+    /** The statements put the records in the place of the last ones, in the tables that stand in for the old layout. */
+    record Batch(int size, String statements) {}
+
+    /** Some records, or their keys, as the text of an array. With no {@code last} key the shard has no more. */
+    record Passed(@Nullable String last, int size, String items) {
+        static Passed read(Session session, Scope scope, String template, @Nullable String after, int size) {
+            String query = scope.with("after", after == null ? "NULL" : Sql.literal(after))
+                    .with("size", size)
+                    .render(template);
+            return session.plainQuery(query, row -> new Passed(row.getString(1), row.getInt(2), row.getString(3)))
+                    .getFirst();
+        }
+    }
+
+    Optional<Batch> next();
+
+    /** Within one store: from the real tables to their {@link Shadows}, beginning after the rehearsal's sample. */
+    final class Shadowed implements Batches {
+        private final Session session;
+        private final Scope real;
+        private final Rehearsal.Outcome rehearsed;
+        private @Nullable String last;
+
+        Shadowed(Session session, Names real, Rehearsal.Outcome rehearsed) {
+            this.session = session;
+            this.real = real.scope();
+            this.rehearsed = rehearsed;
+            this.last = Passed.read(
+                            session,
+                            this.real,
+                            "misfits#next_keys",
+                            null,
+                            rehearsed.sample().records())
+                    .last();
+        }
+
+        @Override
+        public Optional<Batch> next() {
+            Passed passed = Passed.read(session, real, "misfits#next_keys", last, SIZE);
+            if (passed.last() == null) {
+                return Optional.empty();
+            }
+            last = passed.last();
+            List<MappedTable> tables = rehearsed.real().tables();
+            return Optional.of(new Batch(
+                    passed.size(),
+                    "TRUNCATE " + Sql.list(tables, this::shadowOf) + ";\n"
+                            + Sql.lines(tables, table -> fill(table, passed.items()))));
+        }
+
+        private String fill(MappedTable table, String keys) {
+            List<String> columns = Table.names(table.table().columns().stream()
+                    .filter(column -> !column.generated())
+                    .toList());
+            return real.with("shadow", shadowOf(table))
+                    .with("table", table.name())
+                    .with("columns", Sql.columns("", columns))
+                    .with("columnsOfT", Sql.columns("t.", columns))
+                    .with("keys", Sql.literal(keys))
+                    .with("matches", rehearsed.blueprint().keys().matches("t.", table.key()))
+                    .render("misfits#fill_shadow");
+        }
+
+        private String shadowOf(MappedTable table) {
+            return Shadows.nameOf(table.table(), rehearsed.scratchSchema());
+        }
+    }
+
+    /** In a move: from each old shard in turn, the records that will go to one new shard. */
+    final class Fetched implements Batches {
+        private final Inspector inspector;
+        private final StoreSpec old;
+        private final Scope scope;
+        private final int newShard;
+        private final String standIn;
+        private int shardsDone;
+        private @Nullable String last;
+
+        Fetched(Inspector inspector, StoreSpec old, Names real, Slicing next, int newShard, String standIn) {
+            this.inspector = inspector;
+            this.old = old;
+            this.scope = real.scope()
+                    .with(
+                            "goesThere",
+                            next.shards() == 1
+                                    ? "true"
+                                    : Keys.shardOf(next, "k.k" + (next.column() + 1)) + " = " + newShard);
+            this.newShard = newShard;
+            this.standIn = standIn;
+        }
+
+        @Override
+        public Optional<Batch> next() {
+            for (; shardsDone < old.shards().size(); shardsDone++) {
+                // The new shards begin at different old ones, to spread the load.
+                Passed passed = inspector.onShard(
+                        old, (newShard + shardsDone) % old.shards().size(), (session, _) -> fetch(session));
+                last = passed.last();
+                if (last != null) {
+                    return Optional.of(new Batch(
+                            passed.size(),
+                            "TRUNCATE %1$s; INSERT INTO %1$s SELECT * FROM unnest(%2$s::%1$s[])"
+                                    .formatted(standIn, Sql.literal(passed.items()))));
+                }
+            }
+            return Optional.empty();
+        }
+
+        private Passed fetch(Session session) {
+            session.begin("ISOLATION LEVEL REPEATABLE READ READ ONLY")
+                    .execute(new Scope().render("definitions#pin_formats"));
+            return Passed.read(session, scope, "misfits#next_records", last, SIZE);
+        }
+    }
+}

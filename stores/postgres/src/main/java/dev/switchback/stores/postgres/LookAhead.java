@@ -1,0 +1,86 @@
+package dev.switchback.stores.postgres;
+
+import dev.switchback.protocol.operator.Misfits;
+import dev.switchback.protocol.orders.Inspection;
+import dev.switchback.protocol.spec.StoreSpec;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * Goes on from a {@link Rehearsal}, in its transaction, with batch after batch of real records. The new tables keep their
+ * rows until that is rolled back, so a duplicate is found however far apart its halves are.
+ */
+record LookAhead(Inspector inspector, Misfits.OfPlan question) {
+    Misfits run() {
+        Inspection.OfPlan request = question.plan();
+        StoreSpec target = request.target();
+        if (target == null) {
+            return MisfitList.joined(inspector.onEveryShard(request.store(), this::inOneStore));
+        }
+        MovePlanner.Groundwork groundwork = new MovePlanner(inspector, request, target).groundwork();
+        return MisfitList.joined(
+                inspector.onEveryShard(target, (session, shard) -> inAMove(groundwork, target, session, shard)));
+    }
+
+    private Misfits inOneStore(Session session, int shard) {
+        Rehearsal.Outcome rehearsed = Rehearsal.run(session, question.plan());
+        Batches source = new Batches.Shadowed(session, realNames(), rehearsed);
+        int sampled = rehearsed.sample().records();
+        return tryAll(session, rehearsed.blueprint(), question.plan().store(), shard, source, sampled);
+    }
+
+    private Misfits inAMove(MovePlanner.Groundwork groundwork, StoreSpec target, Session session, int shard) {
+        Blueprint blueprint = groundwork.rehearse(session, shard, List.of()).blueprint();
+        // This transaction is idle while an old shard answers.
+        session.execute("SET LOCAL idle_in_transaction_session_timeout = '1min'");
+        Batches source = new Batches.Fetched(
+                inspector,
+                question.plan().store(),
+                realNames(),
+                groundwork.slicing(),
+                shard,
+                blueprint.old().root().name());
+        return tryAll(session, blueprint, target, shard, source, 0);
+    }
+
+    private Misfits tryAll(
+            Session session, Blueprint blueprint, StoreSpec store, int shard, Batches source, long sampled) {
+        long began = System.nanoTime();
+        Names scratch = blueprint.keys().names();
+        session.execute(blueprint.scope().render("misfits#try_function"));
+        List<String> locked = lockedAgainstWriters(session, store, shard);
+        int most = MisfitList.shareOf(store.shards().size());
+        long tried = sampled;
+        String incomplete = null;
+        for (Optional<Batches.Batch> batch = source.next(); batch.isPresent(); batch = source.next()) {
+            if (!locked.isEmpty()) {
+                incomplete = "going on would hold up the writers of " + String.join(", ", locked)
+                        + ", which the plan's SQL locks";
+                break;
+            }
+            if (System.nanoTime() - began >= question.lookAhead().toNanos()) {
+                incomplete = "the time ran out; give --look-ahead more";
+                break;
+            }
+            session.execute(batch.get().statements());
+            tried += batch.get().size();
+            if (session.number("SELECT " + scratch.code() + ".try_records()") > most) {
+                break;
+            }
+        }
+        return MisfitList.read(
+                session, store.shardName(shard), scratch.state() + ".misfits", "true", most, tried, incomplete);
+    }
+
+    private Names realNames() {
+        return Names.of(question.plan().plan().dataset());
+    }
+
+    /** Another session sees only the tables that the rehearsal did not make. */
+    private List<String> lockedAgainstWriters(Session session, StoreSpec store, int shard) {
+        Object held = session.texts(new Scope().render("misfits#locked_against_writers"))
+                .toArray(String[]::new);
+        return inspector.onShard(
+                store, shard, (other, _) -> other.texts(new Scope().render("misfits#tables_among"), held));
+    }
+}

@@ -1,0 +1,75 @@
+package dev.switchback.stores.postgres;
+
+import dev.switchback.protocol.operator.Misfits;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Reads the tables in which misfits are noted. */
+final class MisfitList {
+    private MisfitList() {}
+
+    static Misfits noted(Inspector inspector, Misfits.Noted question) {
+        Names names = Names.of(question.dataset());
+        String table = switch (question.kind()) {
+            case IN_STORE -> names.state() + ".misfits";
+            case MOVE -> names.move() + ".misfits";
+            case INDEX -> names.feed() + ".standing_misfits";
+        };
+        String condition = question.kind() == Misfits.Noted.Kind.INDEX
+                ? "layout = ANY ('{" + Sql.list(question.layouts(), id -> Long.toString(id.value())) + "}')"
+                : "true";
+        int share = shareOf(question.store().shards().size());
+        return joined(inspector.onEveryShard(
+                question.store(),
+                (session, shard) ->
+                        read(session, question.store().shardName(shard), table, condition, share, null, null)));
+    }
+
+    /** How many each shard may list, so that an agent's memory does not grow with the number of shards. */
+    static int shareOf(int shards) {
+        return Misfits.MOST_LISTED / shards;
+    }
+
+    /** Empty if the table has yet to be made. */
+    static Misfits read(
+            Session session,
+            String shard,
+            String table,
+            String condition,
+            int most,
+            @Nullable Long tried,
+            @Nullable String incomplete) {
+        List<String> key = session.texts(new Scope().render("misfits#key_columns"), table);
+        List<Misfits.Entry> found = key.isEmpty()
+                ? List.of()
+                : session.plainQuery(
+                        new Scope()
+                                .with("table", table)
+                                .with("condition", condition)
+                                .with("order", String.join(", ", key))
+                                .with("limit", most + 1)
+                                .render("misfits#list"),
+                        row -> new Misfits.Entry(row.getString(1), shard, row.getString(2)));
+        return found.size() > most
+                ? new Misfits(found.subList(0, most), tried, "the list stops at " + most + " for each shard")
+                : new Misfits(found, tried, incomplete);
+    }
+
+    static Misfits joined(List<Misfits> shards) {
+        String incomplete = shards.stream()
+                .map(Misfits::incomplete)
+                .filter(Objects::nonNull)
+                .distinct()
+                .collect(Collectors.joining("; "));
+        return new Misfits(
+                shards.stream().flatMap(each -> each.misfits().stream()).toList(),
+                shards.stream()
+                        .map(Misfits::triedRecords)
+                        .filter(Objects::nonNull)
+                        .reduce(Long::sum)
+                        .orElse(null),
+                incomplete.isEmpty() ? null : incomplete);
+    }
+}

@@ -1,0 +1,38 @@
+-- Finding misfits before a migration starts, and listing them.
+
+-- name: next_keys
+SELECT keys[cardinality(keys)]::text AS last, cardinality(keys) AS size, keys::text AS keys
+FROM ${code}.keys_between(${after}::${code}.key, NULL, ${size}) keys
+
+-- name: fill_shadow
+INSERT INTO ${shadow} (${columns}) OVERRIDING SYSTEM VALUE
+SELECT ${columnsOfT} FROM unnest(${keys}::${code}.key[]) k JOIN ${table} t ON ${matches};
+
+-- name: next_records
+-- Of the next keys, the records that go to one new shard.
+SELECT last, cardinality(keys) AS size, ${code}.load_old(keys)::text AS records
+FROM (SELECT passed[cardinality(passed)]::text AS last, ARRAY(SELECT k FROM unnest(passed) k WHERE ${goesThere}) AS keys
+      FROM ${code}.keys_between(${after}::${code}.key, NULL, ${size}) passed OFFSET 0) batch
+
+-- name: try_function
+-- Stores the records that the stand-ins hold, beside those tried before, and returns how many misfits there are by now.
+CREATE FUNCTION ${code}.try_records() RETURNS bigint LANGUAGE plpgsql ${pinned} AS $switchback$
+DECLARE
+  _keys ${code}.key[] := ${code}.keys_between(NULL, NULL, NULL);
+BEGIN
+  PERFORM ${code}.mirror_forward(_keys, ${code}.load_old(_keys));
+  RETURN (SELECT count(*) FROM ${state}.misfits);
+END $switchback$;
+
+-- name: locked_against_writers
+SELECT relation FROM pg_locks
+WHERE pid = pg_backend_pid() AND locktype = 'relation' AND mode IN ('ShareLock', 'ShareRowExclusiveLock', 'ExclusiveLock', 'AccessExclusiveLock')
+
+-- name: tables_among
+SELECT oid::regclass::text FROM pg_class WHERE oid = ANY (?::text[]::oid[]) AND relkind IN ('r', 'p') ORDER BY 1
+
+-- name: list
+SELECT label, reason FROM ${table} t WHERE ${condition} ORDER BY ${order} LIMIT ${limit}
+
+-- name: key_columns
+SELECT attname FROM pg_attribute WHERE attrelid = to_regclass(?) AND attname ~ '^k\d+$' ORDER BY attnum

@@ -1,0 +1,92 @@
+package dev.switchback.stores.postgres;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.switchback.protocol.Json;
+import dev.switchback.protocol.operator.Misfits;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tools.jackson.databind.node.ObjectNode;
+
+/** Misfits that lie far past the sample of a rehearsal. */
+class LookAheadTest {
+    private static final Duration ENOUGH = Duration.ofMinutes(5);
+    private static final String SCHEMA = """
+            CREATE TABLE shops (id integer PRIMARY KEY);
+            CREATE TABLE items (id integer PRIMARY KEY, shop integer, code text);
+            CREATE TABLE parts (item integer REFERENCES items, size text, PRIMARY KEY (item, size));
+            INSERT INTO items SELECT i, NULL, 'c' || i FROM generate_series(1, 3000) i;
+            INSERT INTO parts SELECT id, '1' FROM items;
+            UPDATE items SET code = NULL WHERE id = 1500;
+            UPDATE parts SET size = 'secret' WHERE item = 2001;
+            UPDATE items SET code = 'c2' WHERE id = 3000;""";
+
+    @ParameterizedTest(name = "{0} new shards")
+    @ValueSource(ints = {0, 1, 2})
+    void eachMisfitIsListedWithItsReasonUntilItIsCorrected(int newShards) throws SQLException {
+        try (PlanningRig rig = rig(newShards, "")) {
+            Database old = rig.old.getFirst();
+            List<String> before = old.schema();
+
+            Misfits found = rig.lookAhead(ENOUGH);
+            assertThat(found.triedRecords()).isEqualTo(3000);
+            assertThat(found.incomplete()).isNull();
+            assertThat(found.misfits().stream()
+                            .map(each -> each.key() + " " + each.reason())
+                            .sorted())
+                    .satisfiesExactly(
+                            each -> assertThat(each).startsWith("1500 ").contains("not-null"),
+                            each -> assertThat(each)
+                                    .startsWith("2001 ")
+                                    .contains("integer")
+                                    .doesNotContain("secret"),
+                            each -> assertThat(each).startsWith("3000 ").contains("goods_code_key"));
+            assertThat(old.schema()).isEqualTo(before);
+
+            old.write("UPDATE items SET code = 'c' || id; UPDATE parts SET size = '1'");
+            assertThat(rig.lookAhead(ENOUGH).misfits()).isEmpty();
+        }
+    }
+
+    @Test
+    void equalValuesThatGoToDifferentShardsAreNoMisfits() throws SQLException {
+        try (PlanningRig rig = rig(3, "")) {
+            assertThat(rig.lookAhead(ENOUGH).misfits())
+                    .extracting(Misfits.Entry::key)
+                    .containsExactlyInAnyOrder("1500", "2001");
+        }
+    }
+
+    @Test
+    void itSaysSoWhenTheTimeRunsOut() throws SQLException {
+        try (PlanningRig rig = rig(0, "")) {
+            Misfits found = rig.lookAhead(Duration.ZERO);
+            assertThat(found.triedRecords()).isEqualTo(Rehearsal.SAMPLE);
+            assertThat(found.incomplete()).contains("the time ran out");
+        }
+    }
+
+    @Test
+    void itStopsAtTheSampleRatherThanHoldUpWriters() throws SQLException {
+        try (PlanningRig rig = rig(0, "REFERENCES shops")) {
+            Misfits found = rig.lookAhead(ENOUGH);
+            assertThat(found.triedRecords()).isEqualTo(Rehearsal.SAMPLE);
+            assertThat(found.incomplete()).contains("hold up the writers of shops,");
+        }
+    }
+
+    private static PlanningRig rig(int newShards, String ruleOfShop) throws SQLException {
+        ObjectNode spec = Json.MAPPER.createObjectNode().put("schema", SCHEMA).put("new_shards", newShards);
+        spec.set("dataset", Json.MAPPER.readTree("{\"items\": [\"id\"], \"parts\": [\"item\"]}"));
+        spec.set("to", Json.MAPPER.readTree("""
+            {"keep": [],
+             "create": "CREATE TABLE goods (id bigint PRIMARY KEY, shop integer %s, code text NOT NULL UNIQUE, size integer)",
+             "tables": {"goods": {"record_key": ["id"], "rows": "SELECT id, shop, code, (parts -> 0 ->> 'size')::integer AS size FROM record"}},
+             "record": "SELECT id, shop, code, jsonb_build_array(jsonb_build_object('size', size::text)) AS parts FROM goods"}""".formatted(ruleOfShop)));
+        return new PlanningRig(spec);
+    }
+}
