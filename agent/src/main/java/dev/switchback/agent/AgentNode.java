@@ -6,6 +6,7 @@ import dev.switchback.protocol.data.DataReply;
 import dev.switchback.protocol.data.DataRequest;
 import dev.switchback.protocol.data.ListRequest;
 import dev.switchback.protocol.data.SettleRequest;
+import dev.switchback.protocol.operator.Misfits;
 import dev.switchback.protocol.operator.PlanDraft;
 import dev.switchback.protocol.orders.Inspection;
 import dev.switchback.protocol.search.IndexInspection;
@@ -63,6 +64,10 @@ public final class AgentNode implements AutoCloseable {
         router.post(Inspection.OfDataset.PATH)
                 .handler(server.blocking(
                         context -> driver.inspect(NodeServer.body(context, Inspection.OfDataset.class))));
+        router.post(Misfits.OfPlan.PATH)
+                .handler(server.blocking(context -> driver.misfits(NodeServer.body(context, Misfits.OfPlan.class))));
+        router.post(Misfits.Noted.PATH)
+                .handler(server.blocking(context -> driver.misfits(NodeServer.body(context, Misfits.Noted.class))));
         router.post(PlanDraft.Question.PATH)
                 .handler(server.blocking(context -> driver.draft(NodeServer.body(context, PlanDraft.Question.class))));
         router.post(Inspection.OfPlan.PATH)

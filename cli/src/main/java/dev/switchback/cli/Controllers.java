@@ -9,6 +9,7 @@ import dev.switchback.protocol.operator.CommandReply;
 import dev.switchback.protocol.operator.CommandRequest;
 import dev.switchback.protocol.operator.History;
 import dev.switchback.protocol.operator.MigrationStatus;
+import dev.switchback.protocol.operator.Misfits;
 import dev.switchback.protocol.operator.PlanDraft;
 import dev.switchback.protocol.operator.PlanPreview;
 import java.net.URI;
@@ -62,6 +63,16 @@ final class Controllers {
     /** For a request that has no id, because repeating it finds its work done. */
     CommandReply post(String path, Object request, boolean changes) {
         return persist(changes, () -> api.post(path, request, CommandReply.class, REPLY_TIMEOUT.multipliedBy(3)));
+    }
+
+    Misfits misfits(Misfits.Request request) {
+        Duration timeout = forInspection();
+        return persist(false, () -> api.post(Misfits.PATH, request, Misfits.class, timeout));
+    }
+
+    Misfits misfits(String name) {
+        Duration timeout = forInspection();
+        return persist(false, () -> api.get(Misfits.PATH + segment(name), Misfits.class, timeout));
     }
 
     ClusterStatus status() {

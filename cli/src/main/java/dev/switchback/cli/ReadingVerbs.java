@@ -8,9 +8,11 @@ import dev.switchback.protocol.operator.ClusterStatus;
 import dev.switchback.protocol.operator.ClusterStatus.DatasetStatus;
 import dev.switchback.protocol.operator.History;
 import dev.switchback.protocol.operator.MigrationStatus;
+import dev.switchback.protocol.operator.Misfits;
 import dev.switchback.protocol.operator.PlanDraft;
 import dev.switchback.protocol.operator.PlanPreview;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.temporal.ChronoUnit;
 import java.util.Map;
 import java.util.Optional;
@@ -39,6 +41,13 @@ final class ReadingVerbs {
         @Option(names = "--dataset", paramLabel = "NAME", description = "The dataset of the tables that --alter names.")
         private @Nullable String dataset;
 
+        @Option(
+                names = "--look-ahead",
+                paramLabel = "TIME",
+                defaultValue = "5s",
+                description = "How long each shard may try records past the sample. Default: ${DEFAULT-VALUE}.")
+        private Duration lookAhead;
+
         @Override
         ExitCode run() {
             if (planFile != null && alter == null && dataset == null) {
@@ -56,12 +65,19 @@ final class ReadingVerbs {
             return ExitCode.DONE;
         }
 
+        private PlanPreview lookingAhead(PlanPreview.Request request, Path file) {
+            PlanPreview preview = controllers().preview(PlanPreview.PATH, request);
+            return lookAhead.isZero()
+                    ? preview
+                    : MisfitText.within(preview, controllers().misfits(new Misfits.Request(request, lookAhead)), file);
+        }
+
         private ExitCode preview(Path file) {
             String next = "\nnext: switchback start " + file;
             switch (AnyPlanFile.read(file)) {
                 case PlanFile read -> {
-                    PlanPreview preview = controllers()
-                            .preview(PlanPreview.PATH, new PlanPreview.Request(read.plan(), toSend(read.store())));
+                    PlanPreview preview =
+                            lookingAhead(new PlanPreview.Request(read.plan(), toSend(read.store())), file);
                     output().result(() -> PlanText.of(read.plan(), preview) + next, preview);
                 }
                 case IndexPlanFile read -> {

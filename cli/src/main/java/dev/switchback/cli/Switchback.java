@@ -35,6 +35,7 @@ import picocli.CommandLine.Spec;
             ReadingVerbs.Preview.class,
             CopyVerbs.Start.class,
             ReadingVerbs.Status.class,
+            MisfitsVerb.class,
             CopyVerbs.Pause.class,
             CopyVerbs.Resume.class,
             CopyVerbs.SetThrottle.class,

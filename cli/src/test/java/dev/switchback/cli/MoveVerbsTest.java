@@ -42,7 +42,8 @@ class MoveVerbsTest extends CliFixture {
         assertThat(start.plan().placement()).isEqualTo(new Placement("id", Placement.Rule.RANGES, List.of(1000L)));
         assertThat(start.plan().detachAfter()).hasSeconds(30);
         assertThat(run.err()).contains("passwords of store leave are not sent").doesNotContain("secret");
-        assertThat(run("plan plan.yaml").out()).contains("once store leave has been out of reach for 30s");
+        assertThat(run("plan plan.yaml --look-ahead 0").out())
+                .contains("once store leave has been out of reach for 30s");
     }
 
     @ParameterizedTest

@@ -5,6 +5,7 @@ import dev.switchback.core.Outcome;
 import dev.switchback.core.state.Agent;
 import dev.switchback.protocol.ApiClient;
 import dev.switchback.protocol.ProblemException;
+import dev.switchback.protocol.operator.Misfits;
 import dev.switchback.protocol.operator.PlanDraft;
 import dev.switchback.protocol.operator.PlanPreview;
 import dev.switchback.protocol.orders.Inspection;
@@ -54,6 +55,14 @@ final class Inspector {
 
     PlanDraft draft(PlanDraft.Question question) {
         return ask(PlanDraft.Question.PATH, question, PlanDraft.class);
+    }
+
+    Misfits misfits(Misfits.OfPlan question) {
+        return ask(Misfits.OfPlan.PATH, question, Misfits.class);
+    }
+
+    Misfits misfits(Misfits.Noted question) {
+        return ask(Misfits.Noted.PATH, question, Misfits.class);
     }
 
     IndexInspection.Answer inspect(IndexInspection plan) {

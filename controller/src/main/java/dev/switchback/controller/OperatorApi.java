@@ -49,6 +49,7 @@ final class OperatorApi {
     }
 
     void mount(Router router) {
+        new MisfitApi(server, quorum, inspector).mount(router);
         router.post(CommandRequest.PATH)
                 .handler(server.blocking(context -> command(Bodies.read(context, CommandRequest.class))));
         router.post(PlanPreview.PATH)

@@ -99,6 +99,12 @@ class GatesIT extends QuillmarkScenario {
     @Test
     void aMisfitIsNamedKeptWholeAndBlocksCutoverUntilItIsCorrected() {
         sql.run(insert(ANN, PERIOD_TWICE));
+        assertThat(operator.run("plan", planFile(), "--look-ahead", "5m").output())
+                .contains("1 misfit among", Long.toString(ANN))
+                .doesNotContain("Not every record");
+        String row = "\"%d\",\"main-\\d\",\"duplicate key [^\"]*\"\"pay_periods_pkey\"\"\"";
+        assertThat(operator.run("misfits", "--plan", planFile(), "--csv").output())
+                .containsPattern("key,shard,reason\n" + row.formatted(ANN));
         assertThat(blockersOf(Operator.REFUSED, "start", planFile(), "--wait")
                         .get("misfits")
                         .keys())
@@ -108,12 +114,16 @@ class GatesIT extends QuillmarkScenario {
                 .expect(201);
         awaitStatus("it is named too", status -> status.blockers().toString().contains(Long.toString(BOB)));
         assertThat(refused("cutover").get("misfits").keys()).map(Long::valueOf).containsExactly(ANN, BOB);
+        assertThat(operator.run("misfits", migration, "--csv").output())
+                .containsPattern(row.formatted(ANN))
+                .contains("\"" + BOB + "\",");
         assertThat(payByRouter(ANN)).containsExactly("1", "2");
         assertThat(records.get(BOB).body()).contains("bonus");
 
         sql.run(update(ANN, history(1, 2)));
         records.put(BOB, employee(history(7))).expect(200);
         awaitRestAt(Phase.VERIFIED);
+        assertThat(operator.run("misfits", migration).output()).doesNotContain("main-");
         run("cutover");
 
         records.put(ANN, employee(PERIOD_TWICE)).expect(422);

@@ -33,6 +33,7 @@ class ReshapingMoveIT extends MoveScenario {
                         .anyMatch(blocker ->
                                 blocker.keys().containsAll(List.of(Long.toString(ANN), Long.toString(BOB)))));
         assertThat(refused("cutover").codes()).contains("misfits");
+        assertThat(operator.run("misfits", migration).output()).contains(ANN + " ", BOB + " ", "duplicate key");
         assertThat(payByRouter(ANN)).containsExactly("1", "2");
 
         records.put(ANN, employee(history("1.10", 2))).expect(200);

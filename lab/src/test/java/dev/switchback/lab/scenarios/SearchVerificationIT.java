@@ -161,6 +161,7 @@ class SearchVerificationIT extends SearchScenario {
         records.put(BOB, employee(history("\"secret\""))).expect(200);
         awaitStatus("it is named too", status -> status.blockers().toString().contains("" + BOB));
         assertThat(refused("cutover").get("misfits").keys()).containsExactly("" + ANN, "" + BOB);
+        assertThat(operator.run("misfits", migration).output()).contains(ANN + " ", BOB + " ", "recent_pay.gross");
         assertThat(searches.search(Searches.byId(BOB)).body()).contains("secret");
         assertThat(nameIn(migration, BOB)).as("its earlier version").isEmpty();
 
