@@ -153,7 +153,7 @@ final class LinkWork implements Workplace {
         return Optional.of(new Look(
                 old.number(),
                 facts,
-                false,
+                old.outdated() || next.outdated(),
                 progress.copied(),
                 next.totalRecords(),
                 next.copiedRecords(),
@@ -197,6 +197,12 @@ final class LinkWork implements Workplace {
     @Override
     public void apply(DatasetOrders orders, LockAttempt attempt) throws InterruptedException {
         new LinkSteps(ends, orders, attempt).run();
+    }
+
+    @Override
+    public void refit(DatasetOrders orders, LockAttempt attempt) {
+        ends.both().forEach(end -> end.side().refit(orders, attempt));
+        ends.next().side().addRules(orders, attempt);
     }
 
     /** Settles what unwrapped SQL has written, and what a writer or an agent left behind when it crashed. */

@@ -75,6 +75,11 @@ final class WholeShard implements Workplace {
     }
 
     @Override
+    public void refit(DatasetOrders orders, LockAttempt attempt) {
+        shard.refit(orders, attempt);
+    }
+
+    @Override
     public void tend(DatasetOrders orders, Optional<Look> latest, Consumer<Optional<Blocker>> waiting)
             throws InterruptedException {
         Leftovers leftovers = orders.leftovers();

@@ -39,6 +39,9 @@ interface Workplace extends Sessions {
 
     void apply(DatasetOrders orders, LockAttempt attempt) throws InterruptedException;
 
+    /** During a migration, does what a look that is {@link Look#outdated} calls for. */
+    void refit(DatasetOrders orders, LockAttempt attempt);
+
     Mirror mirror();
 
     void probe();

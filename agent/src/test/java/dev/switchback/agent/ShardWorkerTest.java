@@ -179,6 +179,11 @@ class ShardWorkerTest {
         public void cancel(Holder holder) {}
 
         @Override
+        public void refit(DatasetOrders orders, LockAttempt attempt) {
+            throw new UnsupportedOperationException();
+        }
+
+        @Override
         public void probe() {}
 
         @Override

@@ -77,7 +77,12 @@ final class Migrations {
     static Epoch begin(Draft draft, Command.Start start, @Nullable MoveOrders move) {
         Plan plan = start.plan();
         Epoch epoch = draft.raiseAll(plan.dataset());
-        Layout layout = draft.state().dataset(plan.dataset()).layout().successor(LayoutId.addedAt(epoch), plan);
+        Dataset dataset = draft.state().dataset(plan.dataset());
+        // A detached store comes back as it was last amended.
+        Migration detached = dataset.migration();
+        Layout layout = detached == null
+                ? dataset.layout().successor(LayoutId.addedAt(epoch), plan)
+                : detached.orders().layout().withId(LayoutId.addedAt(epoch));
         MigrationOrders orders = new MigrationOrders(
                 plan,
                 layout,
@@ -88,7 +93,8 @@ final class Migrations {
                 null,
                 false,
                 false,
-                move);
+                move,
+                detached == null ? null : detached.orders().amendment());
         draft.emit(new Event.MigrationSet(new Migration(orders, null, null, null)));
         return epoch;
     }
@@ -237,7 +243,7 @@ final class Migrations {
         }
     }
 
-    private static Dataset attached(Dataset dataset) {
+    static Dataset attached(Dataset dataset) {
         refuseIfDiscarding(dataset);
         if (dataset.isIn(MigrationOrders.Stage.DETACHED)) {
             Gates.require(List.of(Detaches.blocker(dataset)));

@@ -5,6 +5,8 @@ import dev.switchback.protocol.LayoutId;
 import dev.switchback.protocol.orders.MigrationOrders;
 import dev.switchback.protocol.orders.MoveOrders;
 import dev.switchback.protocol.orders.Throttle;
+import dev.switchback.protocol.spec.Amendment;
+import dev.switchback.protocol.spec.Layout;
 import dev.switchback.protocol.spec.Plan;
 import dev.switchback.protocol.spec.StoreSpec;
 import java.time.Duration;
@@ -49,7 +51,7 @@ public record Migration(
         }
     }
 
-    /** Consent to contract. The layout's identity names the plan, which never changes under it. */
+    /** Consent to contract. The layout's identity names the plan, and an amendment begins a new round. */
     public record Approval(LayoutId layout, Epoch cutover, long verifyRound) {}
 
     /** The detach of a move's new store. */
@@ -166,6 +168,15 @@ public record Migration(
         return with(next -> next.move = new MoveOrders(store, move().design(), false));
     }
 
+    /** A new round follows, which no earlier approval covers. */
+    public Migration amended(Plan plan, Layout layout, Amendment amendment) {
+        return withNextRound(null).with(next -> {
+            next.plan = plan;
+            next.layout = layout;
+            next.amendment = amendment;
+        });
+    }
+
     private Migration with(Consumer<OpenOrders> change) {
         OpenOrders next = new OpenOrders();
         change.accept(next);
@@ -174,6 +185,12 @@ public record Migration(
 
     /** The orders' fields, open for one change. */
     private final class OpenOrders {
+        Plan plan = orders.plan();
+        Layout layout = orders.layout();
+
+        @Nullable
+        Amendment amendment = orders.amendment();
+
         MigrationOrders.Stage stage = orders.stage();
         boolean paused = orders.paused();
         Throttle throttle = orders.throttle();
@@ -187,8 +204,8 @@ public record Migration(
 
         MigrationOrders close() {
             return new MigrationOrders(
-                    plan(),
-                    orders.layout(),
+                    plan,
+                    layout,
                     stage,
                     paused,
                     throttle,
@@ -196,7 +213,8 @@ public record Migration(
                     repair,
                     closeNewTables,
                     cancelBlockers,
-                    move);
+                    move,
+                    amendment);
         }
     }
 }

@@ -1,10 +1,12 @@
 package dev.switchback.protocol.orders;
 
+import dev.switchback.protocol.spec.Amendment;
 import dev.switchback.protocol.spec.DatasetSpec;
 import dev.switchback.protocol.spec.Layout;
 import dev.switchback.protocol.spec.Plan;
 import dev.switchback.protocol.spec.Slicing;
 import dev.switchback.protocol.spec.StoreSpec;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Read-only questions that a controller puts to an agent, because only agents can reach the stores. */
@@ -25,4 +27,31 @@ public final class Inspection {
             @Nullable StoreSpec target) {
         public static final String PATH = "/v1/inspect/plan";
     }
+
+    /**
+     * Finds what has been done to a migration's tables. The reply is {@link Amended}, or a 409 with blockers.
+     *
+     * @param next the new layout, as the plan has it
+     * @param planGiven the operator has sent the plan again, and so vouches for the mapping
+     */
+    public record OfAmendment(
+            StoreSpec store,
+            Slicing slicing,
+            Layout old,
+            Layout next,
+            Plan plan,
+            boolean planGiven,
+            @Nullable MoveOrders move,
+            @Nullable Amendment earlier) {
+        public static final String PATH = "/v1/inspect/amendment";
+    }
+
+    /**
+     * An amendment that has been rehearsed.
+     *
+     * @param layout the new layout from now on
+     * @param structures for the {@link Amendment}
+     * @param changes what was found, in words
+     */
+    public record Amended(Layout layout, String structures, List<String> changes) {}
 }

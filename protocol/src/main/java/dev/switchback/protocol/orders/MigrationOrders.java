@@ -1,5 +1,6 @@
 package dev.switchback.protocol.orders;
 
+import dev.switchback.protocol.spec.Amendment;
 import dev.switchback.protocol.spec.Layout;
 import dev.switchback.protocol.spec.Plan;
 import org.jspecify.annotations.Nullable;
@@ -13,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param closeNewTables refuse plain SQL on the new tables again, on shards where no slice is cut over
  * @param cancelBlockers end the sessions whose transactions hold up the current intent
  * @param move present if the new layout is in another store
+ * @param amendment present once {@code amend} has changed the layouts
  */
 public record MigrationOrders(
         Plan plan,
@@ -24,7 +26,24 @@ public record MigrationOrders(
         @Nullable RepairSource repair,
         boolean closeNewTables,
         boolean cancelBlockers,
-        @Nullable MoveOrders move) {
+        @Nullable MoveOrders move,
+        @Nullable Amendment amendment) {
+
+    /** With no amendment. */
+    public MigrationOrders(
+            Plan plan,
+            Layout layout,
+            Stage stage,
+            boolean paused,
+            Throttle throttle,
+            long verifyRound,
+            @Nullable RepairSource repair,
+            boolean closeNewTables,
+            boolean cancelBlockers,
+            @Nullable MoveOrders move) {
+        this(plan, layout, stage, paused, throttle, verifyRound, repair, closeNewTables, cancelBlockers, move, null);
+    }
+
     /** Which of the two layouts the stores should hold. */
     public enum Stage {
         /** Both. */

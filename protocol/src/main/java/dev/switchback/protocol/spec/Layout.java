@@ -43,6 +43,10 @@ public record Layout(
         return new Layout(id, "original", dataset.store(), dataset.tables(), null, null, new Epoch(id.value() - 1));
     }
 
+    public Layout withId(LayoutId other) {
+        return new Layout(other, name, store, tables, record, normalize, firstEpoch);
+    }
+
     /** The plan maps nothing: each of its tables replaces one of these in this store, and it keeps the rest. */
     public boolean isOnlyAlteredBy(Plan plan) {
         return plan.store().equals(store)

@@ -7,7 +7,8 @@ import java.time.Duration;
  * What a shard holds.
  *
  * @param number orders the looks of one boot
- * @param outdated the tables or the release have changed under a dataset with no migration, and {@link Shard#apply} will follow
+ * @param outdated the functions are behind the release, or behind the tables ({@link Shard#apply} follows) or a migration's amendment
+ *     ({@link Shard#refit} does)
  * @param attached {@link Mirror#attach} is done
  */
 public record Look(

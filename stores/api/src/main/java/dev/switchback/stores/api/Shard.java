@@ -16,6 +16,9 @@ public interface Shard extends Sessions {
     /** Brings the structures and fences up to the orders, unless they are there or past them. */
     void apply(DatasetOrders orders, LockAttempt attempt);
 
+    /** During a migration within the store: takes in its amendment, and replaces an earlier release's functions. */
+    void refit(DatasetOrders orders, LockAttempt attempt);
+
     /** One small durable write, whose time stands in for that of traffic which the agent cannot see. */
     void probe();
 }

@@ -28,6 +28,12 @@ public interface Side {
     /** Turns on again any of our triggers that was disabled, and returns the {@link SideLook#fingerprint}. */
     String armTriggers(DatasetOrders orders, LockAttempt attempt);
 
+    /** Takes in the orders' amendment, and replaces an earlier release's functions. Ends that differ in it exchange no records. */
+    void refit(DatasetOrders orders, LockAttempt attempt);
+
+    /** In the new store, once both ends are refitted: builds the amendment's indexes and constraints. */
+    void addRules(DatasetOrders orders, LockAttempt attempt);
+
     /** In the new store, builds the secondary indexes. False while any link of the server is still being copied. */
     boolean build();
 }

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param standing absent until the move is installed
  * @param fingerprint changes with the tables' columns, and when one of our triggers is disabled
  * @param writers who has just written by unwrapped SQL
+ * @param outdated {@link Side#refit} or {@link Side#addRules} has work to do
  */
 public record SideLook(
         long number,
@@ -23,4 +24,5 @@ public record SideLook(
         long totalRecords,
         long copiedRecords,
         long verifiedRecords,
-        Duration replicaLag) {}
+        Duration replicaLag,
+        boolean outdated) {}

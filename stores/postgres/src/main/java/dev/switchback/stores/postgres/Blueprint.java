@@ -167,6 +167,7 @@ record Blueprint(
         MoveCode moving = move == null ? null : new MoveCode(this, move, layouts);
         List<String> parts = new ArrayList<>(List.of(
                 "CREATE SCHEMA " + keys.names().code() + ";",
+                Stamp.FRESH.statements(keys.names()),
                 pins().views(),
                 scope().with("ruledTables", Sql.textArray(ruledTables()))
                         .with("codeName", Sql.literal(keys.names().code()))

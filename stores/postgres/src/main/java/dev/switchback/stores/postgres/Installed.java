@@ -52,12 +52,17 @@ record Installed(
     }
 
     static void requireFormat(Session session, String schema, String table, int known) {
-        long format = session.number("SELECT format FROM " + schema + "." + table);
-        if (format != known) {
+        requireFormat(
+                "the schema " + schema, session.number("SELECT format FROM " + schema + "." + table), known, known);
+    }
+
+    static void requireFormat(String what, long format, int first, int last) {
+        if (format < first || format > last) {
             throw new StoreException(
                     StoreException.Kind.FAILED,
                     "unknown_format",
-                    "the schema " + schema + " has format " + format + ", and this release knows only " + known,
+                    what + " has format " + format + ", and this release knows only "
+                            + (first == last ? last : first + " to " + last),
                     null);
         }
     }

@@ -197,7 +197,8 @@ final class Installer {
     private void followAlteredTables(Installed installed) {
         site.step(installed.tables(), LockMode.WRITERS, session -> {
             if (site.beginFrom(installed, session, READ_COMMITTED)
-                    && session.isTrue("SELECT " + scope.render("shard#outdated"))) {
+                    && (session.isTrue("SELECT " + scope.render("shard#outdated"))
+                            || Stamp.read(session, site.names()).isOfEarlierRelease())) {
                 Blueprint blueprint = site.blueprint(session, installed, dataset.layout(), List.of());
                 code.prepare(session, blueprint);
                 session.commit(site.lock(installed.tables(), LockMode.WRITERS, attempt)

@@ -7,6 +7,7 @@ import dev.switchback.protocol.orders.MigrationOrders;
 import dev.switchback.protocol.orders.MirrorFacts;
 import dev.switchback.protocol.orders.MoveFacts;
 import dev.switchback.protocol.orders.ShardFacts;
+import dev.switchback.protocol.spec.Amendment;
 import dev.switchback.protocol.spec.Plan;
 import dev.switchback.stores.api.Look;
 import java.time.Duration;
@@ -61,6 +62,8 @@ record Looker(Site site) {
             Seen seen = session.records(look, Seen.class).getFirst();
             Installed installed = seen.installed();
             MigrationOrders migration = orders.migration();
+            Stamp stamp = Stamp.read(session, site.names());
+            Amendment amendment = migration == null ? null : migration.amendment();
             MirrorFacts mirror = installed.mirror() == null
                     ? null
                     : new MirrorFacts(
@@ -72,7 +75,11 @@ record Looker(Site site) {
                             Flagged.faults(
                                     seen.misfits(),
                                     seen.differences(),
-                                    new Changes(session, site.names()).fault(seen.shapeChanged(), seen.verdictVoid())),
+                                    new Changes(session, site.names())
+                                            .fault(
+                                                    stamp.hasYetToFinish(amendment),
+                                                    seen.shapeChanged(),
+                                                    seen.verdictVoid())),
                             seen.open() && migration != null
                                     ? contractBlockers(session, seen, migration.plan())
                                     : List.of());
@@ -87,7 +94,11 @@ record Looker(Site site) {
                             mirror,
                             // Orders that know nothing of a move must not be taken to fit this shard.
                             installed.moving() ? new MoveFacts(false, false, List.of()) : null),
-                    seen.outdated() && installed.expansion() == null && !installed.moving(),
+                    mirror != null
+                            ? stamp.callsForRefit(amendment, seen.shapeChanged())
+                            : (seen.outdated() || stamp.isOfEarlierRelease())
+                                    && installed.expansion() == null
+                                    && !installed.moving(),
                     installed.attached(),
                     seen.copied() ? seen.copiedRecords() : Math.max(seen.totalRecords(), seen.copiedRecords()),
                     seen.copiedRecords(),

@@ -2,6 +2,7 @@ package dev.switchback.stores.postgres;
 
 import dev.switchback.protocol.orders.DatasetOrders;
 import dev.switchback.protocol.orders.MigrationOrders;
+import dev.switchback.protocol.spec.Amendment;
 import dev.switchback.protocol.spec.Layout;
 import dev.switchback.protocol.spec.Link;
 import dev.switchback.protocol.spec.MoveDesign;
@@ -9,6 +10,7 @@ import dev.switchback.protocol.spec.Slicing;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One server's part in a move.
@@ -17,7 +19,13 @@ import java.util.stream.IntStream;
  * @param shard the server's number in its own store
  * @param layout the layout that the move adds
  */
-record Move(Slicing links, boolean isOld, int shard, Layout layout, MoveDesign design) {
+record Move(
+        Slicing links,
+        boolean isOld,
+        int shard,
+        Layout layout,
+        MoveDesign design,
+        @Nullable Amendment amendment) {
 
     /** The version of move_state.sql. */
     static final int FORMAT = 1;
@@ -30,11 +38,22 @@ record Move(Slicing links, boolean isOld, int shard, Layout layout, MoveDesign d
                 isOld,
                 isOld ? ends.from() : ends.to(),
                 migration.layout(),
-                Objects.requireNonNull(migration.move()).design());
+                Objects.requireNonNull(migration.move()).design(),
+                migration.amendment());
     }
 
     Transplant transplant() {
-        return Transplant.of(design.structures());
+        Transplant planned = Transplant.of(design.structures());
+        return amendment == null ? planned : planned.amended(Alteration.of(amendment));
+    }
+
+    /** For the next generation of this server's functions. */
+    Blueprint blueprint(Session session, Keys keys, Installed installed, Layout old) {
+        long generation = installed.generation() + 1;
+        return (isOld
+                        ? Blueprint.single(session, keys, generation, old, installed.fields(), List.of())
+                        : Blueprint.transplanted(session, keys, generation, layout, transplant()))
+                .in(this);
     }
 
     List<Integer> ownLinks() {

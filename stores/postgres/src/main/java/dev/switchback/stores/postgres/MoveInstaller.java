@@ -33,7 +33,7 @@ record MoveInstaller(Site site, Move move, LockAttempt attempt) {
         site.step(installed.tables(), LockMode.WRITERS, session -> {
             if (session.isTrue(scope.render("shard#disarmed"))
                     && site.beginFrom(installed, session, "READ COMMITTED")) {
-                Blueprint blueprint = blueprint(
+                Blueprint blueprint = move.blueprint(
                         session, Keys.installed(session, site.names(), site.slicing()), installed, orders.layout());
                 session.commit(site.lock(installed.tables(), LockMode.WRITERS, attempt)
                         + new TriggerCode(blueprint).triggers());
@@ -56,7 +56,7 @@ record MoveInstaller(Site site, Move move, LockAttempt attempt) {
         site.step(installed.tables(), LockMode.WRITERS, session -> {
             if (site.beginFrom(installed, session, "READ COMMITTED")) {
                 Keys keys = Keys.installed(session, site.names(), site.slicing());
-                Blueprint blueprint = blueprint(session, keys, installed, old);
+                Blueprint blueprint = move.blueprint(session, keys, installed, old);
                 if (!definitions(blueprint.old().fields())
                         .equals(definitions(move.transplant().record()))) {
                     throw ProblemException.refused(
@@ -100,16 +100,9 @@ record MoveInstaller(Site site, Move move, LockAttempt attempt) {
                     .in(move);
             blueprint.createFunctions(session);
             CodeSwap code = new CodeSwap(site.names());
-            session.commit(code.activate(blueprint) + code.seal());
+            session.commit(
+                    code.activate(blueprint) + Stamp.of(move.amendment(), true).statements(site.names()) + code.seal());
         }
-    }
-
-    private Blueprint blueprint(Session session, Keys keys, Installed installed, Layout old) {
-        long generation = installed.generation() + 1;
-        return (move.isOld()
-                        ? Blueprint.single(session, keys, generation, old, installed.fields(), List.of())
-                        : Blueprint.transplanted(session, keys, generation, move.layout(), move.transplant()))
-                .in(move);
     }
 
     private void createState(Session session, Keys keys, List<CatalogChange.Added> objects, String strays) {

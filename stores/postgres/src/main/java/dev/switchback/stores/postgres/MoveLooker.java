@@ -50,8 +50,8 @@ record MoveLooker(Site site, Move move, int link) {
             }
             if (moving.isEmpty()) {
                 MirrorFacts nothing = new MirrorFacts(move.layout().id(), false, false, false, 0, List.of(), List.of());
-                return Optional.of(
-                        new SideLook(number.getAsLong(), boot, null, "", nothing, List.of(), 0, 0, 0, Duration.ZERO));
+                return Optional.of(new SideLook(
+                        number.getAsLong(), boot, null, "", nothing, List.of(), 0, 0, 0, Duration.ZERO, false));
             }
             requireThisMove(moving.get());
             session.execute(scope.render("move_ranges#forget_writers"));
@@ -62,6 +62,7 @@ record MoveLooker(Site site, Move move, int link) {
                                     .render("move_ranges#look"),
                             Seen.class)
                     .getFirst();
+            Stamp stamp = Stamp.read(session, site.names());
             boolean verdictVoid = seen.verdictFingerprint() != null
                     && !seen.verdictFingerprint().equals(seen.fingerprint() + oldFingerprint);
             boolean cutOver = move.isOld() && seen.standing().fences().stream().noneMatch(Standing.Fence::authority);
@@ -79,7 +80,11 @@ record MoveLooker(Site site, Move move, int link) {
                             Flagged.faults(
                                     seen.misfits(),
                                     seen.differences(),
-                                    new Changes(session, site.names()).fault(seen.shapeChanged(), verdictVoid)),
+                                    new Changes(session, site.names())
+                                            .fault(
+                                                    stamp.hasYetToFinish(move.amendment()),
+                                                    seen.shapeChanged(),
+                                                    verdictVoid)),
                             cutOver ? contractBlockers(session, moving.get()) : List.of()),
                     seen.writers(),
                     seen.copied() ? seen.copiedRecords() : Math.max(seen.totalRecords(), seen.copiedRecords()),
@@ -87,7 +92,8 @@ record MoveLooker(Site site, Move move, int link) {
                     seen.round() == Objects.requireNonNull(orders.migration()).verifyRound()
                             ? seen.verifiedRecords()
                             : 0,
-                    Duration.ofMillis(seen.replicaLagMillis())));
+                    Duration.ofMillis(seen.replicaLagMillis()),
+                    stamp.callsForRefit(move.amendment(), seen.shapeChanged())));
         }
     }
 

@@ -1,6 +1,7 @@
 package dev.switchback.stores.postgres;
 
 import dev.switchback.protocol.orders.DatasetOrders;
+import dev.switchback.protocol.orders.MigrationOrders;
 import dev.switchback.stores.api.Authority;
 import dev.switchback.stores.api.Holder;
 import dev.switchback.stores.api.LockAttempt;
@@ -8,6 +9,7 @@ import dev.switchback.stores.api.Look;
 import dev.switchback.stores.api.Mirror;
 import dev.switchback.stores.api.Shard;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 
 /** One dataset on one PostgreSQL server. */
@@ -34,6 +36,12 @@ record PostgresShard(Site site) implements Shard {
     @Override
     public void apply(DatasetOrders orders, LockAttempt attempt) {
         new Installer(site, orders, attempt).apply();
+    }
+
+    @Override
+    public void refit(DatasetOrders orders, LockAttempt attempt) {
+        MigrationOrders migration = Objects.requireNonNull(orders.migration());
+        new Refit(site, orders.layout(), migration.layout(), null, migration.amendment()).run(attempt);
     }
 
     @Override

@@ -1,6 +1,7 @@
 package dev.switchback.stores.postgres;
 
 import dev.switchback.protocol.orders.DatasetOrders;
+import dev.switchback.protocol.spec.Amendment;
 import dev.switchback.stores.api.Fences;
 import dev.switchback.stores.api.LockAttempt;
 import dev.switchback.stores.api.Outbox;
@@ -10,6 +11,7 @@ import dev.switchback.stores.api.Side;
 import dev.switchback.stores.api.SideLook;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 
 /** One end of a link, on one PostgreSQL server. */
 record PostgresSide(Site site, Move move, int link) implements Side {
@@ -36,41 +38,93 @@ record PostgresSide(Site site, Move move, int link) implements Side {
 
     @Override
     public Optional<SideLook> look(DatasetOrders orders, String oldFingerprint) {
-        return new MoveLooker(site, move, link).look(orders, oldFingerprint);
+        return new MoveLooker(site, asOrdered(orders), link).look(orders, oldFingerprint);
     }
 
     @Override
     public void install(DatasetOrders orders, LockAttempt attempt) {
-        new MoveInstaller(site, move, attempt).install(orders);
+        new MoveInstaller(site, asOrdered(orders), attempt).install(orders);
     }
 
     @Override
     public String armTriggers(DatasetOrders orders, LockAttempt attempt) {
-        return new MoveInstaller(site, move, attempt).armTriggers(orders);
+        return new MoveInstaller(site, asOrdered(orders), attempt).armTriggers(orders);
     }
 
     @Override
     public boolean build() {
         Scope scope = site.names().scope().with("layout", move.layout().id());
-        // An index is built outside any transaction, and a pooler lends no session for longer than one. So a second
-        // connection holds the lock, and the work counts only if that still holds it at the end.
+        try (Session session = site.server().background()) {
+            if (!session.isTrue(scope.render("move_ranges#all_copied"))) {
+                return false;
+            }
+        }
+        return asOnlyBuilder(session -> {
+            if (!session.isTrue(scope.fill("SELECT NOT built AND layout = ${layout} FROM ${move}.move"))) {
+                return "";
+            }
+            move.transplant().indexes().forEach(index -> build(session, index));
+            List<String> tables =
+                    Installed.read(session, site.names()).orElseThrow().tables();
+            session.execute("ANALYZE " + String.join(", ", tables));
+            return scope.fill("UPDATE ${move}.move SET built = true WHERE layout = ${layout};");
+        });
+    }
+
+    @Override
+    public void refit(DatasetOrders orders, LockAttempt attempt) {
+        Move ordered = asOrdered(orders);
+        new Refit(site, orders.layout(), ordered.layout(), ordered, ordered.amendment()).run(attempt);
+    }
+
+    @Override
+    public void addRules(DatasetOrders orders, LockAttempt attempt) {
+        Amendment amendment = asOrdered(orders).amendment();
+        Stamp owing = new Stamp(Stamp.FORMAT, Stamp.numberOf(amendment), true);
+        asOnlyBuilder(session -> {
+            if (!Stamp.read(session, site.names()).equals(owing)) {
+                return "";
+            }
+            Alteration.of(amendment).carried().stream()
+                    .filter(rule -> !rule.isIn(session))
+                    .forEach(rule -> add(session, rule, attempt));
+            return owing.settle(site.names());
+        });
+    }
+
+    private void add(Session session, CarriedRule rule, LockAttempt attempt) {
+        Optional.ofNullable(rule.index()).ifPresent(index -> build(session, index));
+        List<String> table = List.of(rule.rule().relation());
+        for (CarriedRule.Step step : rule.steps()) {
+            site.step(
+                    table,
+                    Site.LockMode.EVERYONE,
+                    own -> own.begin("")
+                            .commit((step.scans() ? "" : site.lock(table, Site.LockMode.EVERYONE, attempt))
+                                    + step.sql()));
+        }
+    }
+
+    /** An amendment changes a move's orders while its sides stay open. */
+    private Move asOrdered(DatasetOrders orders) {
+        return Move.of(orders, link, move.isOld());
+    }
+
+    /**
+     * An index is built outside any transaction, and a pooler lends no session for longer than one. So a second connection holds
+     * the lock, and the statements that the work returns count only if that still holds it at the end. False if another has it.
+     */
+    private boolean asOnlyBuilder(Function<Session, String> work) {
         try (Session holder = site.server().background()) {
-            if (!holder.isTrue(scope.render("move_ranges#all_copied"))
-                    || !holder.begin("").isTrue(scope.fill("SELECT pg_try_advisory_xact_lock(${buildLock})"))) {
+            if (!holder.begin("").isTrue(site.names().scope().fill("SELECT pg_try_advisory_xact_lock(${buildLock})"))) {
                 return false;
             }
             // This also ends the query's snapshot, which a concurrent build would wait for.
             holder.execute("SET LOCAL idle_in_transaction_session_timeout = 0");
             try (Session session = site.server().background()) {
-                if (session.isTrue(scope.fill("SELECT NOT built AND layout = ${layout} FROM ${move}.move"))) {
-                    move.transplant().indexes().forEach(index -> build(session, index));
-                    List<String> tables =
-                            Installed.read(session, site.names()).orElseThrow().tables();
-                    session.execute("ANALYZE " + String.join(", ", tables));
-                    holder.commit(scope.fill("UPDATE ${move}.move SET built = true WHERE layout = ${layout};"));
-                }
-                return true;
+                holder.commit(work.apply(session));
             }
+            return true;
         }
     }
 

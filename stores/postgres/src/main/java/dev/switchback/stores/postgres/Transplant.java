@@ -67,4 +67,19 @@ record Transplant(
         }
         return Json.read(structures, Transplant.class);
     }
+
+    Transplant amended(Alteration alteration) {
+        return new Transplant(
+                format,
+                keyColumns,
+                alteration.record(),
+                alteration.fields(),
+                create + "\n;" + Sql.lines(alteration.columnsIn(false).toList(), Alteration.AddedColumn::statement),
+                createOnShard,
+                indexes,
+                atContract,
+                guardOld,
+                unguardOld,
+                sequences);
+    }
 }

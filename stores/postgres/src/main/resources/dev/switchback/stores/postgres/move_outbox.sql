@@ -9,6 +9,14 @@ CREATE TYPE ${code}.parcel AS (
   size integer, stamps text, keys text, epochs text, counters text, records text, unfit text, units text, sequences text,
   settled text); -- for each key, the counter past which no version has been acknowledged, where that is certain
 
+-- Stores at different amendments would misread each other's records, so a parcel names its own after its stamps.
+CREATE FUNCTION ${code}.require_same_amendment(_stamps bigint[]) RETURNS void LANGUAGE plpgsql STABLE AS $switchback$
+BEGIN
+  IF coalesce(_stamps[${buckets} + 1], 0) <> ${code}.amendment() THEN
+    RAISE SQLSTATE 'SB503' USING MESSAGE = 'one of the stores has yet to take in an amendment';
+  END IF;
+END $switchback$;
+
 CREATE FUNCTION ${code}.undone_mark() RETURNS bigint LANGUAGE plpgsql STABLE AS $switchback$
 BEGIN
   RETURN (SELECT coalesce(max(id), 0) FROM ${move}.undone);
@@ -93,7 +101,7 @@ BEGIN
   END IF;
   SELECT array_agg(coalesce(v.epoch, 0)), array_agg(coalesce(v.counter, 0)), array_agg(${sliceOfK}) INTO _parcel.epochs, _parcel.counters, _slices
   FROM unnest(_keys) k LEFT JOIN LATERAL (SELECT epoch, counter FROM ${state}.versions t WHERE ${versionMatches} OFFSET 0) v ON true;
-  _parcel.stamps := ARRAY(SELECT CASE WHEN slice = ANY (_slices) THEN stamp END FROM ${move}.fences WHERE link = _link ORDER BY bucket);
+  _parcel.stamps := ARRAY(SELECT CASE WHEN slice = ANY (_slices) THEN stamp END FROM ${move}.fences WHERE link = _link ORDER BY bucket) || ${code}.amendment()::bigint;
   _parcel.size := cardinality(_keys);
   _parcel.keys := _keys;
   _parcel.records := _records;
@@ -106,6 +114,7 @@ END $switchback$;
 CREATE FUNCTION ${code}.unpack(_parcel ${code}.parcel) RETURNS ${code}.item[] LANGUAGE plpgsql STABLE AS $switchback$
 DECLARE
   _unfit ${code}.key[] := _parcel.unfit;
+  _ignored text := ${code}.require_same_amendment(_parcel.stamps::bigint[]);
 BEGIN
   RETURN ARRAY(SELECT ROW(key, epoch, counter, record, coalesce(unit, -n), key = ANY (_unfit))::${code}.item
                FROM (SELECT unnest(_parcel.keys::${code}.key[]) AS key, unnest(_parcel.epochs::bigint[]) AS epoch,

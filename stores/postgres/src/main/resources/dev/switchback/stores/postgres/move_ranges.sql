@@ -63,7 +63,7 @@ BEGIN
   END IF;
   ends := coalesce(${code}.parts_of(${code}.chunk_end(_after, ${code}.key_of(_range_end), _size)), _range_end);
   _upto := ${code}.key_of(ends);
-  SELECT 0, _stamps, coalesce(array_agg(key), '{}'), array_agg(epoch), array_agg(counter) INTO parcel
+  SELECT 0, _stamps || ${code}.amendment()::bigint, coalesce(array_agg(key), '{}'), array_agg(epoch), array_agg(counter) INTO parcel
   FROM unnest(${code}.versions_between(_link, _after, _upto)) WHERE epoch > 0;
   -- An array would escape each record again. A record's text doubles its inner quotes, so it never holds this separator.
   SELECT count(*), string_agg(r::text, ')"(') INTO parcel.size, parcel.records FROM (${recordsBetween}) t(r);
@@ -77,6 +77,7 @@ RETURNS boolean LANGUAGE plpgsql ${pinned} SET lock_timeout = '200ms' AS $switch
 DECLARE
   _after ${code}.key := ${code}.key_of(_from);
   _upto ${code}.key := ${code}.key_of(_ends);
+  _ignored text := pg_advisory_xact_lock_shared(${structureLock})::text || ${code}.require_same_amendment(_parcel.stamps::bigint[])::text;
   _records ${code}.record[] := ARRAY(SELECT unnest(string_to_array(_parcel.records COLLATE "C", ')"('))::${code}.record);
   _held ${code}.item[];
   _versions ${code}.item[];

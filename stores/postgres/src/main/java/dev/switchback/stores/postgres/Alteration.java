@@ -1,0 +1,64 @@
+package dev.switchback.stores.postgres;
+
+import dev.switchback.protocol.Json;
+import dev.switchback.protocol.spec.Amendment;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The content of an {@link Amendment}. It is kept in the controllers' log.
+ *
+ * @param columns that have been added since the migration began
+ * @param rules that the old tables have gained, and that the operator or {@code carried} has taken care of
+ * @param carried those of them that a move's new store is given
+ * @param record in a move, takes the place of {@link Transplant#record}
+ * @param fields and this of {@link Transplant#fields}
+ */
+record Alteration(
+        int format,
+        List<AddedColumn> columns,
+        List<Rule> rules,
+        List<CarriedRule> carried,
+        List<Table.Column> record,
+        List<Field> fields) {
+    static final int FORMAT = 1;
+
+    static final Alteration NONE = new Alteration(FORMAT, List.of(), List.of(), List.of(), List.of(), List.of());
+
+    /** {@code inOldStore} is true throughout a migration within one store. */
+    record AddedColumn(boolean inOldStore, String table, Table.Column column) {
+        String statement() {
+            return "ALTER TABLE " + table + " ADD COLUMN IF NOT EXISTS " + column.definition()
+                    + (column.defaultValue() == null ? "" : " DEFAULT " + column.defaultValue())
+                    + (column.notNull() ? " NOT NULL;" : ";");
+        }
+    }
+
+    /** As changes.sql names it. */
+    record Rule(String relation, String kind, String name) {
+        String label() {
+            return "the " + kind + " " + name + " of " + relation;
+        }
+    }
+
+    static Alteration of(@Nullable Amendment amendment) {
+        if (amendment == null) {
+            return NONE;
+        }
+        Installed.requireFormat(
+                "the amendment",
+                Json.MAPPER.readTree(amendment.structures()).path("format").asInt(0),
+                1,
+                FORMAT);
+        return Json.read(amendment.structures(), Alteration.class);
+    }
+
+    Stream<AddedColumn> columnsIn(boolean oldStore) {
+        return columns.stream().filter(each -> each.inOldStore() == oldStore);
+    }
+
+    Alteration withRecord(Blueprint old) {
+        return new Alteration(format, columns, rules, carried, old.old().fields(), old.fields());
+    }
+}

@@ -1,0 +1,94 @@
+package dev.switchback.stores.postgres;
+
+import dev.switchback.stores.postgres.Table.Column;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Function;
+
+/** Takes the values that were written to added columns before their amendment to the other layout. */
+record Carry(Blueprint blueprint, Changes.Found changes) {
+
+    /** They must run while the tables are locked, and both generations of functions exist. */
+    String statements(Session session, CodeSwap code) {
+        Move move = blueprint.move();
+        if (move == null) {
+            // A column that the layouts share has its values in both, so there is nothing to look for.
+            return isSharedOnly() ? "" : withKeys(MappedTable::name).render("amend#carry_in_one_database");
+        }
+        String carry = blueprint
+                .scope()
+                .with("keys", keysWithValues(blueprint.tables(), MappedTable::name))
+                .render("amend#carry_in_a_move");
+        return move.isOld() ? carry : widenMisfits(session, code) + "\n" + carry;
+    }
+
+    /** The keys with values, among the first records. */
+    Scope withSampledKeys(int sample) {
+        String keys = blueprint.scope().with("sample", sample).fill("${code}.keys_between(NULL, NULL, ${sample})");
+        return withKeys(table -> "("
+                + new LayoutCode(blueprint).heldForKeys(table).replace("unnest(_keys)", "unnest(" + keys + ")") + ")");
+    }
+
+    /** Adds {@code inOld} and {@code inNew}, the keys with values in each layout of one database. */
+    private Scope withKeys(Function<MappedTable, String> rows) {
+        return blueprint
+                .scope()
+                .with(
+                        "inOld",
+                        keysWithValues(
+                                isSharedOnly() ? List.of() : blueprint.old().tables(), rows))
+                .with("inNew", keysWithValues(blueprint.newTables(), rows));
+    }
+
+    private boolean isSharedOnly() {
+        return blueprint.newTables().stream().allMatch(table -> added(table).isEmpty())
+                && blueprint.droppedTables().stream()
+                        .allMatch(table -> added(table).isEmpty());
+    }
+
+    private String keysWithValues(List<MappedTable> tables, Function<MappedTable, String> rows) {
+        List<MappedTable> altered =
+                tables.stream().filter(table -> !added(table).isEmpty()).toList();
+        return altered.isEmpty()
+                ? blueprint.scope().fill("'{}'::${code}.key[]")
+                : "ARRAY("
+                        + Sql.join(
+                                "\nUNION ",
+                                altered,
+                                table -> new Scope()
+                                        .with("key", blueprint.keys().of("t.", table.key()))
+                                        .with("keyColumns", Sql.columns("t.", table.key()))
+                                        .with("table", rows.apply(table))
+                                        .with(
+                                                "holdsValue",
+                                                Sql.join(
+                                                        " OR ",
+                                                        added(table),
+                                                        column -> TriggerCode.isNotDefault("t.", column)))
+                                        .render("amend#keys_with_values"))
+                        + ")";
+    }
+
+    private List<Column> added(MappedTable table) {
+        return table.table().columns().stream()
+                .filter(column -> !column.generated()
+                        && changes.columns().contains(new Changes.Column(table.name(), null, column.name())))
+                .toList();
+    }
+
+    private String widenMisfits(Session session, CodeSwap code) {
+        List<String> before = session.texts(
+                "SELECT attname FROM pg_attribute WHERE attrelid = ?::regclass", code.oldCode() + ".record");
+        return blueprint
+                .scope()
+                .with("oldCode", code.oldCode())
+                .with(
+                        "fields",
+                        Sql.list(
+                                blueprint.fields(),
+                                field -> before.contains(field.name())
+                                        ? "r." + Sql.identifier(field.name())
+                                        : Objects.requireNonNullElse(field.defaultValue(), "NULL")))
+                .render("amend#widen_misfits");
+    }
+}

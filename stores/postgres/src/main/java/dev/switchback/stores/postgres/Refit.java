@@ -1,0 +1,128 @@
+package dev.switchback.stores.postgres;
+
+import dev.switchback.protocol.ProblemException;
+import dev.switchback.protocol.spec.Amendment;
+import dev.switchback.protocol.spec.Layout;
+import dev.switchback.stores.api.LockAttempt;
+import dev.switchback.stores.postgres.Alteration.AddedColumn;
+import dev.switchback.stores.postgres.Site.LockMode;
+import dev.switchback.stores.postgres.Table.Column;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Makes a server's functions again in the middle of a migration: for an amendment, or because an earlier release made them.
+ *
+ * @param move present if the other layout is in another store
+ */
+record Refit(
+        Site site,
+        Layout old,
+        Layout next,
+        @Nullable Move move,
+        @Nullable Amendment amendment) {
+
+    void run(LockAttempt attempt) {
+        Installed installed = site.installed().orElseThrow();
+        Stamp stamp;
+        List<AddedColumn> missing;
+        try (Session session = site.server().brief()) {
+            stamp = Stamp.read(session, site.names());
+            if (!takesPart(session, installed)
+                    || stamp.amendment() > Stamp.numberOf(amendment)
+                    || !(stamp.lacks(amendment) || stamp.isOfEarlierRelease())) {
+                return;
+            }
+            missing = missingColumns(session);
+        }
+        if (!missing.isEmpty()) {
+            // By itself, because it locks readers out too. The present functions go on as if the columns were not
+            // there.
+            List<String> tables =
+                    missing.stream().map(AddedColumn::table).distinct().toList();
+            site.step(tables, LockMode.EVERYONE, session -> {
+                if (site.beginFrom(installed, session, "READ COMMITTED")) {
+                    session.commit(
+                            site.lock(tables, LockMode.EVERYONE, attempt) + Sql.lines(missing, AddedColumn::statement));
+                }
+            });
+        }
+        site.step(installed.tables(), LockMode.WRITERS, session -> {
+            if (site.beginFrom(installed, session, "READ COMMITTED")) {
+                swap(session, installed, stamp.lacks(amendment), attempt);
+            }
+        });
+    }
+
+    private void swap(Session session, Installed installed, boolean amending, LockAttempt attempt) {
+        // It keeps out every ALTER and no writer, so the seal covers no change that was not looked at.
+        session.execute("LOCK TABLE " + String.join(", ", installed.tables()) + " IN SHARE UPDATE EXCLUSIVE MODE");
+        if (!amending && session.isTrue(site.names().scope().render("amend#shape_changed"))) {
+            return;
+        }
+        Blueprint blueprint = blueprint(session, installed);
+        Changes.Found changes = amending ? covered(new Changes(session, site.names()).found(), blueprint) : null;
+        CodeSwap code = new CodeSwap(site.names());
+        code.prepare(session, blueprint);
+        String carry = changes == null ? "" : new Carry(blueprint, changes).statements(session, code);
+        session.commit(site.lock(installed.tables(), LockMode.WRITERS, attempt)
+                + code.activate(blueprint)
+                + Stamp.of(amendment, !isInOldStore()).statements(site.names())
+                + carry
+                + code.dropOld()
+                + code.seal());
+    }
+
+    Blueprint blueprint(Session session, Installed installed) {
+        return move != null
+                ? move.blueprint(session, Keys.installed(session, site.names(), site.slicing()), installed, old)
+                : site.blueprint(session, installed, old, List.of())
+                        .beside(session, next, Objects.requireNonNull(installed.expansion()), installed.attached());
+    }
+
+    List<AddedColumn> missingColumns(Session session) {
+        return Alteration.of(amendment)
+                .columnsIn(isInOldStore())
+                .filter(each -> Table.require(session, each.table())
+                        .exactColumn(each.column().name())
+                        .isEmpty())
+                .toList();
+    }
+
+    private Changes.Found covered(Changes.Found changes, Blueprint blueprint) {
+        Alteration alteration = Alteration.of(amendment);
+        Stream<Boolean> known = changes.columns().stream()
+                .map(changed -> changed.was() == null
+                        && alteration
+                                .columnsIn(isInOldStore())
+                                .anyMatch(each -> each.table().equals(changed.relation())
+                                        && each.column().name().equals(changed.now())));
+        boolean sameRecord = move == null
+                || Sql.list(blueprint.old().fields(), Column::definition)
+                        .equals(Sql.list(alteration.record(), Column::definition));
+        if (!known.allMatch(Boolean::booleanValue) || !alteration.rules().containsAll(changes.rules()) || !sameRecord) {
+            throw ProblemException.refused(
+                    "schema_changed", "a table has been altered again since amend looked at it", "run amend again");
+        }
+        return changes;
+    }
+
+    /** Late orders may be about a migration that has ended. */
+    private boolean takesPart(Session session, Installed installed) {
+        return move == null
+                ? next.id().equals(installed.mirror())
+                : Moving.read(session, site.names())
+                        .filter(moving -> moving.structures()
+                                        .equals(move.design().structures())
+                                && (move.isOld()
+                                        ? moving.layout().value() <= next.id().value()
+                                        : moving.layout().equals(next.id())))
+                        .isPresent();
+    }
+
+    private boolean isInOldStore() {
+        return move == null || move.isOld();
+    }
+}

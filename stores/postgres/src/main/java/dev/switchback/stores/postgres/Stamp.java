@@ -1,0 +1,74 @@
+package dev.switchback.stores.postgres;
+
+import dev.switchback.protocol.Json;
+import dev.switchback.protocol.spec.Amendment;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a shard's functions were made by and for. It is the comment on their schema, so it comes and goes with them.
+ *
+ * @param amendment the last one that they take in, or 0
+ * @param rulesOwed a move's new store has yet to be given that amendment's indexes and constraints
+ */
+record Stamp(int format, int amendment, boolean rulesOwed) {
+    /** The version of the generated functions. Raise it in each release that changes them, and agents replace the older ones. */
+    static final int FORMAT = 2;
+
+    static final Stamp FRESH = new Stamp(FORMAT, 0, false);
+
+    /** It left no comment. */
+    private static final Stamp FIRST_RELEASE = new Stamp(1, 0, false);
+
+    static Stamp read(Session session, Names names) {
+        String comment = session.texts(scope(names).render("amend#stamp")).getFirst();
+        Stamp stamp = comment == null ? FIRST_RELEASE : Json.read(comment, Stamp.class);
+        Installed.requireFormat("the schema " + names.code(), stamp.format(), 1, FORMAT);
+        return stamp;
+    }
+
+    static Stamp of(@Nullable Amendment amendment, boolean inNewStore) {
+        return new Stamp(
+                FORMAT,
+                numberOf(amendment),
+                inNewStore && !Alteration.of(amendment).carried().isEmpty());
+    }
+
+    static int numberOf(@Nullable Amendment amendment) {
+        return amendment == null ? 0 : amendment.number();
+    }
+
+    boolean isOfEarlierRelease() {
+        return format < FORMAT;
+    }
+
+    boolean lacks(@Nullable Amendment wanted) {
+        return amendment < numberOf(wanted);
+    }
+
+    boolean hasYetToFinish(@Nullable Amendment wanted) {
+        return lacks(wanted) || rulesOwed;
+    }
+
+    /** Functions cannot be made for tables that have been altered, until that is undone or amended. */
+    boolean callsForRefit(@Nullable Amendment wanted, boolean shapeChanged) {
+        return hasYetToFinish(wanted) || (isOfEarlierRelease() && !shapeChanged);
+    }
+
+    /** The statement that marks the rules as given, unless the functions have been replaced since. */
+    String settle(Names names) {
+        return scope(names)
+                .with("owing", Sql.literal(Json.text(this)))
+                .with("settled", Sql.literal(Json.text(new Stamp(format, amendment, false))))
+                .render("amend#settle_stamp");
+    }
+
+    private static Scope scope(Names names) {
+        return names.scope().with("codeName", Sql.literal(names.code()));
+    }
+
+    /** The statements that put it on the current functions. */
+    String statements(Names names) {
+        return "\nCOMMENT ON SCHEMA " + names.code() + " IS " + Sql.literal(Json.text(this)) + ";\n"
+                + names.scope().with("number", amendment).render("amend#amendment") + "\n";
+    }
+}

@@ -1,0 +1,98 @@
+-- Carrying an ALTER TABLE into both layouts of a running migration.
+
+-- name: stamp
+SELECT obj_description(to_regnamespace(${codeName}), 'pg_namespace')
+
+-- name: settle_stamp
+DO $switchback$ BEGIN
+  PERFORM FROM ${state}.state FOR UPDATE;
+  IF obj_description(to_regnamespace(${codeName}), 'pg_namespace') = ${owing} THEN
+    COMMENT ON SCHEMA ${code} IS ${settled};
+  END IF;
+END $switchback$;
+
+-- name: amendment
+CREATE OR REPLACE FUNCTION ${code}.amendment() RETURNS integer LANGUAGE sql STABLE AS 'SELECT ${number}';
+
+-- name: shape_changed
+SELECT shape IS DISTINCT FROM ${code}.shape() FROM ${state}.state
+
+-- name: changed_columns
+SELECT relation, was, now FROM ${code}.changed_columns ORDER BY relation, place
+
+-- name: added_rules
+-- A new column's NOT NULL is part of the column.
+SELECT relation, kind, name FROM ${code}.added_rules r
+WHERE kind <> 'NOT NULL on' OR NOT EXISTS (SELECT FROM ${code}.changed_columns c WHERE (c.relation, c.now) = (r.relation, r.name))
+ORDER BY 1, 2, 3
+
+-- name: describe_rule
+-- No row if the table lacks the rule. The type is that of pg_constraint, or i for an index, or n for NOT NULL.
+WITH asked AS (SELECT to_regclass(?) AS relation, ?::text AS kind, ?::text AS name),
+rule AS (
+  SELECT contype::text AS type, convalidated AND NOT condeferrable AS plain, pg_get_constraintdef(c.oid) AS definition,
+         CASE WHEN contype = 'u' THEN conindid END AS index
+  FROM asked, pg_constraint c WHERE kind = 'constraint' AND conrelid = relation AND conname = name
+  UNION ALL
+  SELECT 'i', indisvalid, NULL, indexrelid FROM asked, pg_index JOIN pg_class c ON c.oid = indexrelid
+  WHERE kind = 'index' AND indrelid = relation AND relname = name
+  UNION ALL
+  SELECT 'n', true, NULL, NULL FROM asked, pg_attribute WHERE kind = 'NOT NULL on' AND attrelid = relation AND attname = name AND attnotnull)
+SELECT type, plain, definition, (pg_identify_object('pg_class'::regclass, index, 0)).identity AS index_name, pg_get_indexdef(index) AS index_definition,
+       indisunique IS TRUE AS is_unique,
+       ARRAY(SELECT attname FROM pg_attribute WHERE attrelid = indrelid AND attnum = ANY (indkey[0:indnkeyatts - 1])) AS columns
+FROM rule LEFT JOIN pg_index ON indexrelid = index
+
+-- name: with_columns
+SELECT r.*, ${columns} FROM (
+${record}
+) r JOIN ${table} t ON (${key}) = (${keyFields})
+
+-- name: altered_records
+-- Of a sample, the records that the amended layout reads differently, apart from what it adds to them.
+SELECT concat_ws('/', ${key}) FROM (SELECT * FROM ${before} LIMIT ${sample}) o
+WHERE NOT EXISTS (SELECT FROM (${after}) n WHERE (${newKey}) = (${key}) AND to_jsonb(n) @> to_jsonb(o) OFFSET 0) LIMIT 5
+
+-- name: unequal_records
+-- Of a sample, the copied records that hold nothing to carry, and yet differ between the amended layouts.
+SELECT ${code}.label_of(key) FROM (SELECT unnest(${code}.keys_between(NULL, NULL, ${sample})) AS key EXCEPT SELECT unnest(${inOld} || ${inNew})) s,
+  LATERAL (SELECT (s.key).*) k
+WHERE EXISTS (SELECT FROM ${state}.versions t WHERE ${versionMatches} AND mirrored = ${mirror})
+  AND NOT EXISTS (SELECT FROM ${state}.differences t WHERE ${versionMatches}) AND ${code}.diagnose(key) IS NOT NULL LIMIT 5
+
+-- name: keys_with_values
+SELECT ${key} FROM ${table} t WHERE (${keyColumns}) IS NOT NULL AND (${holdsValue})
+
+-- name: carry_in_one_database
+-- The earlier functions left the added columns alone, so each value is in one layout, and goes from there to the other.
+CREATE FUNCTION ${code}.carry(_in_old ${code}.key[], _in_new ${code}.key[]) RETURNS void LANGUAGE plpgsql ${pinned} AS $switchback$
+DECLARE
+  _both text;
+BEGIN
+  _in_old := ARRAY(SELECT key FROM (SELECT DISTINCT unnest(_in_old) AS key) k WHERE ${code}.diagnose(key) IS NOT NULL ORDER BY 1);
+  _in_new := ARRAY(SELECT key FROM (SELECT DISTINCT unnest(_in_new) AS key) k WHERE ${code}.diagnose(key) IS NOT NULL ORDER BY 1);
+  _both := (SELECT string_agg(${code}.label_of(key), ', ') FROM (SELECT unnest(_in_old) AS key INTERSECT SELECT unnest(_in_new) LIMIT 5) k);
+  IF _both IS NOT NULL THEN
+    RAISE SQLSTATE 'SB409' USING MESSAGE = format('the layouts hold different values in the added columns, for the records %s; clear one side', _both);
+  END IF;
+  PERFORM ${code}.old_layout_written(_in_old), ${code}.new_layout_written(_in_new);
+END $switchback$;
+SELECT ${code}.carry(${inOld}, ${inNew});
+
+-- name: carry_in_a_move
+-- The values go by the outbox, so no handoff can overtake them. A mirror's own may be written over, so they are saved.
+CREATE FUNCTION ${code}.carry(_keys ${code}.key[]) RETURNS void LANGUAGE plpgsql ${pinned} AS $switchback$
+BEGIN
+  PERFORM pg_advisory_xact_lock_shared(${fenceLock});
+  PERFORM ${code}.resend(ARRAY(SELECT unnest(${code}.parts_of(key)) FROM (SELECT DISTINCT unnest(_keys) AS key) k)),
+          ${code}.save_rows(ARRAY(SELECT unnest(${code}.parts_of(key)) FROM (SELECT DISTINCT unnest(_keys) AS key) k WHERE NOT ${code}.is_served(key)));
+END $switchback$;
+SELECT ${code}.carry(${keys});
+
+-- name: widen_misfits
+-- A misfit is kept as its record's text, which goes by position.
+CREATE FUNCTION ${code}.widen_misfits() RETURNS void LANGUAGE sql ${pinned} AS $switchback$
+  UPDATE ${move}.misfits m SET record = (SELECT ROW(${fields})::${code}.record::text FROM (SELECT (m.record::${oldCode}.record).*) r) WHERE record IS NOT NULL
+$switchback$;
+SELECT ${code}.widen_misfits();
+DROP FUNCTION ${code}.widen_misfits;
