@@ -2,7 +2,6 @@ package dev.switchback.controller;
 
 import dev.switchback.core.state.State;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -12,7 +11,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
-import org.apache.ratis.util.AtomicFileOutputStream;
 import org.apache.ratis.util.FileUtils;
 import org.jspecify.annotations.Nullable;
 
@@ -70,9 +68,7 @@ final class DataFolder implements AutoCloseable {
     /** Makes the folder of a new run, durably. */
     Path begin(String id, Generation.Origin origin) throws IOException {
         Path run = Files.createDirectory(runs.resolve(id));
-        try (OutputStream out = new AtomicFileOutputStream(run.resolve(ORIGIN).toFile())) {
-            out.write(Stored.write(origin));
-        }
+        WholeFile.write(run.resolve(ORIGIN), out -> out.write(Stored.write(origin)));
         for (Path dir : List.of(run, runs, runs.resolve(".."))) {
             try (FileChannel entries = FileChannel.open(dir)) {
                 entries.force(true);

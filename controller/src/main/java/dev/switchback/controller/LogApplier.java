@@ -3,7 +3,6 @@ package dev.switchback.controller;
 import dev.switchback.core.state.State;
 import java.io.File;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
@@ -20,7 +19,6 @@ import org.apache.ratis.statemachine.TransactionContext;
 import org.apache.ratis.statemachine.impl.BaseStateMachine;
 import org.apache.ratis.statemachine.impl.SimpleStateMachineStorage;
 import org.apache.ratis.statemachine.impl.SingleFileSnapshotInfo;
-import org.apache.ratis.util.AtomicFileOutputStream;
 import org.apache.ratis.util.LifeCycle;
 import org.apache.ratis.util.MD5FileUtil;
 
@@ -99,10 +97,7 @@ final class LogApplier extends BaseStateMachine {
     public long takeSnapshot() throws IOException {
         TermIndex last = getLastAppliedTermIndex();
         File file = snapshots.getSnapshotFile(last.getTerm(), last.getIndex());
-        byte[] content = Stored.write(replica.state());
-        try (OutputStream out = new AtomicFileOutputStream(file)) {
-            out.write(content);
-        }
+        WholeFile.write(file.toPath(), out -> out.write(Stored.write(replica.state())));
         snapshots.updateLatestSnapshot(new SingleFileSnapshotInfo(
                 new FileInfo(file.toPath(), MD5FileUtil.computeAndSaveMd5ForFile(file)), last));
         return last.getIndex();
