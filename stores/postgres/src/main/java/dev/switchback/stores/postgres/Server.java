@@ -2,6 +2,7 @@ package dev.switchback.stores.postgres;
 
 import com.zaxxer.hikari.HikariConfig;
 import com.zaxxer.hikari.HikariDataSource;
+import com.zaxxer.hikari.SQLExceptionOverride;
 import dev.switchback.protocol.ProblemException;
 import dev.switchback.stores.api.StoreException;
 import java.net.URLDecoder;
@@ -137,6 +138,7 @@ final class Server implements AutoCloseable {
         config.addDataSourceProperty("logServerErrorDetail", "false");
         // Until SessionSettings knows that no pooler is in between.
         config.addDataSourceProperty("prepareThreshold", "0");
+        config.setExceptionOverride(new AfterInternalError());
         config.setMaximumPoolSize(size);
         config.setMinimumIdle(0);
         config.setIdleTimeout(idleTimeout.toMillis());
@@ -163,6 +165,16 @@ final class Server implements AutoCloseable {
                 .filter(Objects::nonNull)
                 .findFirst()
                 .ifPresent(password -> config.addDataSourceProperty("password", password));
+    }
+
+    /** A statement that was prepared while one of its functions was replaced fails for as long as its session lasts. */
+    private static final class AfterInternalError implements SQLExceptionOverride {
+        @java.lang.Override
+        public SQLExceptionOverride.Override adjudicate(SQLException error) {
+            return "XX000".equals(error.getSQLState())
+                    ? SQLExceptionOverride.Override.MUST_EVICT
+                    : SQLExceptionOverride.Override.CONTINUE_EVICT;
+        }
     }
 
     @Override

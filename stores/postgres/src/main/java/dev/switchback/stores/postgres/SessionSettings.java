@@ -18,7 +18,7 @@ import org.postgresql.PGConnection;
 record SessionSettings(String eachTransaction) {
     private static final SessionSettings OWN_SESSION = new SessionSettings("");
     private static final Duration REPLY_LIMIT = Duration.ofSeconds(10);
-    private static final int RUNS_BEFORE_PREPARING = 5;
+    static final int RUNS_BEFORE_PREPARING = 5;
     private static final Map<PGConnection, SessionSettings> KNOWN = Collections.synchronizedMap(new WeakHashMap<>());
 
     private record Setting(String name, String value) {}

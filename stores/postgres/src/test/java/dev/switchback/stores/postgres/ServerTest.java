@@ -1,0 +1,43 @@
+package dev.switchback.stores.postgres;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.sql.Connection;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+class ServerTest {
+    private static final String FUNCTION =
+            "CREATE FUNCTION answer() RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN 42; END'";
+    private static final String QUERY = "SELECT answer(), (SELECT count(*) FROM held)";
+
+    /** PostgreSQL keeps such a statement, with the id of the dropped function, for as long as the session lasts. */
+    @Test
+    void aStatementPreparedWhileItsFunctionWasReplacedFailsOnlyOnce() throws Exception {
+        try (Database database = new Database("CREATE TABLE held (id int);" + FUNCTION);
+                Server server = new Server(database.url());
+                Connection holder = database.connectApplication()) {
+            try (Session session = server.background()) {
+                for (int run = 1; run < SessionSettings.RUNS_BEFORE_PREPARING; run++) {
+                    session.number(QUERY);
+                }
+                holder.setAutoCommit(false);
+                Database.execute(holder, "LOCK held");
+                var prepared = CompletableFuture.supplyAsync(() -> session.number(QUERY));
+                while (!prepared.isDone()
+                        && database.texts("SELECT pid FROM pg_locks WHERE relation = 'held'::regclass AND NOT granted")
+                                .isEmpty()) {
+                    Thread.onSpinWait();
+                }
+                database.alter("DROP FUNCTION answer();" + FUNCTION);
+                holder.commit();
+                assertThatThrownBy(prepared::get).hasMessageContaining("cache lookup failed");
+            }
+
+            try (Session session = server.background()) {
+                assertThat(session.number(QUERY)).isEqualTo(42);
+            }
+        }
+    }
+}
