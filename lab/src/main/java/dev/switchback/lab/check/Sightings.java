@@ -27,15 +27,17 @@ final class Sightings {
     /** From that moment on, no search may show less than this version. */
     private record Floor(long from, long version, Exchange cause) {}
 
+    /** A write takes effect once, so it explains nothing from the first version on that shows it. */
+    private record Doubt(Exchange write, long shownAt) {}
+
     private final int key;
     private final NavigableMap<Long, State> states = new TreeMap<>();
     private final List<Exchange> acknowledged;
-    private final List<Exchange> inDoubt;
+    private final List<Doubt> inDoubt;
 
     Sightings(int key, long firstContent, List<Exchange> exchanges) {
         this.key = key;
         acknowledged = exchanges.stream().filter(Exchange::acknowledgedWrite).toList();
-        inDoubt = exchanges.stream().filter(Exchange::inDoubt).toList();
         states.put(Versions.FIRST, new State(Versions.FIRST, firstContent));
         exchanges.stream().filter(Exchange::succeeded).forEach(exchange -> {
             State state = states.computeIfAbsent(exchange.version(), version -> new State(version, exchange.seen()));
@@ -43,6 +45,10 @@ final class Sightings {
                 state.cameAfterStartOf(exchange);
             }
         });
+        inDoubt = exchanges.stream()
+                .filter(Exchange::inDoubt)
+                .map(write -> new Doubt(write, shownAt(write)))
+                .toList();
     }
 
     List<Violation> check(List<Exchange> looks, List<Snapshot> indexes) {
@@ -100,19 +106,23 @@ final class Sightings {
 
     private boolean unseenWritesExplain(State before, long content, long by) {
         List<Exchange> pending = inDoubt.stream()
-                .filter(write -> write.sent() <= by && !hasShownBy(write, before.version))
+                .filter(doubt -> doubt.write().sent() <= by && doubt.shownAt() > before.version)
+                .map(Doubt::write)
                 .toList();
         return content == Content.ABSENT
                 ? pending.stream().anyMatch(write -> write.kind() == Operation.Kind.DELETE)
                 : new Glimpse.Stored("", by, by, content).follows(before, pending);
     }
 
-    /** A write takes effect once. Its name tells it from all others; a patch without one has its last pay. */
-    private boolean hasShownBy(Exchange write, long version) {
+    /** Its name tells a write from all others; a patch without one has its last pay. */
+    private long shownAt(Exchange write) {
         Part mark = Part.NAME.of(write.written()) != 0 ? Part.NAME : Part.REST;
-        return write.written() != Content.ABSENT
-                && states.headMap(version, true).values().stream()
-                        .anyMatch(state -> mark.of(state.content) == mark.of(write.written()));
+        return states.values().stream()
+                .filter(state ->
+                        write.written() != Content.ABSENT && mark.of(state.content) == mark.of(write.written()))
+                .mapToLong(state -> state.version)
+                .findFirst()
+                .orElse(Long.MAX_VALUE);
     }
 
     private Violation violation(Exchange look, @Nullable Floor floor) {

@@ -28,6 +28,12 @@ record Blows(Machines machines, Random random) {
                 victim.kill();
                 yield new Blow("", victim::letStart);
             }
+            case SILENT_CRASH -> {
+                hops(victim, machines.network.others(victim.name), true, false)
+                        .forEach(hop -> hop.silentCrashes.incrementAndGet());
+                victim.kill();
+                yield new Blow("", victim::letStart);
+            }
             case PAUSE -> {
                 victim.pause();
                 yield new Blow("", victim::resume);

@@ -5,6 +5,8 @@ import java.util.Locale;
 /** The kinds of fault. */
 public enum Fault {
     KILL(false),
+    /** A kill of which no peer hears until it next sends, as when a machine loses power. Unsynced writes survive. */
+    SILENT_CRASH(true),
     PAUSE(false),
     /** A clean shutdown, and a start. */
     RESTART(false),

@@ -12,6 +12,9 @@ final class Hop {
     final AtomicInteger delayMillis = new AtomicInteger();
     final AtomicInteger lostReplyPercent = new AtomicInteger();
 
+    /** How often the sender has crashed without closing its connections. */
+    final AtomicInteger silentCrashes = new AtomicInteger();
+
     /** Returns when what was sent arrives. As with TCP, what meets a cut arrives after it, however late. */
     void travel() {
         int delay = delayMillis.get();

@@ -10,6 +10,7 @@ import static dev.switchback.lab.faults.Fault.ONE_WAY_PARTITION;
 import static dev.switchback.lab.faults.Fault.PARTITION;
 import static dev.switchback.lab.faults.Fault.PAUSE;
 import static dev.switchback.lab.faults.Fault.RESTART;
+import static dev.switchback.lab.faults.Fault.SILENT_CRASH;
 import static dev.switchback.lab.faults.Fault.SKEWED_CLOCK;
 import static dev.switchback.lab.faults.Machines.AGENT;
 import static dev.switchback.lab.faults.Machines.CONTROLLER;
@@ -39,8 +40,17 @@ import org.jspecify.annotations.Nullable;
 public final class Nemesis implements Faults, Faults.Disks {
     private static final List<String> ROLES = List.of(
             CONTROLLER, CONTROLLER, CONTROLLER, ROUTER, ROUTER, AGENT, AGENT, POSTGRES, POSTGRES, POSTGRES, OPENSEARCH);
-    private static final List<Fault> AIMED =
-            List.of(KILL, KILL, PAUSE, PAUSE, PARTITION, ONE_WAY_PARTITION, DELAY, LOST_REPLIES, FULL_DISK);
+    private static final List<Fault> AIMED = List.of(
+            KILL,
+            SILENT_CRASH,
+            SILENT_CRASH,
+            PAUSE,
+            PAUSE,
+            PARTITION,
+            ONE_WAY_PARTITION,
+            DELAY,
+            LOST_REPLIES,
+            FULL_DISK);
 
     private final Machines machines;
     private final Diary diary;

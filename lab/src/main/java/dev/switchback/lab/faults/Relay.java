@@ -8,6 +8,7 @@ import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
 /** Carries one machine's connections to one port of another. While it is closed, they are refused. */
@@ -94,7 +95,11 @@ public final class Relay implements AutoCloseable {
     private final class Connection {
         private final Socket client;
         private final Socket server = new Socket();
+        private final int clientsLife = there.silentCrashes.get();
+        private final int serversLife = back.silentCrashes.get();
         private volatile @Nullable Ambush ambush;
+        private final AtomicBoolean oneEndGone = new AtomicBoolean();
+        private volatile boolean connected;
 
         Connection(Socket client) {
             this.client = client;
@@ -107,6 +112,7 @@ public final class Relay implements AutoCloseable {
                 client.setTcpNoDelay(true);
                 server.setTcpNoDelay(true);
                 Thread.startVirtualThread(this::carryReplies);
+                connected = true;
                 byte[] bytes = new byte[BUFFER_BYTES];
                 InputStream requests = client.getInputStream();
                 for (int length = requests.read(bytes); length >= 0; length = requests.read(bytes)) {
@@ -120,7 +126,7 @@ public final class Relay implements AutoCloseable {
             } catch (IOException _) {
                 // One end is gone, and the other learns of it below.
             }
-            end(there);
+            end(there, clientsLife, client);
         }
 
         private void carryReplies() {
@@ -134,7 +140,7 @@ public final class Relay implements AutoCloseable {
             } catch (IOException _) {
                 // As above.
             }
-            end(back);
+            end(back, serversLife, server);
         }
 
         private boolean isLost() {
@@ -146,7 +152,12 @@ public final class Relay implements AutoCloseable {
             return ThreadLocalRandom.current().nextInt(100) < back.lostReplyPercent.get();
         }
 
-        private void end(Hop news) {
+        /** After a silent crash the other end learns nothing until what it sends meets the closed socket. */
+        private void end(Hop news, int life, Socket sender) {
+            if (connected && news.silentCrashes.get() != life && oneEndGone.compareAndSet(false, true)) {
+                closeQuietly(sender);
+                return;
+            }
             news.travel();
             closeQuietly(client);
             closeQuietly(server);

@@ -31,6 +31,10 @@ public record Exchange(
     public static final long ALWAYS = -1;
     public static final long IF_ABSENT = -2;
 
+    public Exchange withLayout(String name) {
+        return new Exchange(kind, key, condition, written, scheduled, sent, done, status, version, seen, epoch, name);
+    }
+
     public boolean isWrite() {
         return kind != Operation.Kind.GET;
     }

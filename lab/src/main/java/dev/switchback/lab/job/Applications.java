@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
@@ -53,6 +54,15 @@ public final class Applications implements AutoCloseable {
             file = file.replaceFirst(store + ": http\\S+", store + ": " + url(store));
         }
         return file;
+    }
+
+    /** Names the programs that have ended, each with its exit code. */
+    public List<String> ended() {
+        return processes.entrySet().stream()
+                .filter(program -> !program.getValue().isAlive())
+                .map(program -> "the application on " + program.getKey() + ", with "
+                        + program.getValue().exitValue())
+                .toList();
     }
 
     @Override

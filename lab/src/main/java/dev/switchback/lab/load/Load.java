@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.SplittableRandom;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Predicate;
@@ -55,6 +56,7 @@ public final class Load extends Traffic {
     private final SplittableRandom random;
     private final Queue<Exchange> exchanges = new ConcurrentLinkedQueue<>();
     private final List<Snapshot> snapshots = new CopyOnWriteArrayList<>();
+    private final Map<String, String> layoutsByNumber = new ConcurrentHashMap<>();
     private volatile int lastWrittenKey = 1;
 
     private Load(FleetInfo fleet, Employees employees, Stores stores, String recordsPath) {
@@ -105,7 +107,12 @@ public final class Load extends Traffic {
         mark("end");
         stop();
         snapshots.addAll(stores.readAtRest(layouts, timeline.current(), PATIENCE));
-        return checker().check(exchanges(), snapshots);
+        return checker().check(exchanges.stream().map(this::withLayoutNamed).toList(), snapshots);
+    }
+
+    @Override
+    public void nameLayout(long number, String name) {
+        layoutsByNumber.put(Long.toString(number), name);
     }
 
     /** The requests that have ended so far. */
@@ -149,6 +156,11 @@ public final class Load extends Traffic {
     /** That of the write which was acknowledged last. */
     int lastWrittenKey() {
         return lastWrittenKey;
+    }
+
+    private Exchange withLayoutNamed(Exchange exchange) {
+        String name = exchange.layout() == null ? null : layoutsByNumber.get(exchange.layout());
+        return name == null ? exchange : exchange.withLayout(name);
     }
 
     private Checker checker() {

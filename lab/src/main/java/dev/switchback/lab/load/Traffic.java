@@ -39,6 +39,9 @@ public abstract class Traffic implements AutoCloseable {
     /** Starts the next request, without waiting for it. Each must lead to one call of {@link #ended}. */
     abstract void sendNext(long due);
 
+    /** A router that knows a layout only from a store gives its number, which is the epoch of its {@code start}. */
+    public void nameLayout(long number, String name) {}
+
     /** 0 pauses the load. */
     public final void setRate(int writesPerSecond) {
         this.writesPerSecond = writesPerSecond;

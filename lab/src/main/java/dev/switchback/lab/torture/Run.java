@@ -69,9 +69,12 @@ final class Run {
 
     private void migrate(Subject subject, SplittableRandom random, Tour.Setting setting) {
         for (int round = 0; round == 0 || !timeUp; round++) {
-            holding.put(subject.name(), Subject.asInFirstRound(round, Layouts.OLD));
-            new Tour(subject, round, random, setting).run();
-            holding.put(subject.name(), Subject.asInFirstRound(round, Layouts.NEW));
+            Tour tour = new Tour(subject, round, random, setting);
+            try {
+                tour.run();
+            } finally {
+                holding.put(subject.name(), Subject.asInFirstRound(round, tour.holding()));
+            }
         }
     }
 

@@ -26,6 +26,9 @@ sealed interface Subject {
     /** Grows while its clients are served. */
     long served();
 
+    /** The migration was started, or attached anew, at that epoch. */
+    default void started(String migration, long epoch) {}
+
     /** The load knows the two layouts by the names that they had in the first round. */
     static Layouts asInFirstRound(int round, Layouts layouts) {
         return round % 2 == 0 || layouts == Layouts.BOTH ? layouts : layouts == Layouts.OLD ? Layouts.NEW : Layouts.OLD;
@@ -51,6 +54,11 @@ sealed interface Subject {
             Layouts known = asInFirstRound(round, layouts);
             load.readFrom(round == 0 || known == Layouts.NEW ? Stores.one(fleet) : Stores.withHistoryTable(fleet));
             load.checkpoint(known);
+        }
+
+        @Override
+        public void started(String migration, long epoch) {
+            load.nameLayout(epoch, migration);
         }
 
         @Override
@@ -99,6 +107,11 @@ sealed interface Subject {
         @Override
         public void checkpoint(int round, Layouts layouts, MigrationStatus status) {
             load.checkpoint(asInFirstRound(round, layouts));
+        }
+
+        @Override
+        public void started(String migration, long epoch) {
+            load.nameLayout(epoch, migration);
         }
 
         @Override

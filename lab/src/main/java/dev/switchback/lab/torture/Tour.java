@@ -7,6 +7,7 @@ import dev.switchback.lab.check.ContractGates;
 import dev.switchback.lab.check.Violation;
 import dev.switchback.lab.faults.Fault;
 import dev.switchback.lab.faults.Faults;
+import dev.switchback.lab.history.OperatorCall;
 import dev.switchback.lab.history.Snapshot.Layouts;
 import dev.switchback.lab.job.Rig;
 import dev.switchback.lab.load.Waiting;
@@ -58,6 +59,25 @@ final class Tour {
     }
 
     void run() {
+        try {
+            migrate();
+        } finally {
+            accepted("start").forEach(start -> subject.started(name, start.epoch()));
+        }
+    }
+
+    /** The layout that must hold every record now, even if the round has got stuck. */
+    Layouts holding() {
+        return accepted("contract").isEmpty() ? Layouts.OLD : Layouts.NEW;
+    }
+
+    private List<OperatorCall> accepted(String verb) {
+        return pilot.calls().stream()
+                .filter(call -> call.accepted() && call.verb().equals(verb))
+                .toList();
+    }
+
+    private void migrate() {
         long clockChanges = faults.controllerClockChanges();
         start();
         // Even the shortest run goes forward and back once.
