@@ -40,7 +40,7 @@ final class ControllerLink implements AutoCloseable {
 
     /** Whether the log still has the adoption that these orders are for. With no answer, it has not. */
     static Predicate<DatasetOrders> adoptionCheck(NodeConfig config) {
-        ApiClient controllers = new ApiClient(config.controllers(), config.token());
+        ApiClient controllers = config.client(config.controllers());
         return orders -> {
             try {
                 AdoptionCheck check = new AdoptionCheck(orders.name(), orders.shapedAt());
@@ -55,7 +55,7 @@ final class ControllerLink implements AutoCloseable {
     void start() {
         // Orders are taken from whichever controller has them first, so one that is paused or cut off delays nothing.
         for (URI controller : config.controllers()) {
-            ApiClient client = new ApiClient(List.of(controller), config.token());
+            ApiClient client = config.client(List.of(controller));
             loops.start("watch " + controller, new Signal(), Duration.ZERO, () -> watch(client));
             loops.start("report " + controller, news, AgentReport.INTERVAL, () -> report(client));
         }

@@ -295,7 +295,7 @@ final class Traffic {
                             default -> 422;
                         },
                         e.code(),
-                        e.getMessage());
+                        e.writersMessage());
             case LOST -> DataReply.failed(504, e.code(), e.getMessage());
             case UNREACHABLE, CONTENDED, NOT_READY -> DataReply.failed(503, e.code(), e.getMessage());
             case FAILED -> DataReply.failed(503, "store_error", e.getMessage());

@@ -2,6 +2,7 @@ package dev.switchback.controller;
 
 import dev.switchback.node.NodeServer;
 import dev.switchback.protocol.ProblemException;
+import dev.switchback.protocol.operator.CommandRequest;
 import io.vertx.ext.web.RoutingContext;
 import java.lang.reflect.Method;
 import java.lang.reflect.RecordComponent;
@@ -14,7 +15,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads request bodies, and refuses one that lacks a field, so that no null reaches the rules or the log. */
 final class Bodies {
-    private record Field(String name, Method accessor, boolean optional) {}
+    private record Field(String name, Method accessor, boolean optional) {
+        boolean isActor() {
+            return name.equals("actor");
+        }
+    }
 
     private static final ClassValue<List<Field>> FIELDS = new ClassValue<>() {
         @Override
@@ -25,10 +30,32 @@ final class Bodies {
 
     private Bodies() {}
 
+    /** In any body that has an {@code actor}, that becomes the one whom the token stands for. A command must suit its role. */
     static <T> T read(RoutingContext context, Class<T> type) {
         T body = NodeServer.body(context, type);
+        if (body instanceof Record record && FIELDS.get(type).stream().anyMatch(Field::isActor)) {
+            body = withProvenActor(context, record, type);
+        }
         requireWhole(body, "the body");
+        if (body instanceof CommandRequest request) {
+            Access.requireFor(context, request.command());
+        }
         return body;
+    }
+
+    private static <T> T withProvenActor(RoutingContext context, Record body, Class<T> type) {
+        List<Field> fields = FIELDS.get(type);
+        Object[] values = fields.stream()
+                .map(field -> field.isActor() ? Access.actor(context, (String) get(field, body)) : get(field, body))
+                .toArray();
+        try {
+            return type.getDeclaredConstructor(fields.stream()
+                            .map(field -> field.accessor().getReturnType())
+                            .toArray(Class<?>[]::new))
+                    .newInstance(values);
+        } catch (ReflectiveOperationException failure) {
+            throw new LinkageError("cannot make a " + type, failure);
+        }
     }
 
     private static Field field(RecordComponent component) {

@@ -80,9 +80,10 @@ public final class ControllerNode implements AutoCloseable {
                 new OperatorApi(server, quorum, inbox, new Inspector(replica, config.token()), membership, routerCalls);
         NodeApi nodes = new NodeApi(server, quorum, replica, confirmations, inbox, sequencer, routerCalls);
         Gauges.register(server.metrics(), seat, replica);
-        server.listen(MAX_BODY_BYTES, seat::ready, router -> {
+        server.listen(MAX_BODY_BYTES, seat::ready, new Access(server, replica, quorum), router -> {
             operators.mount(router);
             nodes.mount(router);
+            new PolicyApi(server, quorum).mount(router);
             new MembersApi(server, seat, peers).mount(router);
             new MemberCommands(server, seat, peers, membership, quorum).mount(router);
         });

@@ -6,6 +6,7 @@ import dev.switchback.node.NodeServer;
 import dev.switchback.protocol.Blocker;
 import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.ProblemException;
+import dev.switchback.protocol.access.Role;
 import dev.switchback.protocol.operator.CommandReply;
 import dev.switchback.protocol.operator.Members;
 import io.vertx.ext.web.Router;
@@ -20,13 +21,16 @@ record MemberCommands(NodeServer server, Seat seat, Peers peers, Membership memb
     void mount(Router router) {
         router.get(Members.PATH)
                 .handler(server.blocking(_ -> new Members(membership.fresh().members(), membership.troubles())));
-        router.get(Members.BACKUP)
-                .handler(server.blocking(
-                        _ -> new RawValue(new String(Stored.write(quorum.read(null)), StandardCharsets.UTF_8))));
+        router.get(Members.BACKUP).handler(server.blocking(context -> {
+            Access.require(context, Role.OPERATOR);
+            return new RawValue(new String(Stored.write(quorum.read(null)), StandardCharsets.UTF_8));
+        }));
         router.post(Members.Replace.PATH)
                 .handler(server.blocking(context -> replace(Bodies.read(context, Members.Replace.class))));
-        router.post(Members.Recover.PATH)
-                .handler(server.blocking(context -> recover(Bodies.read(context, Members.Recover.class))));
+        router.post(Members.Recover.PATH).handler(server.blocking(context -> {
+            Access.requireOwner(context);
+            return recover(Bodies.read(context, Members.Recover.class));
+        }));
     }
 
     private CommandReply replace(Members.Replace request) {

@@ -48,7 +48,9 @@ final class MembersApi {
     }
 
     private <T> void post(Router router, String path, Class<T> body, Function<T, Object> handler) {
-        router.post(path).handler(server.blocking(context -> handler.apply(NodeServer.body(context, body))));
+        router.post(path)
+                .handler(server.door()::nodesOnly)
+                .handler(server.blocking(context -> handler.apply(NodeServer.body(context, body))));
     }
 
     /** Whoever listens at a member's address is that member. Two at different addresses would oust each other. */

@@ -58,13 +58,18 @@ final class NodeApi {
         post(router, AgentCall.WATCH, AgentCall.class, this::watchOrders);
         post(router, AgentReport.PATH, AgentReport.class, this::report);
         post(router, AdoptionCheck.PATH, AdoptionCheck.class, this::isAdopting);
-        router.get(RouterCalls.PATH).handler(server.blocking(_ -> routerCalls.recent()));
+        router.get(RouterCalls.PATH)
+                .handler(server.door()::nodesOnly)
+                .handler(server.blocking(_ -> routerCalls.recent()));
         router.post(Proposal.PATH)
+                .handler(server.door()::nodesOnly)
                 .handler(server.blocking(context -> sequencer.decide(NodeServer.body(context, Proposal.class))));
     }
 
     private <T> void post(Router router, String path, Class<T> body, Function<T, Object> handler) {
-        router.post(path).handler(server.blocking(context -> handler.apply(Bodies.read(context, body))));
+        router.post(path)
+                .handler(server.door()::nodesOnly)
+                .handler(server.blocking(context -> handler.apply(Bodies.read(context, body))));
     }
 
     private Object join(RouterCall call) {

@@ -18,7 +18,7 @@ import java.util.concurrent.ConcurrentHashMap;
 final class Peers {
     private static final Duration ANSWER_WAIT = Duration.ofSeconds(1);
 
-    private final String token;
+    private final NodeConfig config;
     private final Map<String, String> configured;
     private final Set<URI> urls = ConcurrentHashMap.newKeySet();
     private final Map<String, Found> byAddress = new ConcurrentHashMap<>();
@@ -26,7 +26,7 @@ final class Peers {
     private record Found(String id, ApiClient client) {}
 
     Peers(NodeConfig config, Map<String, String> raftPeersByName) {
-        token = config.token();
+        this.config = config;
         configured = raftPeersByName;
         urls.addAll(config.controllers());
     }
@@ -54,7 +54,7 @@ final class Peers {
     }
 
     private Optional<Presence> greet(URI url, Presence self) {
-        ApiClient client = new ApiClient(List.of(url), token);
+        ApiClient client = config.client(List.of(url));
         try {
             Presence other = client.post(MembersApi.GREET, self, Presence.class, ANSWER_WAIT);
             byAddress.put(addressOf(other), new Found(other.id(), client));

@@ -1,5 +1,6 @@
 package dev.switchback.controller;
 
+import dev.switchback.node.NodeTls;
 import dev.switchback.protocol.ProblemException;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -17,6 +18,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.ratis.conf.Parameters;
 import org.apache.ratis.grpc.GrpcConfigKeys;
+import org.apache.ratis.grpc.GrpcTlsConfig;
 import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftClientReply;
@@ -57,7 +59,13 @@ final class RaftMember implements AutoCloseable {
 
     /** One that is no founder starts with no peers. It neither votes nor stands until a leader has admitted it. */
     static RaftMember start(
-            String id, String address, Generation generation, Path dir, Replica replica, int entriesPerSnapshot)
+            String id,
+            String address,
+            Generation generation,
+            Path dir,
+            Replica replica,
+            int entriesPerSnapshot,
+            @Nullable NodeTls tls)
             throws IOException {
         List<RaftPeer> peers = generation.founders().containsKey(id)
                 ? generation.founders().entrySet().stream()
@@ -66,6 +74,10 @@ final class RaftMember implements AutoCloseable {
                 : List.of();
         Parameters parameters = new Parameters();
         GrpcConfigKeys.Server.setServicesCustomizer(parameters, (grpc, _) -> grpc.intercept(new AddresseeCheck(id)));
+        if (tls != null) {
+            GrpcConfigKeys.TLS.setConf(
+                    parameters, new GrpcTlsConfig(tls.keyManager(), tls.trustManager(), /* mTlsEnabled= */ true));
+        }
         RaftGroupId group = RaftGroupId.valueOf(generation.group());
         LogApplier applier = new LogApplier(replica);
         RaftServer server = RaftServer.newBuilder()

@@ -85,7 +85,8 @@ final class Seat implements AutoCloseable {
                     generation,
                     folder.begin(id, origin),
                     replica,
-                    entriesPerSnapshot);
+                    entriesPerSnapshot,
+                    config.tls());
             raft.whenStopped(() -> broken.complete(null));
             run = new Run(id, waiting.members(), null, generation, raft);
         });

@@ -29,7 +29,7 @@ class RaftMemberTest {
         String id = RaftIds.fresh("alone");
         String address = "127.0.0.1:" + port;
         raft = RaftMember.start(
-                id, address, new Generation(1, UUID.randomUUID(), Map.of(id, address)), dir, replica, 1000);
+                id, address, new Generation(1, UUID.randomUUID(), Map.of(id, address)), dir, replica, 1000, null);
         Trio.eventually(raft::leads, leads -> leads);
     }
 
@@ -66,15 +66,17 @@ class RaftMemberTest {
         Map<String, String> voters =
                 Map.of("a_1", "127.0.0.1:" + Trio.freePort(), "b_1", "127.0.0.1:" + Trio.freePort());
         Generation pair = new Generation(1, UUID.randomUUID(), voters);
-        try (RaftMember a = RaftMember.start("a_1", voters.get("a_1"), pair, dir.resolve("a"), new Replica(), 1000);
+        try (RaftMember a =
+                        RaftMember.start("a_1", voters.get("a_1"), pair, dir.resolve("a"), new Replica(), 1000, null);
                 RaftMember b =
-                        RaftMember.start("b_1", voters.get("b_1"), pair, dir.resolve("b"), new Replica(), 1000)) {
+                        RaftMember.start("b_1", voters.get("b_1"), pair, dir.resolve("b"), new Replica(), 1000, null)) {
             Trio.eventually(() -> a.leads() || b.leads(), led -> led);
             RaftMember leader = a.leads() ? a : b;
             String address = voters.get(leader == a ? "b_1" : "a_1");
             (leader == a ? b : a).close();
 
-            try (RaftMember successor = RaftMember.start("c_1", address, pair, dir.resolve("c"), new Replica(), 1000)) {
+            try (RaftMember successor =
+                    RaftMember.start("c_1", address, pair, dir.resolve("c"), new Replica(), 1000, null)) {
                 assertThatThrownBy(() -> leader.commit(defining("lonely"))).isInstanceOf(ProblemException.class);
                 assertThat(successor.leaderId()).isNull();
             }

@@ -15,6 +15,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 /** What all commands share: each takes effect once, is audited, and can be tried without effect. */
 final class Commands {
     private static final int BLOCKERS_IN_RECEIPT = 20;
+    private static final Set<String> WRITING_A_PLAN = Set.of("start", "amend");
 
     private Commands() {}
 
@@ -43,6 +45,10 @@ final class Commands {
         Draft draft = new Draft(state, now);
         Outcome outcome;
         try {
+            Freezes.follow(draft);
+            if (request.command() instanceof Command.Approve) {
+                Authors.refuseOwnApproval(state, label.subject(), request.actor());
+            }
             outcome = run(draft, request.command(), operate.findings());
         } catch (ProblemException refusal) {
             draft = new Draft(state, now);
@@ -54,6 +60,9 @@ final class Commands {
         if (outcome instanceof Outcome.Accepted(CommandReply reply)) {
             if (reply.changed()) {
                 draft.audit(request.actor(), label.action(), label.subject(), reply.epoch(), reply.message());
+                if (WRITING_A_PLAN.contains(label.action())) {
+                    Authors.note(draft, state, label.subject(), request.actor());
+                }
                 Moves.advance(draft);
                 IndexSteps.advance(draft);
             }
@@ -117,6 +126,11 @@ final class Commands {
             case Command.Approve approve -> Migrations.approve(draft, approve.migration());
             case Command.Contract contract -> Migrations.contract(draft, contract.migration());
             case Command.Readdress readdress -> Addresses.change(draft, readdress);
+            case Command.AddToken add -> Tokens.add(draft, add);
+            case Command.RotateToken rotate -> Tokens.rotate(draft, rotate);
+            case Command.RevokeToken revoke -> Tokens.revoke(draft, revoke.name());
+            case Command.AddFreeze add -> Freezes.add(draft, add.window());
+            case Command.LiftFreeze lift -> Freezes.lift(draft, lift.name());
             case Command.RetireRouter retire -> Roll.retire(draft, retire.router());
             case Command.LeaveOldStore leave -> Migrations.leaveOldStore(draft, leave.migration());
             case Command.DefineService define -> Services.define(draft, define.service());
@@ -145,6 +159,11 @@ final class Commands {
             case Command.Approve approve -> new Label("approve", approve.migration());
             case Command.Contract contract -> new Label("contract", contract.migration());
             case Command.Readdress readdress -> new Label("readdress", readdress.shard());
+            case Command.AddToken add -> new Label("add_token", add.name());
+            case Command.RotateToken rotate -> new Label("rotate_token", rotate.name());
+            case Command.RevokeToken revoke -> new Label("revoke_token", revoke.name());
+            case Command.AddFreeze add -> new Label("add_freeze", add.window().name());
+            case Command.LiftFreeze lift -> new Label("lift_freeze", lift.name());
             case Command.RetireRouter retire -> new Label("retire_router", retire.router());
             case Command.LeaveOldStore leave -> new Label("leave_old_store", leave.migration());
             case Command.DefineService define ->

@@ -89,6 +89,7 @@ final class Draft {
         if (!state.datasets().equals(before.datasets())
                 || !state.agents().equals(before.agents())
                 || !state.services().equals(before.services())
+                || !state.policy().equals(before.policy())
                 || !state.search().equals(before.search())) {
             boolean orders = !Views.orders(state).equals(Views.orders(before));
             boolean routing = !Views.routing(state).equals(Views.routing(before));

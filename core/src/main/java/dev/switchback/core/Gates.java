@@ -50,7 +50,7 @@ final class Gates {
     }
 
     static List<Blocker> cutover(State state, Dataset dataset, Predicate<Shard> concerned) {
-        List<Blocker> blockers = cutover(Subject.of(dataset), concerned);
+        List<Blocker> blockers = cutover(state, Subject.of(dataset), concerned);
         blockers.addAll(ShardBlockers.of(
                 dataset,
                 concerned.and(shard -> !shard.unwrappedWriters().isEmpty()),
@@ -63,8 +63,9 @@ final class Gates {
     }
 
     /** The part of cutover's gate that tables and indexes share. */
-    static List<Blocker> cutover(Subject subject, Predicate<Shard> concerned) {
-        List<Blocker> blockers = verified(subject, concerned);
+    static List<Blocker> cutover(State state, Subject subject, Predicate<Shard> concerned) {
+        List<Blocker> blockers = new ArrayList<>(Freezes.blockers(state));
+        blockers.addAll(verified(subject, concerned));
         blockers.addAll(newStoreLost(subject, concerned));
         return blockers;
     }
@@ -146,6 +147,7 @@ final class Gates {
                     "run: switchback approve " + migration.name()));
         }
         blockers.addAll(oldLayoutInUse(subject));
+        blockers.addAll(Freezes.blockers(state));
         return blockers;
     }
 

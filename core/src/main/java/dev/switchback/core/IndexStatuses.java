@@ -68,8 +68,9 @@ final class IndexStatuses {
         }
         Ladder ladder = new Ladder(subject);
         boolean first = index.own() == null;
-        List<Blocker> gate =
-                ladder.isCutOver() && !first ? Gates.contract(state, subject, now) : Gates.cutover(subject, _ -> true);
+        List<Blocker> gate = ladder.isCutOver() && !first
+                ? Gates.contract(state, subject, now)
+                : Gates.cutover(state, subject, _ -> true);
         Optional<String> verb = ladder.remedy().or(() -> first ? Optional.empty() : Optional.of(ladder.stepUp()));
         return new Position(
                 subject,

@@ -31,7 +31,7 @@ final class Rebuilds {
             if (index.cutOver()) {
                 return Indexes.set(draft, index, "searches of " + index.name() + " are already cut over");
             }
-            Gates.require(Gates.cutover(Subject.of(draft.state(), index), _ -> true));
+            Gates.require(Gates.cutover(draft.state(), Subject.of(draft.state(), index), _ -> true));
             return Commands.changed(
                     "switching searches of " + index.name() + " to layout " + command.migration(),
                     IndexSteps.switchTo(draft, index, index.running().layoutId()));

@@ -10,7 +10,7 @@ import java.util.List;
 public final class Rules {
     private Rules() {}
 
-    /** {@code now} serves only the window and the audit log, and counts as no earlier than the state's own time. */
+    /** {@code now} serves only windows, tokens and the audit log, and counts as no earlier than the state's own time. */
     public static Decision decide(State state, Input input, Instant now) {
         Draft draft = new Draft(state, now);
         Outcome outcome = new Outcome.Noted();
@@ -23,6 +23,7 @@ public final class Rules {
                 case Input.PreviewIndex preview -> outcome = IndexStarts.preview(new Draft(state, now), preview);
                 case Input.Detach due -> Detaches.unasked(draft, due);
                 case Input.Observe observe -> {
+                    Freezes.follow(draft);
                     Agents.mark(draft, observe.live());
                     Reports.take(draft, observe.reports());
                     IndexSteps.advance(draft);

@@ -112,8 +112,10 @@ public final class Statuses {
             stall.ifPresent(found -> blockers.addAll(found.blockers()));
             next = stall.map(Work.Stall::next).orElse(null);
         }
-        boolean busy = blockers.isEmpty() && (standing.storesAtWork() || awaitsRouters(dataset));
-        next = blockers.isEmpty() ? standing.nextCommand(busy) : next;
+        boolean held = Freezes.holdsCopy(state, dataset);
+        boolean atWork = held ? hasUnreported(Subject.of(dataset)) : standing.storesAtWork();
+        boolean busy = blockers.isEmpty() && (atWork || awaitsRouters(dataset));
+        next = blockers.isEmpty() && !held ? standing.nextCommand(busy) : next;
         List<String> halts = blockers.stream().map(Blocker::code).toList();
         standing.blockers(state, now).stream()
                 .filter(blocker -> !halts.contains(blocker.code()))
@@ -139,7 +141,7 @@ public final class Statuses {
                 migration.orders().throttle(),
                 dataset.slicesIntendedFor(migration.layoutId()) == 0 ? null : migration.windowEnd(),
                 List.copyOf(blockers),
-                work.waiting(),
+                Freezes.waiting(state, held, work.waiting()),
                 next,
                 standing.unwrappedWriters(),
                 standing.notes(),
@@ -242,8 +244,10 @@ public final class Statuses {
         Optional<Work.Stall> stall = justChanged(name) ? Optional.empty() : work.outage(OUTAGE_WAIT, position.wayOut());
         List<Blocker> blockers = work.halts();
         stall.ifPresent(found -> blockers.addAll(found.blockers()));
-        boolean busy = blockers.isEmpty() && (position.atWork() || awaitsRouters(dataset));
-        String next = blockers.isEmpty() && !busy
+        boolean held = Freezes.holdsCopy(state, index, position.subject().layoutId());
+        boolean atWork = held ? hasUnreported(position.subject()) : position.atWork();
+        boolean busy = blockers.isEmpty() && (atWork || awaitsRouters(dataset));
+        String next = blockers.isEmpty() && !busy && !held
                 ? position.next()
                 : stall.map(Work.Stall::next).orElse(null);
         List<String> halts = blockers.stream().map(Blocker::code).toList();
@@ -270,11 +274,16 @@ public final class Statuses {
                 position.throttle(),
                 position.windowEnd(),
                 List.copyOf(blockers),
-                work.waiting(),
+                Freezes.waiting(state, held, work.waiting()),
                 next,
                 List.of(),
                 facts.notes(),
                 facts.summary());
+    }
+
+    /** All the work that is left while a freeze holds the copy, so that no wait, a rollback's least, outlasts it. */
+    private static boolean hasUnreported(Subject subject) {
+        return !Gates.unreported(subject, _ -> true).isEmpty();
     }
 
     private Optional<Work.Stall> stall(String migration, Work work) {

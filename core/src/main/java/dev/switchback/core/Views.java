@@ -7,6 +7,7 @@ import dev.switchback.core.state.Intent;
 import dev.switchback.core.state.Leaving;
 import dev.switchback.core.state.Shard;
 import dev.switchback.core.state.State;
+import dev.switchback.protocol.access.Role;
 import dev.switchback.protocol.orders.DatasetOrders;
 import dev.switchback.protocol.orders.Orders;
 import dev.switchback.protocol.orders.ShardOrders;
@@ -54,7 +55,14 @@ public final class Views {
                                 agentsOf(state, dataset, dataset.shards().getFirst())));
             }
         }
-        return new RoutingTable(state.revisions().routing(), datasets, state.services(), indexes);
+        return new RoutingTable(
+                state.revisions().routing(),
+                datasets,
+                state.services(),
+                indexes,
+                state.policy().tokens().values().stream()
+                        .filter(token -> token.has(Role.APPLICATION))
+                        .toList());
     }
 
     static Stream<Dataset> routed(State state) {
@@ -86,7 +94,7 @@ public final class Views {
                 dataset.store(),
                 dataset.slicing(),
                 dataset.layout(),
-                dataset.migration() == null ? null : dataset.migration().orders(),
+                dataset.migration() == null ? null : Freezes.orders(state, dataset),
                 shards,
                 dataset.shapedAt(),
                 dataset.ending() == null ? null : dataset.ending().leftovers());
@@ -104,7 +112,8 @@ public final class Views {
                 index.dataset(),
                 state.search().storeOf(index),
                 index.epoch(),
-                Stream.concat(index.staying().stream(), stillWritten).toList(),
+                Stream.concat(index.staying().stream().map(work -> Freezes.orders(state, index, work)), stillWritten)
+                        .toList(),
                 index.serving(),
                 removable.getOrDefault(false, List.of()),
                 removable.getOrDefault(true, List.of()),

@@ -3,6 +3,7 @@ package dev.switchback.node;
 import dev.switchback.protocol.Json;
 import dev.switchback.protocol.Problem;
 import dev.switchback.protocol.ProblemException;
+import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
@@ -22,9 +23,6 @@ import io.vertx.core.http.HttpServerResponse;
 import io.vertx.ext.web.Router;
 import io.vertx.ext.web.RoutingContext;
 import io.vertx.ext.web.handler.BodyHandler;
-import java.nio.charset.StandardCharsets;
-import java.security.MessageDigest;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutorService;
@@ -38,7 +36,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tools.jackson.core.JacksonException;
 
-/** A node's HTTP server: health and metrics are open, all else needs the token, and every error is a problem. */
+/** A node's HTTP server: health and metrics are open, all else passes a guard, and every error is a problem. */
 public final class NodeServer implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(NodeServer.class);
     private static final int STREAMS_PER_CONNECTION = 10_000;
@@ -50,7 +48,7 @@ public final class NodeServer implements AutoCloseable {
     private final NodeConfig config;
     private final int eventLoops;
     private final Vertx vertx;
-    private final byte[] token;
+    private final Door door;
     private final PrometheusMeterRegistry metrics = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
     private final ExecutorService blockingCalls = Executors.newVirtualThreadPerTaskExecutor();
 
@@ -58,27 +56,43 @@ public final class NodeServer implements AutoCloseable {
         this.config = config;
         this.eventLoops = eventLoops;
         this.vertx = Vertx.vertx(new VertxOptions().setEventLoopPoolSize(eventLoops));
-        this.token = config.token().getBytes(StandardCharsets.UTF_8);
+        this.door = new Door(config);
+        if (config.tls() != null) {
+            long expires = config.tls().expires().getEpochSecond();
+            Gauge.builder("switchback.tls.expiry.timestamp.seconds", () -> expires)
+                    .register(metrics);
+        }
     }
 
     public Vertx vertx() {
         return vertx;
     }
 
+    public Door door() {
+        return door;
+    }
+
     public MeterRegistry metrics() {
         return metrics;
     }
 
-    /** Listens, and returns once it does. {@code routes} runs once on each event loop. */
+    /** For a node that only other nodes call. */
     public void listen(long maxBodyBytes, BooleanSupplier ready, Consumer<Router> routes) {
-        listenStreaming(maxBodyBytes, ready, router -> {
+        listen(maxBodyBytes, ready, door::nodesOnly, routes);
+    }
+
+    /** Listens, and returns once it does. {@code guard} comes before any body is read, and {@code routes} runs once on each event loop. */
+    public void listen(
+            long maxBodyBytes, BooleanSupplier ready, Handler<RoutingContext> guard, Consumer<Router> routes) {
+        listenStreaming(maxBodyBytes, ready, guard, router -> {
             router.route().handler(BodyHandler.create(false).setBodyLimit(maxBodyBytes));
             routes.accept(router);
         });
     }
 
     /** Like {@link #listen}, for routes that read each body themselves and fail with 413 past the limit. */
-    public void listenStreaming(long maxBodyBytes, BooleanSupplier ready, Consumer<Router> routes) {
+    public void listenStreaming(
+            long maxBodyBytes, BooleanSupplier ready, Handler<RoutingContext> guard, Consumer<Router> routes) {
         HttpServerOptions options = new HttpServerOptions()
                 .setHost(config.listen().getHost())
                 .setPort(config.listen().getPort())
@@ -88,9 +102,12 @@ public final class NodeServer implements AutoCloseable {
                 .setInitialSettings(new Http2Settings()
                         .setMaxConcurrentStreams(STREAMS_PER_CONNECTION)
                         .setInitialWindowSize(HTTP2_WINDOW_BYTES));
+        if (config.tls() != null) {
+            config.tls().secure(options);
+        }
         vertx.deployVerticle(
                         () -> context -> vertx.createHttpServer(options)
-                                .requestHandler(refusingBadEscapes(router(maxBodyBytes, ready, routes)))
+                                .requestHandler(refusingBadEscapes(router(maxBodyBytes, ready, guard, routes)))
                                 .invalidRequestHandler(NodeServer::refuseMalformed)
                                 .listen(),
                         new DeploymentOptions().setInstances(eventLoops))
@@ -100,6 +117,18 @@ public final class NodeServer implements AutoCloseable {
     /** A handler whose work may block. Its result is the JSON reply. */
     public Handler<RoutingContext> blocking(Function<RoutingContext, Object> work) {
         return context -> reply(context, CompletableFuture.supplyAsync(() -> work.apply(context), blockingCalls));
+    }
+
+    /** For a guard whose check may block. The request goes on unless that fails, and its body waits meanwhile. */
+    public void beforeTheBody(RoutingContext context, Runnable check) {
+        context.request().pause();
+        Future.fromCompletionStage(
+                        CompletableFuture.runAsync(check, blockingCalls),
+                        context.vertx().getOrCreateContext())
+                .onComplete(_ -> context.next(), refusal -> {
+                    context.request().resume();
+                    context.fail(refusal);
+                });
     }
 
     /** Sends the result as JSON, from the request's own event loop. */
@@ -123,13 +152,17 @@ public final class NodeServer implements AutoCloseable {
 
     public static void send(HttpServerResponse response, Problem problem) {
         if (!response.ended() && !response.closed()) {
+            if (problem.status() == 401) {
+                response.putHeader("WWW-Authenticate", "Bearer");
+            }
             response.setStatusCode(problem.status())
                     .putHeader(HttpHeaders.CONTENT_TYPE, Problem.MEDIA_TYPE)
                     .end(Buffer.buffer(Json.bytes(problem)));
         }
     }
 
-    private Router router(long maxBodyBytes, BooleanSupplier ready, Consumer<Router> routes) {
+    private Router router(
+            long maxBodyBytes, BooleanSupplier ready, Handler<RoutingContext> guard, Consumer<Router> routes) {
         Router router = Router.router(vertx);
         router.get("/livez").handler(context -> context.end("ok\n"));
         router.get("/readyz").handler(context -> {
@@ -142,7 +175,7 @@ public final class NodeServer implements AutoCloseable {
                 .handler(context -> context.response()
                         .putHeader(HttpHeaders.CONTENT_TYPE, "text/plain; version=0.0.4")
                         .end(metrics.scrape()));
-        router.route().handler(this::authenticate);
+        router.route().handler(guard);
         routes.accept(router);
         Handler<RoutingContext> explain = context -> send(context.response(), problemOf(context, maxBodyBytes));
         router.route().failureHandler(explain);
@@ -180,21 +213,6 @@ public final class NodeServer implements AutoCloseable {
                     default -> Problem.of(400, "bad_request", "the request is not valid HTTP");
                 });
         request.connection().close();
-    }
-
-    private void authenticate(RoutingContext context) {
-        String header = Objects.requireNonNullElse(context.request().getHeader(HttpHeaders.AUTHORIZATION), "");
-        String scheme = "Bearer ";
-        if (header.regionMatches(true, 0, scheme, 0, scheme.length())
-                && MessageDigest.isEqual(
-                        header.substring(scheme.length()).strip().getBytes(StandardCharsets.UTF_8), token)) {
-            context.next();
-        } else {
-            context.response().putHeader("WWW-Authenticate", "Bearer");
-            send(
-                    context.response(),
-                    Problem.of(401, "unauthorized", "send the cluster's token as 'Authorization: Bearer TOKEN'"));
-        }
     }
 
     private static Problem problemOf(RoutingContext context, long maxBodyBytes) {

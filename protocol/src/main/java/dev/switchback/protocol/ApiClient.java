@@ -8,6 +8,9 @@ import java.net.Proxy;
 import java.net.URI;
 import java.time.Duration;
 import java.util.List;
+import javax.net.ssl.HttpsURLConnection;
+import javax.net.ssl.SSLException;
+import javax.net.ssl.SSLSocketFactory;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,13 +18,23 @@ import org.jspecify.annotations.Nullable;
  * when that one fails, so every request sent through it must be safe to repeat.
  */
 public final class ApiClient {
+    /** The code of a 503 for a node that is there, and whose certificate or protocol will not do. */
+    public static final String TLS_FAILED = "tls_failed";
+
     private static final int CONNECT_TIMEOUT_MILLIS = 1_000;
 
     private final List<URI> nodes;
     private final String token;
+    private final @Nullable SSLSocketFactory tls;
     private volatile int preferred;
 
     public ApiClient(List<URI> nodes, String token) {
+        this(nodes, token, null);
+    }
+
+    /** Without {@code tls}, an https node must have a certificate that the JVM trusts. */
+    public ApiClient(List<URI> nodes, String token, @Nullable SSLSocketFactory tls) {
+        this.tls = tls;
         this.nodes = List.copyOf(nodes);
         this.token = token;
     }
@@ -44,6 +57,10 @@ public final class ApiClient {
             try {
                 connection = connect(nodes.get(index).resolve(path), body, timeout);
             } catch (IOException notSent) {
+                if (notSent instanceof SSLException && failure.code().equals("unreachable")) {
+                    failure = Problem.of(
+                            503, TLS_FAILED, "TLS with " + nodes.get(index) + " failed: " + notSent.getMessage());
+                }
                 continue;
             }
             Problem problem;
@@ -74,6 +91,9 @@ public final class ApiClient {
     /** Not java.net.http, whose start-up and selector thread add about half a second to every command. */
     private HttpURLConnection connect(URI uri, byte @Nullable [] body, Duration timeout) throws IOException {
         HttpURLConnection connection = (HttpURLConnection) uri.toURL().openConnection(Proxy.NO_PROXY);
+        if (tls != null && connection instanceof HttpsURLConnection secure) {
+            secure.setSSLSocketFactory(tls);
+        }
         connection.setConnectTimeout(CONNECT_TIMEOUT_MILLIS);
         connection.setReadTimeout((int) Math.max(1, timeout.toMillis()));
         connection.setInstanceFollowRedirects(false);

@@ -45,7 +45,7 @@ final class Roll {
         this.controllerOrder = new ArrayList<>(config.controllers());
         // Any controller serves watches, so the routers spread over them.
         Collections.rotate(controllerOrder, config.name().hashCode());
-        this.controllers = new ApiClient(controllerOrder, config.token());
+        this.controllers = config.client(controllerOrder);
     }
 
     void start() {
@@ -136,7 +136,7 @@ final class Roll {
 
     private void turnToNextController() {
         Collections.rotate(controllerOrder, -1);
-        controllers = new ApiClient(controllerOrder, config.token());
+        controllers = config.client(controllerOrder);
         LockSupport.parkNanos(RETRY_PAUSE.toNanos());
     }
 

@@ -1,9 +1,14 @@
 package dev.switchback.router;
 
+import dev.switchback.node.Door;
 import dev.switchback.node.NodeConfig;
 import dev.switchback.node.NodeServer;
+import dev.switchback.protocol.access.Role;
+import dev.switchback.protocol.access.Token;
 import dev.switchback.protocol.data.DataReply;
 import io.micrometer.core.instrument.Gauge;
+import io.vertx.core.Handler;
+import io.vertx.ext.web.RoutingContext;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicBoolean;
 
@@ -36,9 +41,10 @@ public final class RouterNode implements AutoCloseable {
         NodeServer server = new NodeServer(config, EVENT_LOOPS);
         Gauge.builder("switchback.router.in.flight.bytes", budget::usedBytes).register(server.metrics());
         Gauge.builder("switchback.router.revision", routes::revision).register(server.metrics());
+        Handler<RoutingContext> guard = context -> admit(context, server.door(), routes, roll);
         boolean listening = false;
         try {
-            server.listenStreaming(Limits.BODY_BYTES, roll::isServing, router -> {
+            server.listenStreaming(Limits.BODY_BYTES, roll::isServing, guard, router -> {
                 Forwarder forwarder = new Forwarder(server, config.token(), routes, limits);
                 ServiceProxy services = new ServiceProxy(server, routes, limits);
                 router.route()
@@ -53,6 +59,20 @@ public final class RouterNode implements AutoCloseable {
         roll.start();
         DataReply.warmUp();
         return new RouterNode(server, roll, budget);
+    }
+
+    /** By the table that the router holds, so no controller has to be up. */
+    private static void admit(RoutingContext context, Door door, Routes routes, Roll roll) {
+        String secret = Door.secretOf(context);
+        if (!door.isClusterToken(secret)) {
+            Token token = routes.keyring().find(secret);
+            if (token == null && secret.startsWith(Token.SECRET_PREFIX)) {
+                // A router that gets no tables cannot know, and its 401 would keep the client from trying another.
+                roll.requireServing();
+            }
+            Door.require(token, Role.APPLICATION);
+        }
+        context.next();
     }
 
     /** Refuses new requests, lets those in flight end, stops listening, and only then leaves the roll. */

@@ -4,6 +4,7 @@ import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.LayoutId;
 import dev.switchback.protocol.ProblemException;
 import dev.switchback.protocol.Route;
+import dev.switchback.protocol.access.Keyring;
 import dev.switchback.protocol.routing.DatasetRoutes;
 import dev.switchback.protocol.routing.DatasetRoutes.LayoutName;
 import dev.switchback.protocol.routing.DatasetRoutes.ShardRoutes;
@@ -20,6 +21,7 @@ import java.util.Optional;
 /** What a router routes by: the controllers' latest table, and whatever newer routes the stores have shown it since. */
 final class Routes {
     private volatile RoutingTable table = new RoutingTable(0, Map.of(), Map.of(), Map.of());
+    private volatile Keyring keyring = new Keyring(List.of());
     private volatile boolean aheadOfControllers;
 
     long revision() {
@@ -28,6 +30,10 @@ final class Routes {
 
     boolean aheadOfControllers() {
         return aheadOfControllers;
+    }
+
+    Keyring keyring() {
+        return keyring;
     }
 
     Map<String, Epoch> epochs() {
@@ -75,6 +81,7 @@ final class Routes {
      */
     synchronized void offer(RoutingTable offered) {
         if (offered.revision() > table.revision()) {
+            keyring = new Keyring(offered.tokens());
             table = offered;
             aheadOfControllers = false;
         }
@@ -102,7 +109,7 @@ final class Routes {
         shards.set(shard, new ShardRoutes(held.agents(), merged));
         Map<String, DatasetRoutes> datasets = new HashMap<>(table.datasets());
         datasets.put(dataset, new DatasetRoutes(routes.epoch(), routes.slicing(), routes.layouts(), shards, shapedAt));
-        table = new RoutingTable(table.revision(), datasets, table.services(), table.indexes());
+        table = new RoutingTable(table.revision(), datasets, table.services(), table.indexes(), table.tokens());
         aheadOfControllers = true;
     }
 }

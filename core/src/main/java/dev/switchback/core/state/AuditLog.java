@@ -23,6 +23,12 @@ public record AuditLog(long count, List<History.Entry> changes, List<History.Ent
                 : new AuditLog(entry.number(), Replay.append(changes, entry, CHANGES_KEPT), routine);
     }
 
+    /** Whether this was done to the subject, as far back as the log goes. */
+    public boolean has(String subject, String action) {
+        return history(subject).entries().stream()
+                .anyMatch(entry -> entry.action().equals(action));
+    }
+
     /** The entries about one subject, or all of them. */
     public History history(@Nullable String subject) {
         return new History(Stream.concat(changes.stream(), routine.stream())

@@ -76,6 +76,8 @@ public sealed interface Event {
     /** The same shards at other addresses, for everything that uses the store. */
     record Readdressed(StoreSpec store) implements Event {}
 
+    record PolicySet(Policy policy) implements Event {}
+
     record Audited(History.Entry entry, boolean routine) implements Event {}
 
     record Answered(Receipt receipt) implements Event {}

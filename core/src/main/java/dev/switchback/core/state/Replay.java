@@ -28,6 +28,7 @@ final class Replay {
     private Map<String, ServiceSpec> services;
     private Search search;
     private List<String> recovering;
+    private Policy policy;
 
     Replay(State state) {
         revisions = state.revisions();
@@ -43,6 +44,7 @@ final class Replay {
         services = state.services();
         search = state.search();
         recovering = state.recovering();
+        policy = state.policy();
     }
 
     State apply(Event event) {
@@ -123,6 +125,7 @@ final class Replay {
                 stores = with(stores, Map.of(moved.store().name(), moved.store()));
                 datasets.values().forEach(dataset -> put(dataset.readdressed(moved.store())));
             }
+            case Event.PolicySet set -> policy = set.policy();
             case Event.Audited audited -> audit = audit.with(audited.entry(), audited.routine());
             case Event.Answered answered -> receipts = append(receipts, answered.receipt(), RECEIPTS_KEPT);
         }
@@ -139,7 +142,8 @@ final class Replay {
                 receipts,
                 services,
                 search,
-                recovering);
+                recovering,
+                policy);
     }
 
     /** The list with one more item, less its oldest if it is full. */

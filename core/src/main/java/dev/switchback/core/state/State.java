@@ -30,13 +30,15 @@ public record State(
         List<Receipt> receipts,
         Map<String, ServiceSpec> services,
         Search search,
-        List<String> recovering) {
+        List<String> recovering,
+        Policy policy) {
 
-    /** Format 1 has no services, format 2 no search, and format 3 no recovery. */
+    /** Format 1 has no services, format 2 no search, and format 3 no recovery or policy. */
     public State {
         services = Objects.requireNonNullElse(services, Map.of());
         search = Objects.requireNonNullElse(search, Search.EMPTY);
         recovering = Objects.requireNonNullElse(recovering, List.of());
+        policy = Objects.requireNonNullElse(policy, Policy.EMPTY);
     }
 
     public static final State EMPTY = new State(
@@ -52,7 +54,8 @@ public record State(
             List.of(),
             Map.of(),
             Search.EMPTY,
-            List.of());
+            List.of(),
+            Policy.EMPTY);
 
     /**
      * Counts of changes.

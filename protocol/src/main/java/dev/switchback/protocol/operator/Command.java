@@ -2,6 +2,7 @@ package dev.switchback.protocol.operator;
 
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import dev.switchback.protocol.access.Role;
 import dev.switchback.protocol.orders.MigrationOrders;
 import dev.switchback.protocol.orders.Throttle;
 import dev.switchback.protocol.search.IndexPlan;
@@ -10,6 +11,8 @@ import dev.switchback.protocol.spec.DatasetSpec;
 import dev.switchback.protocol.spec.Plan;
 import dev.switchback.protocol.spec.ServiceSpec;
 import dev.switchback.protocol.spec.StoreSpec;
+import java.time.Duration;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Something that an operator asks for. Each is safe to repeat. */
@@ -32,6 +35,11 @@ import org.jspecify.annotations.Nullable;
     @JsonSubTypes.Type(value = Command.Approve.class, name = "approve"),
     @JsonSubTypes.Type(value = Command.Contract.class, name = "contract"),
     @JsonSubTypes.Type(value = Command.Readdress.class, name = "readdress"),
+    @JsonSubTypes.Type(value = Command.AddToken.class, name = "add_token"),
+    @JsonSubTypes.Type(value = Command.RotateToken.class, name = "rotate_token"),
+    @JsonSubTypes.Type(value = Command.RevokeToken.class, name = "revoke_token"),
+    @JsonSubTypes.Type(value = Command.AddFreeze.class, name = "add_freeze"),
+    @JsonSubTypes.Type(value = Command.LiftFreeze.class, name = "lift_freeze"),
     @JsonSubTypes.Type(value = Command.RetireRouter.class, name = "retire_router"),
     @JsonSubTypes.Type(value = Command.DefineService.class, name = "define_service"),
     @JsonSubTypes.Type(value = Command.RemoveService.class, name = "remove_service"),
@@ -113,4 +121,16 @@ public sealed interface Command {
     record DefineService(ServiceSpec service) implements Command {}
 
     record RemoveService(String service) implements Command {}
+
+    /** {@code hash} is that of a secret which the sender has made, and keeps. */
+    record AddToken(String name, List<Role> roles, String hash) implements Command {}
+
+    /** The token's earlier secrets work for {@code grace} at most. */
+    record RotateToken(String name, String hash, Duration grace) implements Command {}
+
+    record RevokeToken(String name) implements Command {}
+
+    record AddFreeze(Freeze window) implements Command {}
+
+    record LiftFreeze(String name) implements Command {}
 }

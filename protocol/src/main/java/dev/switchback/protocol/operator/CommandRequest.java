@@ -5,7 +5,7 @@ package dev.switchback.protocol.operator;
  * unknown name, 503 if it was not committed, 504 if it may have been.
  *
  * @param id the same on every retry, so that the command takes effect once
- * @param actor who asks, for the audit log
+ * @param actor who asks, for the audit log; a named token's own name replaces it
  */
 public record CommandRequest(String id, String actor, boolean dryRun, Command command) {
     public static final String PATH = "/v1/commands";

@@ -1,7 +1,9 @@
 package dev.switchback.protocol.routing;
 
+import dev.switchback.protocol.access.Token;
 import dev.switchback.protocol.search.IndexRoutes;
 import dev.switchback.protocol.spec.ServiceSpec;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 
@@ -14,10 +16,20 @@ public record RoutingTable(
         long revision,
         Map<String, DatasetRoutes> datasets,
         Map<String, ServiceSpec> services,
-        Map<String, IndexRoutes> indexes) {
-    /** A controller of the first release leaves {@code services} and {@code indexes} out. */
+        Map<String, IndexRoutes> indexes,
+        List<Token> tokens) {
+    /** A controller of the first release leaves {@code services}, {@code indexes} and {@code tokens} out. */
     public RoutingTable {
         services = Objects.requireNonNullElse(services, Map.of());
         indexes = Objects.requireNonNullElse(indexes, Map.of());
+        tokens = Objects.requireNonNullElse(tokens, List.of());
+    }
+
+    public RoutingTable(
+            long revision,
+            Map<String, DatasetRoutes> datasets,
+            Map<String, ServiceSpec> services,
+            Map<String, IndexRoutes> indexes) {
+        this(revision, datasets, services, indexes, List.of());
     }
 }

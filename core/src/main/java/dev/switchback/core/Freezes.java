@@ -1,0 +1,169 @@
+package dev.switchback.core;
+
+import dev.switchback.core.state.Dataset;
+import dev.switchback.core.state.Event;
+import dev.switchback.core.state.Index;
+import dev.switchback.core.state.Migration;
+import dev.switchback.core.state.Policy;
+import dev.switchback.core.state.State;
+import dev.switchback.protocol.Blocker;
+import dev.switchback.protocol.Epoch;
+import dev.switchback.protocol.LayoutId;
+import dev.switchback.protocol.ProblemException;
+import dev.switchback.protocol.operator.Freeze;
+import dev.switchback.protocol.orders.MigrationOrders;
+import dev.switchback.protocol.search.IndexOrders;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * Freeze windows. The leader's clock turns them into a hold in the state, so gates, orders and {@code status} agree
+ * and need no clock. Nothing on a rollback's way looks at the hold.
+ */
+public final class Freezes {
+    private static final int MOST_WINDOWS = 100;
+
+    private Freezes() {}
+
+    public static Freeze.Listing list(State state, Instant now) {
+        return new Freeze.Listing(occurrences(state.policy().freezes(), now));
+    }
+
+    static Outcome add(Draft draft, Freeze window) {
+        Checks.name("a freeze window", window.name());
+        Stream.of(window.from(), window.until(), window.zone()).forEach(text -> Checks.text("a time or zone", text));
+        Freeze.Occurrence next = new Schedule(window)
+                .at(draft.now())
+                .orElseThrow(() -> new ProblemException(400, "bad_freeze", "that window has already ended"));
+        String message = "freeze " + window.name()
+                + (next.inForce() ? " is in force" : " next runs from " + inWords(next.begins())) + " until "
+                + inWords(next.ends());
+        Map<String, Freeze> windows = new HashMap<>(draft.state().policy().freezes());
+        Freeze known = windows.put(window.name(), window);
+        if (window.equals(known)) {
+            return Commands.alreadySo(message, Epoch.NONE);
+        }
+        // Replacing one could shorten it, which takes another role than adding.
+        if (known != null) {
+            throw ProblemException.refused(
+                    "freeze_differs",
+                    "freeze " + window.name() + " has other times",
+                    "give this one another name, or first run: switchback freezes lift " + window.name());
+        }
+        if (windows.size() > MOST_WINDOWS) {
+            throw ProblemException.refused(
+                    "too_many_freezes", "there are already " + MOST_WINDOWS + " freeze windows", "lift one");
+        }
+        settle(draft, windows);
+        return Commands.changed(message, Epoch.NONE);
+    }
+
+    static Outcome lift(Draft draft, String name) {
+        Map<String, Freeze> windows = new HashMap<>(draft.state().policy().freezes());
+        if (windows.remove(name) != null) {
+            settle(draft, windows);
+            return Commands.changed("freeze " + name + " is lifted", Epoch.NONE);
+        }
+        if (!draft.state().audit().has(name, "add_freeze")) {
+            throw Checks.unknown("freeze", name);
+        }
+        return Commands.alreadySo("freeze " + name + " has already ended or been lifted", Epoch.NONE);
+    }
+
+    /** Begins and ends the hold as time passes. */
+    static void follow(Draft draft) {
+        settle(draft, draft.state().policy().freezes());
+    }
+
+    /** What refuses cutover and contract. */
+    static List<Blocker> blockers(State state) {
+        return Stream.ofNullable(state.policy().hold())
+                .map(hold -> Blocker.of(
+                        "frozen",
+                        "freeze " + hold.freeze() + " holds back the copy, cutover and contract until "
+                                + inWords(hold.until()),
+                        "wait, or have an approver run: switchback freezes lift " + hold.freeze()))
+                .toList();
+    }
+
+    /** To agents, a copy that is held back is paused. */
+    static MigrationOrders orders(State state, Dataset dataset) {
+        Migration migration = dataset.running();
+        return (holdsCopy(state, dataset) ? migration.withPace(true, migration.throttle()) : migration).orders();
+    }
+
+    static IndexOrders.Attached orders(State state, Index index, IndexOrders.Attached work) {
+        return holdsCopy(state, index, work.layout().id())
+                ? new IndexOrders.Attached(work.layout(), true, work.throttle(), work.verifyRound(), work.repair())
+                : work;
+    }
+
+    static boolean holdsCopy(State state, Dataset dataset) {
+        return state.policy().hold() != null
+                && dataset.isIn(MigrationOrders.Stage.MIRRORING)
+                && isCopying(Subject.of(dataset));
+    }
+
+    static boolean holdsCopy(State state, Index index, LayoutId layout) {
+        return state.policy().hold() != null
+                && index.migration() != null
+                && !index.running().detached()
+                && index.running().layoutId().equals(layout)
+                && isCopying(Subject.of(state, index));
+    }
+
+    /** What a migration waits for, with the window first if that holds its copy. */
+    static List<String> waiting(State state, boolean copyIsHeld, List<String> others) {
+        return Stream.concat(
+                        Stream.ofNullable(copyIsHeld ? state.policy().hold() : null)
+                                .map(hold -> "frozen: " + hold.freeze() + " until " + inWords(hold.until())),
+                        others.stream())
+                .toList();
+    }
+
+    /** The copy runs up to its first verdict. A later verification or repair is an operator's own request. */
+    private static boolean isCopying(Subject subject) {
+        return subject.mirrors().anyMatch(mirror -> !mirror.built() || mirror.verifiedRound() < 1);
+    }
+
+    static String inWords(Instant time) {
+        return time.truncatedTo(ChronoUnit.SECONDS).toString();
+    }
+
+    private static void settle(Draft draft, Map<String, Freeze> windows) {
+        List<Freeze.Occurrence> coming = occurrences(windows, draft.now());
+        Policy.Hold hold = coming.stream()
+                .filter(Freeze.Occurrence::inForce)
+                .max(Comparator.comparing(Freeze.Occurrence::ends))
+                .map(last -> new Policy.Hold(last.window().name(), last.ends()))
+                .orElse(null);
+        Policy before = draft.state().policy();
+        Policy after = before.withFreezes(
+                coming.stream().map(Freeze.Occurrence::window).collect(Collectors.toMap(Freeze::name, one -> one)),
+                hold);
+        if (after.equals(before)) {
+            return;
+        }
+        draft.emit(new Event.PolicySet(after));
+        if (hold != null && !Objects.equals(hold, before.hold())) {
+            draft.audit(Draft.CONTROLLER, "frozen", hold.freeze(), Epoch.NONE, "until " + inWords(hold.until()));
+        } else if (hold == null && before.hold() != null) {
+            draft.audit(Draft.CONTROLLER, "thawed", before.hold().freeze(), Epoch.NONE, "no window is in force");
+        }
+    }
+
+    private static List<Freeze.Occurrence> occurrences(Map<String, Freeze> windows, Instant now) {
+        return windows.values().stream()
+                .flatMap(window -> new Schedule(window).at(now).stream())
+                .sorted(Comparator.comparing(Freeze.Occurrence::begins)
+                        .thenComparing(one -> one.window().name()))
+                .toList();
+    }
+}

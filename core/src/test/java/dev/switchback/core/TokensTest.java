@@ -1,0 +1,97 @@
+package dev.switchback.core;
+
+import static dev.switchback.core.Scenario.APPROVE;
+import static dev.switchback.core.Scenario.CUTOVER;
+import static dev.switchback.core.Scenario.ROLLBACK_ALL;
+import static dev.switchback.core.Scenario.START;
+import static dev.switchback.core.Scenario.VERIFY;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.switchback.protocol.access.Keyring;
+import dev.switchback.protocol.access.Role;
+import dev.switchback.protocol.access.Token;
+import dev.switchback.protocol.operator.Command;
+import dev.switchback.protocol.operator.CommandRequest;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** What becomes of a token's secrets, and who may approve. */
+class TokensTest {
+    private static final Duration HOUR = Duration.ofHours(1);
+
+    @Test
+    void routersAreToldOfApplicationsSecretsUntilTheyEnd() {
+        Scenario world = new Scenario();
+        // A keyring reads the real clock, so the first rotation's grace has run and the second's has not.
+        world.now = Instant.now().minus(Duration.ofDays(1));
+        world.run(add("shop", Role.APPLICATION)).run(add("ana", Role.OPERATOR));
+        assertThat(accepted(world)).containsExactly("shop");
+
+        world.run(rotate("second", HOUR));
+        assertThat(accepted(world)).containsExactly("second");
+        world.run(rotate("third", Duration.ofDays(7)));
+        assertThat(accepted(world)).containsExactly("second", "third");
+
+        long published = world.state.revisions().routing();
+        assertThat(accepted(world.run(rotate("fourth", Duration.ZERO)))).containsExactly("fourth");
+        assertThat(world.state.revisions().routing()).isGreaterThan(published);
+        assertThat(accepted(world.run(new Command.RevokeToken("shop")))).isEmpty();
+        assertThat(world.reply(new Command.RevokeToken("shop")).changed()).isFalse();
+        assertThat(world.problem(new Command.RevokeToken("shpo")).status()).isEqualTo(404);
+    }
+
+    @Test
+    void aNameOrASecretBelongsToOneToken() {
+        Scenario world = new Scenario().run(add("ana", Role.VIEWER));
+        assertThat(world.refusal(add("Ana", Role.APPROVER))).containsExactly("token_exists");
+        assertThat(world.problem(new Command.AddToken("bo", List.of(Role.VIEWER), Token.hashOf("ana")))
+                        .detail())
+                .contains("already in use");
+        assertThat(world.problem(new Command.AddToken("bo", List.of(Role.VIEWER), "sbt_secret"))
+                        .detail())
+                .doesNotContain("sbt_secret");
+    }
+
+    @Test
+    void whoeverStartedAMigrationCannotApproveItButMayApproveTheNextOfThatName() {
+        Scenario world = Scenario.adopted();
+        startAs(world, "token:ana");
+        assertThat(as(world, "token:ana", APPROVE))
+                .isInstanceOfSatisfying(
+                        Outcome.Refused.class,
+                        refused -> assertThat(refused.problem().code()).isEqualTo("own_migration"));
+        assertThat(as(world, "token:bo", APPROVE)).isInstanceOf(Outcome.Accepted.class);
+
+        startAs(world.run(ROLLBACK_ALL).settle(), "owner");
+        assertThat(as(world, "token:ana", APPROVE)).isInstanceOf(Outcome.Accepted.class);
+        assertThat(as(world, "owner", APPROVE)).isInstanceOf(Outcome.Accepted.class);
+    }
+
+    private static void startAs(Scenario world, String actor) {
+        as(world, actor, START);
+        world.settle().run(CUTOVER).settle().run(VERIFY).settle();
+    }
+
+    private static Outcome as(Scenario world, String actor, Command command) {
+        return world.send(new CommandRequest(world.request(command).id(), actor, false, command));
+    }
+
+    /** Its secret is its name. */
+    private static Command add(String name, Role role) {
+        return new Command.AddToken(name, List.of(role), Token.hashOf(name));
+    }
+
+    private static Command rotate(String secret, Duration grace) {
+        return new Command.RotateToken("shop", Token.hashOf(secret), grace);
+    }
+
+    private static List<String> accepted(Scenario world) {
+        Keyring keyring = new Keyring(Views.routing(world.state).tokens());
+        return Stream.of("ana", "shop", "second", "third", "fourth")
+                .filter(secret -> keyring.find(secret) != null)
+                .toList();
+    }
+}
