@@ -38,6 +38,14 @@ final class Inspector {
                     new Findings(question, ask(Inspection.OfDataset.PATH, dataset, Slicing.class), null, null, null);
                 case Outcome.InspectPlan(Inspection.OfPlan plan) ->
                     new Findings(question, null, preview(plan).design(), null, null);
+                case Outcome.InspectAmendment(Inspection.OfAmendment tables) ->
+                    new Findings(
+                            question,
+                            null,
+                            null,
+                            null,
+                            null,
+                            ask(Inspection.OfAmendment.PATH, tables, Inspection.Amended.class));
                 case Outcome.InspectIndex(IndexInspection plan) ->
                     new Findings(question, null, null, inspect(plan).design(), null);
             };

@@ -24,4 +24,6 @@ public sealed interface Outcome {
     record InspectPlan(Inspection.OfPlan inspection) implements Question {}
 
     record InspectIndex(IndexInspection inspection) implements Question {}
+
+    record InspectAmendment(Inspection.OfAmendment inspection) implements Question {}
 }

@@ -17,6 +17,9 @@ public final class Content {
     /** A body that is not this key's employee. No write carries it. */
     public static final long GARBLED = -1;
 
+    /** Begins the name of a column that a scenario adds in the middle of a history, and checks by itself. */
+    private static final String ADDED = "added_";
+
     /** What a merge patch can replace by itself. */
     public enum Part {
         NAME(32),
@@ -51,6 +54,8 @@ public final class Content {
                 parser.nextToken();
                 if (field.equals("name")) {
                     content |= Part.NAME.holding(Long.hashCode(value(parser)));
+                } else if (field.startsWith(ADDED)) {
+                    parser.skipChildren();
                 } else if (!field.equals("id")) {
                     rest += mix(field.hashCode() * 31L + value(parser));
                 } else if (parser.getLongValue() != key) {

@@ -24,6 +24,9 @@ public interface StoreDriver extends AutoCloseable {
 
     Misfits misfits(Misfits.Noted question);
 
+    /** Changes nothing. Fails with a {@code ProblemException} that names each change which cannot be carried. */
+    Inspection.Amended inspect(Inspection.OfAmendment request);
+
     /** Connects only when first used. */
     Shard open(DatasetOrders dataset, int shard);
 

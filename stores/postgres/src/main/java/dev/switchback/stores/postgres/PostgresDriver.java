@@ -105,6 +105,11 @@ public final class PostgresDriver implements StoreDriver {
     }
 
     @Override
+    public Inspection.Amended inspect(Inspection.OfAmendment request) {
+        return new Amender(inspector, request).inspect();
+    }
+
+    @Override
     public Shard open(DatasetOrders dataset, int shard) {
         return new PostgresShard(
                 new Site(server(dataset.store(), shard), Names.of(dataset.name()), dataset.slicing(), shard));

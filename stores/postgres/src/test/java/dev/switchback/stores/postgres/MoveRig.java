@@ -25,6 +25,7 @@ import dev.switchback.protocol.orders.ShardFacts;
 import dev.switchback.protocol.orders.ShardOrders;
 import dev.switchback.protocol.orders.ShardReport;
 import dev.switchback.protocol.orders.Throttle;
+import dev.switchback.protocol.spec.Amendment;
 import dev.switchback.protocol.spec.DatasetSpec;
 import dev.switchback.protocol.spec.Layout;
 import dev.switchback.protocol.spec.Placement;
@@ -65,6 +66,7 @@ final class MoveRig implements AutoCloseable {
     private MoveOrders move;
     private MigrationOrders.Stage stage;
     private Leftovers leftovers;
+    private Amendment amendment;
     private LayoutId authority;
     private Epoch epoch = Epoch.NONE;
     private Epoch shapedAt = Epoch.NONE;
@@ -149,6 +151,15 @@ final class MoveRig implements AutoCloseable {
         assertThat(faults()).isEmpty();
         authority = added.id();
         return raise().awaitRoutes();
+    }
+
+    /** Returns with the verdict that follows. */
+    MoveRig amend() {
+        Inspection.Amended found =
+                driver.inspect(new Inspection.OfAmendment(store, slicing, layout, added, plan, false, move, amendment));
+        added = found.layout();
+        amendment = new Amendment(Stamp.numberOf(amendment) + 1, found.structures());
+        return verify();
     }
 
     MoveRig rollBack() {
@@ -301,7 +312,17 @@ final class MoveRig implements AutoCloseable {
                 stage == null
                         ? null
                         : new MigrationOrders(
-                                plan, added, stage, paused, Throttle.DEFAULT, round, repair, false, false, move),
+                                plan,
+                                added,
+                                stage,
+                                paused,
+                                Throttle.DEFAULT,
+                                round,
+                                repair,
+                                false,
+                                false,
+                                move,
+                                amendment),
                 IntStream.range(0, slicing.routedShards())
                         .mapToObj(shard -> new ShardOrders(
                                 LoneAgent.NAME, epoch, routes, boots == null ? null : boots.get(shard), readmit))

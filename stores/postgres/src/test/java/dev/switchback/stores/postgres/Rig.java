@@ -19,6 +19,7 @@ import dev.switchback.protocol.orders.MigrationOrders;
 import dev.switchback.protocol.orders.MirrorFacts;
 import dev.switchback.protocol.orders.ShardOrders;
 import dev.switchback.protocol.orders.Throttle;
+import dev.switchback.protocol.spec.Amendment;
 import dev.switchback.protocol.spec.DatasetSpec;
 import dev.switchback.protocol.spec.Layout;
 import dev.switchback.protocol.spec.Plan;
@@ -53,6 +54,7 @@ final class Rig implements AutoCloseable {
     private Layout next;
     private Plan plan;
     private long round;
+    private Amendment amendment;
 
     Rig(String schema, JsonNode tables) throws SQLException {
         database = new Database(schema);
@@ -99,6 +101,7 @@ final class Rig implements AutoCloseable {
         plan = started;
         next = layout.successor(LayoutId.addedAt(epoch.next()), plan);
         round = 0;
+        amendment = null;
         return order(Stage.ACTIVE, MigrationOrders.Stage.MIRRORING, layout);
     }
 
@@ -156,6 +159,15 @@ final class Rig implements AutoCloseable {
 
     Rig migrate(Plan started) {
         return expand(started).copy().verify().cutOver();
+    }
+
+    Rig amend() {
+        Inspection.Amended found =
+                driver.inspect(new Inspection.OfAmendment(store, slicing, layout, next, plan, false, null, amendment));
+        next = found.layout();
+        amendment = new Amendment(Stamp.numberOf(amendment) + 1, found.structures());
+        new Refit(site(), layout, next, null, amendment).run(PATIENT);
+        return this;
     }
 
     Rig rollBack() {
@@ -275,7 +287,8 @@ final class Rig implements AutoCloseable {
     }
 
     private MigrationOrders migration(MigrationOrders.Stage stage, MigrationOrders.RepairSource repair) {
-        return new MigrationOrders(plan, next, stage, false, Throttle.DEFAULT, round, repair, false, false, null);
+        return new MigrationOrders(
+                plan, next, stage, false, Throttle.DEFAULT, round, repair, false, false, null, amendment);
     }
 
     @Override
