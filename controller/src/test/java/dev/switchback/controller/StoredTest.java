@@ -27,44 +27,64 @@ import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
 
 /**
- * {@code format-1/data} is the folder of a lone controller built from commit 764431d, copied while it ran: a snapshot,
- * and log entries after it that leave a migration approved. {@code state.json} is the state that this controller held.
+ * Each fixture has a controller's folder, copied while it ran, and the state that this controller held. The folder has a
+ * snapshot, and log entries after it that leave a split approved.
  */
 class StoredTest {
-    private static final Path FIXTURE = Path.of("src/test/resources/format-1");
+    @TempDir
+    private Path dir;
 
+    private final Replica replica = new Replica();
+
+    /** From a lone controller of commit 764431d. */
     @Test
-    void aFolderOfFormat1OpensWithTheSameStateAndGoesOn(@TempDir Path dir) throws IOException {
-        Path data = dir.resolve("data");
-        try (Stream<Path> files = Files.walk(FIXTURE.resolve("data"))) {
-            for (Path file : files.toList()) {
-                Files.copy(file, dir.resolve(FIXTURE.relativize(file)));
-            }
-        }
-        JsonNode expected = Json.MAPPER.readTree(Files.readAllBytes(FIXTURE.resolve("state.json")));
-        Replica replica = new Replica();
-        NodeConfig config = new NodeConfig("alone", URI.create("http://127.0.0.1:1"), List.of(), Trio.TOKEN);
-        Map<String, String> members = Map.of("alone", "127.0.0.1:" + Trio.freePort());
-        try (Seat seat = new Seat(config, new DataFolder(data), members, replica, 1000)) {
-            Peers peers = new Peers(config, members);
-            new Founding(seat, peers).fromEveryDisk(peers.census(seat.presence()));
-            Trio.eventually(seat::leads, leads -> leads);
-
-            assertHolds(Json.MAPPER.readTree(Json.bytes(replica.state())), expected, "state");
+    void aFolderOfFormat1OpensWithTheSameStateAndGoesOn() throws IOException {
+        try (Seat seat = opened("format-1")) {
             assertThat(Views.routing(replica.state()).services()).isEmpty();
             assertThat(Views.orders(replica.state()).datasets())
                     .allMatch(dataset -> dataset.shapedAt().equals(new Epoch(1)));
-
-            CommandRequest contract = new CommandRequest("later", "ann", false, new Command.Contract("split"));
-            Decision decision = Rules.decide(
-                    replica.state(),
-                    new Input.Operate(contract, null),
-                    replica.state().at().plus(Duration.ofDays(1)));
-            assertThat(decision.outcome()).isInstanceOf(Outcome.Accepted.class);
-            seat.raft().commit(new Stored.Entry(replica.state().revision(), decision.events()));
-            assertThat(replica.state().dataset("people").isIn(MigrationOrders.Stage.CONTRACTING))
-                    .isTrue();
+            expectContract(seat, "people", "split");
         }
+    }
+
+    /** From one of three of commit 17abcc6, in the middle of a move and a rebuild too. The log's padding is cut short. */
+    @Test
+    void aFolderOfFormat3OpensWithTheSameStateAndGoesOn() throws IOException {
+        try (Seat seat = opened("format-3")) {
+            expectContract(seat, "employees", "split-pay-history");
+        }
+    }
+
+    private Seat opened(String name) throws IOException {
+        Path fixture = Path.of("src/test/resources", name);
+        try (Stream<Path> files = Files.walk(fixture.resolve("data"))) {
+            for (Path file : files.toList()) {
+                Files.copy(file, dir.resolve(fixture.relativize(file)));
+            }
+        }
+        NodeConfig config = new NodeConfig("alone", URI.create("http://127.0.0.1:1"), List.of(), Trio.TOKEN);
+        Map<String, String> members = Map.of("alone", "127.0.0.1:" + Trio.freePort());
+        Seat seat = new Seat(config, new DataFolder(dir.resolve("data")), members, replica, 1000);
+        Peers peers = new Peers(config, members);
+        new Founding(seat, peers).fromEveryDisk(peers.census(seat.presence()));
+        assertHolds(
+                Json.MAPPER.readTree(Json.bytes(replica.state())),
+                Json.MAPPER.readTree(Files.readAllBytes(fixture.resolve("state.json"))),
+                "state");
+        Trio.eventually(seat::leads, leads -> leads);
+        return seat;
+    }
+
+    private void expectContract(Seat seat, String dataset, String migration) {
+        CommandRequest contract = new CommandRequest("later", "ann", false, new Command.Contract(migration));
+        Decision decision = Rules.decide(
+                replica.state(),
+                new Input.Operate(contract, null),
+                replica.state().at().plus(Duration.ofDays(15)));
+        assertThat(decision.outcome()).isInstanceOf(Outcome.Accepted.class);
+        seat.raft().commit(new Stored.Entry(replica.state().revision(), decision.events()));
+        assertThat(replica.state().dataset(dataset).isIn(MigrationOrders.Stage.CONTRACTING))
+                .isTrue();
     }
 
     /** Later formats may add fields, and must keep every value. */
