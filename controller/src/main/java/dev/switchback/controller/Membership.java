@@ -83,7 +83,7 @@ final class Membership {
                         Stream.of(Blocker.of(
                                 "controller_silent",
                                 member.name() + " does not answer; control steps go on while a majority keep running",
-                                "start it before restarting another; its folder may be old or empty"));
+                                wayBackFor(member.name())));
                     case WAITING, REJOINING ->
                         Stream.of(Blocker.of(
                                 "controller_rejoining",
@@ -92,6 +92,15 @@ final class Membership {
                                         + member.address()));
                 })
                 .toList();
+    }
+
+    private String wayBackFor(String silent) {
+        return latest.all().stream()
+                .filter(other -> other.name().equals(silent))
+                .findAny()
+                .map(successor -> "another of that name has called in; to give it the vote, run:"
+                        + " switchback controllers replace " + silent + " " + Peers.addressOf(successor))
+                .orElse("start it before restarting another; its folder may be old or empty");
     }
 
     /** What keeps this controller from a leader until somebody acts. */

@@ -24,8 +24,11 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 
 /** Controllers come back with disks that lack confirmed commands. */
+@Execution(ExecutionMode.CONCURRENT)
 class RejoinTest {
     @TempDir
     private Path dir;
@@ -133,6 +136,8 @@ class RejoinTest {
         FileUtils.deleteFully(trio.data(2));
         String address = trio.startElsewhere(2);
         expectStalled(2, "address_differs");
+        assertThat(trio.only(0).get(Members.PATH, Members.class, PATIENCE).troubles())
+                .anyMatch(trouble -> trouble.next().endsWith("controllers replace controller-2 " + address));
 
         Members.Replace replace = new Members.Replace("ann", false, "controller-2", address);
         answered(() -> trio.any().post(Members.Replace.PATH, replace, CommandReply.class, PATIENCE));
