@@ -20,16 +20,16 @@ Each was found by reading. Its test was then seen to fail without the fix.
 | An open transaction has written an uncopied record. | The copy yielded for ever, and `status` gave no reason. | It reports `held_up`, though not by whom. | `OpenTransactionIT` |
 | Verification has a cap in records a second that is below the rate of inserts. | The last range grew faster than it was compared. Found by reading, and not reproduced with the cap. | Each round gives the inserts so far a range with an end, and the growing chunks past it are not charged to the cap. | `MigrationTest`, without the cap |
 
-## Open
-None of these was reproduced.
+## Fixed later
+These were first left open. Unlike those above, their tests were not all seen to fail without the fix.
 
-| Sequence | Result | What would close it |
-|---|---|---|
-| A controller starts from an old or empty disk. | It votes at once, so confirmed commands can be lost. `docs/controllers.md` states this limit. | Rejoining under a new Raft id. |
-| An agent reaches the controllers, but not its shard. | It counts as live and keeps the shard, so no step runs there, not even a rollback or a readmit, though other agents could. Stopping that agent moves the shard. | Ranking an agent last for a shard that it reports as unreachable. |
-| An agent holds `ADOPTING` orders, and is paused or cut off from the controllers until after a `release`. | It adopts again, because a release leaves nothing to fence it with. The two schemas must be dropped by hand. | Confirming the orders with the leader inside the adoption's transaction. |
-| A shard loses our schema for good after contract is committed. | The migration never ends, and `rollback` and `release` are both refused. | A recorded command that gives the shard up. |
-| A shard is restored, after contract is committed, to a time when it had no verdict. | It declines its fences, and declines are accepted only before contract. After a good `verify` it still needs a new epoch, which only another restart gives. | A new epoch for each round while contracting. |
-| A shard's host vanishes during a chunk, a validation or a step. | That loop waits until TCP notices, because only looks and routed traffic have a time limit. Restarting the agent frees it. | Closing the background connections when a look fails. |
-| A dataset is released and adopted again. | Untouched records are at version `0.0` again, so an `If-Match: "0.0"` from the first adoption matches a record that has changed since. | The adoption's epoch in the first version. |
-| A routed write fails for good with an error outside the data classes, such as `42501` from a trigger (a code that a trigger invents is a 422). | The client gets 503, which is true, but retrying cannot help. | A 4xx for the classes that are permanent. |
+| Sequence | What went wrong | Fix | Test |
+|---|---|---|---|
+| A controller starts from an old or empty disk. | It voted at once, so confirmed commands could be lost. | [A new Raft id at every start](rejoining.md). | `RejoinTest`, `ControllersIT` |
+| An agent reaches the controllers, but not its shard. | It kept the shard, so no step ran there, though other agents could. | [Other agents try it](takeovers.md). | `TakeoversTest`, `TroubleIT` |
+| An agent holds `ADOPTING` orders, and is paused until after a `release`. | It adopted again, because a release leaves nothing to fence it with. | It takes a lock, and then asks the leader. A release waits for that lock. | `LateAdoptionTest` |
+| A shard loses our schema for good after contract is committed. | The migration never ended, and `rollback` and `release` were both refused. | `release`, or in a move `contract --leave-old-store`, gives the shard up. | `TroubleIT`, for a split |
+| A shard is restored, after contract is committed, to a time when it had no verdict. | It declined its fences, and after a good `verify` still needed a new epoch. | It gets one once it has a verdict. | `TroubleIT` |
+| A shard's host vanishes during a chunk, a validation or a step. | That loop waited until TCP noticed. | Looks that find silence, or another run, break the other connections. | `VanishedHostTest` |
+| A dataset is released and adopted again. | An `If-Match: "0.0"` from the first adoption matched a record that had changed since. | A later adoption has higher first versions. | `VersionsTest` |
+| A routed write fails for good with an error such as `42501` from a trigger. | The client got 503, though retrying could not help. | 422 `refused_by_store`. | `PermanentAnswersTest` |
