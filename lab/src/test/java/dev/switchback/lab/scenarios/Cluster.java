@@ -26,6 +26,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -164,6 +165,18 @@ final class Cluster implements AutoCloseable {
     void destroy(String server) {
         kill(server);
         output(List.of("rm", "-r", disk(server)));
+    }
+
+    /** Kills a node, and runs its command line again as edited. The fleet counts it as down. */
+    AutoCloseable runInstead(String node, Consumer<ProcessBuilder> edit) throws IOException {
+        String words = Files.readString(Path.of("/proc/" + process(node).pid() + "/cmdline"));
+        ProcessBuilder command = new ProcessBuilder(words.split("\0"))
+                .redirectErrorStream(true)
+                .redirectOutput(folder().resolve("logs/" + node + "-edited.log").toFile());
+        edit.accept(command);
+        kill(node);
+        Process edited = command.start();
+        return () -> edited.destroyForcibly().waitFor();
     }
 
     void restartWhatIsDown() {
