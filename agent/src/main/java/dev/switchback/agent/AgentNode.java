@@ -47,6 +47,7 @@ public final class AgentNode implements AutoCloseable {
 
     private void routes(Router router) {
         router.post(DataRequest.PATH)
+                .handler(shards.hops()::time)
                 .handler(context ->
                         NodeServer.reply(context, shards.serve(NodeServer.body(context, DataRequest.class))));
         router.post(ListRequest.PATH)

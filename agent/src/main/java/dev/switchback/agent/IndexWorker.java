@@ -54,7 +54,7 @@ final class IndexWorker implements AutoCloseable {
         this.news = news;
         this.switcher = shard == 0 ? new IndexSwitch(index) : null;
         this.latency = writes.fork();
-        this.sampler = new Sampler(feed::probe, latency, true);
+        this.sampler = new Sampler(feed::probe, latency);
         this.looking = new Trouble(name);
     }
 

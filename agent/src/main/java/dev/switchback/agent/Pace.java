@@ -8,35 +8,37 @@ import org.jspecify.annotations.Nullable;
 /**
  * The throttle's decisions, with no clock or thread of its own. Its one knob is the share: how many streams may be
  * busy on average, from a fraction of one up to {@link #STREAMS}. The size of a chunk follows from how long one takes.
+ *
+ * <p>Two things bound the share. It follows the writes' p90, which shows queueing at once and is steady over a hundred
+ * writes, where their p99 is not. And it falls as the {@link SlowWrites} use up what a p99 allows.
  */
 final class Pace {
     static final int STREAMS = 8;
 
-    /** Never nothing: if the writes are slow for reasons of their own, the copy still ends. */
-    private static final double LEAST_SHARE = 0.2;
+    /** Work at this share slows no ordinary write, so what is left is not its doing. */
+    private static final double QUIET_SHARE = 0.15;
 
-    /** The part of the target that the p99 may take. The agent does not see the router's or the client's share of it. */
-    private static final double TAIL_AIM = 0.8;
+    /** Never nothing, so that the copy ends. */
+    private static final double LEAST_SHARE = 0.03;
 
-    /**
-     * The part of the target by which the median may rise. It does so when the processors or the disk run out, which
-     * also slows the parts of a write that the agent does not see, and it is far steadier than a p99 of 200 writes.
-     */
-    private static final double MEDIAN_RISE = 0.05;
+    /** The part of the target that the p90 may take. Under queueing the p99 is about twice the p90. */
+    private static final double P90_AIM = 0.45;
 
-    /** Plain SQL passes no router, so the probe sees all that it does. */
-    private static final double PROBED_MEDIAN_RISE = 0.2;
+    /** How far the p90 may rise in any case, where writes are slow for reasons of their own. */
+    private static final double LEAST_RISE = 0.25;
 
-    private static final double IDLE_SMOOTHING = 0.1;
+    /** The part of the target from which a write counts as slow, since the client's own part of it is an estimate. */
+    private static final double SLOW = 0.9;
+
     private static final double FIRST_SHARE = 1;
     private static final double CARRIED_SHARE = 3;
-    private static final int SMALLEST_CHUNK = 32;
     private static final int LARGEST_CHUNK = 4_000;
     private static final Duration LAG_LIMIT = Duration.ofSeconds(2);
 
+    private final Baseline p90 = new Baseline(0.7);
+    private final SlowWrites slowWrites = new SlowWrites();
     private Throttle limits = Throttle.DEFAULT;
-    private double idleMedianMillis;
-    private double share = FIRST_SHARE;
+    private double unqueuedShare = FIRST_SHARE;
     private Work work = Work.COPY;
     private double chunk = 128;
     private @Nullable String slowed;
@@ -44,72 +46,77 @@ final class Pace {
     /** A kind of chunk, and how long one should take as a part of the target. */
     enum Work {
         /** A write to a record in the chunk waits for it, and so does the rest of that write's group. */
-        COPY(0.45),
-        VERIFY(1),
+        COPY(0.45, 32),
+        VERIFY(1, 32),
         /** No write waits for it, and each call to the index has a cost of its own. */
-        INDEX(2);
+        INDEX(2, 200);
 
         private final double partOfTarget;
+        private final int smallestChunk;
 
-        Work(double partOfTarget) {
+        Work(double partOfTarget, int smallestChunk) {
             this.partOfTarget = partOfTarget;
+            this.smallestChunk = smallestChunk;
         }
     }
 
     /** The share that the last work ended on says little: its last ranges could not keep that many streams busy. */
     void begin(Work next) {
         work = next;
-        share = Math.min(share, CARRIED_SHARE);
+        unqueuedShare = Math.clamp(unqueuedShare, FIRST_SHARE, CARRIED_SHARE);
     }
 
     /** Under a cap the share grows without being tried, so lifting the cap would otherwise start with a burst. */
     void limit(Throttle next) {
         if (next.maxRecordsPerSecond() != limits.maxRecordsPerSecond()) {
-            share = Math.min(share, FIRST_SHARE);
+            unqueuedShare = Math.min(unqueuedShare, FIRST_SHARE);
         }
         limits = next;
     }
 
     /** Takes an interval in which no chunk ran. */
     void observeIdle(WriteLatency.Interval writes) {
-        if (writes.writes() > 0) {
-            idleMedianMillis += (writes.medianMillis() - idleMedianMillis) * IDLE_SMOOTHING;
-        }
+        account(writes, true);
     }
 
     /** Takes an interval in which chunks ran. */
-    void observe(WriteLatency.Interval writes, boolean probed, Duration replicaLag) {
+    void observe(WriteLatency.Interval writes, Duration replicaLag) {
         if (isOff()) {
             slowed = null;
             return;
         }
-        if (share == LEAST_SHARE) {
-            // What is left is not our doing. This is also the only way to learn the probe's idle time.
-            observeIdle(writes);
-        }
-        double target = limits.targetP99Millis();
-        double tail = writes.p99Millis() / (target * TAIL_AIM);
-        double queueing = Math.max(0, writes.medianMillis() - idleMedianMillis)
-                / (target * (probed ? PROBED_MEDIAN_RISE : MEDIAN_RISE));
-        if (tail > 1 || queueing > 1) {
-            share *= tail > 2 || queueing > 2 ? 0.6 : 0.8;
-            slowed = tail > 1
-                    ? "write p99 %.0f ms".formatted(writes.p99Millis())
-                    : "writes are queueing, median %.1f ms".formatted(writes.medianMillis());
+        account(writes, share() <= QUIET_SHARE);
+        double idle = p90.value();
+        double room = Math.max(limits.targetP99Millis() * P90_AIM - idle, idle * LEAST_RISE);
+        double used = Math.max(0, writes.percentileMillis(90) - idle) / room;
+        if (used > 1) {
+            unqueuedShare *= Math.max(0.6, 1 - (used - 1) / 3);
+            slowed = "writes are queueing, p99 %.0f ms".formatted(writes.percentileMillis(99));
         } else if (replicaLag.compareTo(LAG_LIMIT) > 0) {
-            share *= 0.7;
+            unqueuedShare *= 0.7;
             slowed = "replica lag " + replicaLag.toSeconds() + " s";
         } else {
-            share += (0.5 + share / 3) * (1 - queueing);
-            slowed = null;
+            unqueuedShare += (0.25 + unqueuedShare / 3) * (1 - used);
+            slowed = affordedShare() < Math.min(unqueuedShare, STREAMS)
+                    ? "too many writes have lately been near or over %.0f ms".formatted(limits.targetP99Millis())
+                    : null;
         }
-        share = Math.clamp(share, LEAST_SHARE, STREAMS);
+        // A share that the debt keeps from being tried must not grow.
+        unqueuedShare = Math.clamp(unqueuedShare, QUIET_SHARE, Math.max(QUIET_SHARE, affordedShare()));
+    }
+
+    private void account(WriteLatency.Interval writes, boolean quiet) {
+        if (writes.writes() > 0) {
+            p90.observe(writes.percentileMillis(90), writes.seconds(), quiet);
+        }
+        long slow = isOff() ? 0 : writes.slowerThan(limits.targetP99Millis() * SLOW);
+        slowWrites.observe(writes.writes(), slow, writes.seconds(), quiet);
     }
 
     void chunkTook(int size, int records, Duration took) {
         if (records == size && size == (int) chunk) {
             double ratio = limits.targetP99Millis() * work.partOfTarget * 1e6 / Math.max(1, took.toNanos());
-            chunk = Math.clamp(chunk * Math.clamp(Math.sqrt(ratio), 0.5, 1.5), SMALLEST_CHUNK, LARGEST_CHUNK);
+            chunk = Math.clamp(chunk * Math.clamp(Math.sqrt(ratio), 0.5, 1.5), work.smallestChunk, LARGEST_CHUNK);
         }
     }
 
@@ -120,16 +127,25 @@ final class Pace {
     }
 
     int streams() {
-        return isOff() ? STREAMS : (int) Math.ceil(share);
+        return (int) Math.ceil(share());
     }
 
     /** How long a stream rests after a chunk, so that the streams together are busy for their share. */
     Duration restAfter(Duration took) {
-        return isOff() ? Duration.ZERO : Duration.ofNanos((long) (took.toNanos() * (streams() / share - 1)));
+        return Duration.ofNanos((long) (took.toNanos() * (streams() / share() - 1)));
     }
 
     Optional<String> slowed() {
         return Optional.ofNullable(slowed);
+    }
+
+    private double share() {
+        return isOff() ? STREAMS : Math.min(unqueuedShare, affordedShare());
+    }
+
+    /** It falls slowly at first, for a small debt is no cause to slow down. */
+    private double affordedShare() {
+        return STREAMS * Math.pow(LEAST_SHARE / STREAMS, slowWrites.spent() * slowWrites.spent());
     }
 
     private boolean isOff() {

@@ -53,7 +53,7 @@ final class ShardWorker implements AutoCloseable {
         this.index = index;
         this.shard = shard;
         this.mirror = shard.mirror();
-        this.sampler = new Sampler(shard::probe, latency, false);
+        this.sampler = new Sampler(shard::probe, latency);
         this.news = news;
         String name = name();
         looking = new Trouble(name);
@@ -142,7 +142,8 @@ final class ShardWorker implements AutoCloseable {
         sighting = seen;
         look.ifPresent(found -> {
             lastLook = found;
-            rate.observe(found.copiedRecords() + found.verifiedRecords());
+            MirrorFacts mirrored = found.facts().mirror();
+            rate.observe(mirrored != null && mirrored.copied() ? found.verifiedRecords() : found.copiedRecords());
         });
         looked.raise();
         if (!look.map(Look::facts).equals(before)) {
@@ -177,7 +178,9 @@ final class ShardWorker implements AutoCloseable {
         BooleanSupplier wanted = () -> isWanted(facts) && asked().verifyRound() == migration.verifyRound();
         if (!facts.copied()) {
             mirror.divide();
-            streams.run(name(), Pace.Work.COPY, filling.following(mirror::copy), wanted);
+            patiently(filling, wanted, attempt -> mirror.beginRound(current, attempt));
+            // Verification follows the copy, while the pages are in memory and the copy waits for the log's disk.
+            streams.run(name(), Pace.Work.COPY, filling.following(mirror::copy), mirror::verify, wanted);
         } else if (!look.attached()) {
             patiently(filling, wanted, attempt -> mirror.attach(current, attempt));
         } else if (facts.verifiedRound() < migration.verifyRound()) {

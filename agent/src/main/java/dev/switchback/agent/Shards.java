@@ -79,6 +79,7 @@ final class Shards implements AutoCloseable {
     private final ExecutorService threads = Executors.newCachedThreadPool(
             Thread.ofPlatform().name("lane-", 0).daemon().factory());
     private final Admission admission = new Admission();
+    private final Hops hops = new Hops();
     private final Loops loops = new Loops();
     private final Map<Id, ShardWorker> workers = new ConcurrentHashMap<>();
     private volatile @Nullable Map<String, Held> datasets;
@@ -117,6 +118,10 @@ final class Shards implements AutoCloseable {
     }
 
     /** The router's shard number is not used, since it may be of another shape. The epoch decides. */
+    Hops hops() {
+        return hops;
+    }
+
     CompletableFuture<DataReply> serve(DataRequest request) {
         Held dataset = held().get(request.dataset());
         if (dataset == null || request.operations().isEmpty()) {
@@ -266,7 +271,7 @@ final class Shards implements AutoCloseable {
                     threads,
                     admission,
                     metrics.counter("switchback.agent.stale.rejections", "dataset", dataset.name()),
-                    new WriteLatency());
+                    new WriteLatency(hops));
             if (held.shape().move() != null) {
                 Ends ends = Ends.open(driver, dataset, index, threads);
                 return new Opened(

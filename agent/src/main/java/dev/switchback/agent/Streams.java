@@ -33,9 +33,9 @@ final class Streams {
         }
     }
 
-    synchronized void observe(WriteLatency.Interval writes, boolean probed, Duration replicaLag) {
+    synchronized void observe(WriteLatency.Interval writes, Duration replicaLag) {
         if (working) {
-            pace.observe(writes, probed, replicaLag);
+            pace.observe(writes, replicaLag);
             notifyAll();
         } else {
             pace.observeIdle(writes);
@@ -54,6 +54,12 @@ final class Streams {
 
     /** Returns when no chunk is left, or {@code wanted} turns false. Fails with the first chunk that does. */
     void run(String name, Pace.Work work, IntUnaryOperator chunk, BooleanSupplier wanted) throws InterruptedException {
+        run(name, work, chunk, _ -> 0, wanted);
+    }
+
+    /** Each chunk is followed by one of as many records {@code behind} it, within its share but not its cap. */
+    void run(String name, Pace.Work work, IntUnaryOperator chunk, IntUnaryOperator behind, BooleanSupplier wanted)
+            throws InterruptedException {
         AtomicReference<RuntimeException> failure = new AtomicReference<>();
         BooleanSupplier goOn = () -> failure.get() == null && wanted.getAsBoolean();
         begin(work);
@@ -63,7 +69,7 @@ final class Streams {
                         .daemon()
                         .start(() -> {
                             try {
-                                stream(chunk, goOn);
+                                stream(chunk, behind, goOn);
                             } catch (RuntimeException e) {
                                 failure.compareAndSet(null, e);
                             } catch (InterruptedException stopped) {
@@ -84,7 +90,8 @@ final class Streams {
         }
     }
 
-    private void stream(IntUnaryOperator chunk, BooleanSupplier goOn) throws InterruptedException {
+    private void stream(IntUnaryOperator chunk, IntUnaryOperator behind, BooleanSupplier goOn)
+            throws InterruptedException {
         for (int size = takeTurn(goOn); size > 0; size = takeTurn(goOn)) {
             int records = 0;
             try {
@@ -93,7 +100,11 @@ final class Streams {
                 if (records == Mirror.NOTHING_FREE) {
                     return;
                 }
-                Thread.sleep(restAfter(size, records, Duration.ofNanos(System.nanoTime() - began)));
+                chunkTook(size, records, Duration.ofNanos(System.nanoTime() - began));
+                if (records > 0) {
+                    attempt(behind, size);
+                }
+                Thread.sleep(restAfter(Duration.ofNanos(System.nanoTime() - began)));
             } finally {
                 // A chunk that outgrows its size is catching up with inserts, which no cap may keep it from.
                 endTurn(size - Math.clamp(records, 0, size));
@@ -131,8 +142,11 @@ final class Streams {
         return 0;
     }
 
-    private synchronized Duration restAfter(int size, int records, Duration took) {
+    private synchronized void chunkTook(int size, int records, Duration took) {
         pace.chunkTook(size, records, took);
+    }
+
+    private synchronized Duration restAfter(Duration took) {
         return Collections.min(List.of(pace.restAfter(took), LONGEST_REST));
     }
 

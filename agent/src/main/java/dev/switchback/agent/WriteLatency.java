@@ -6,43 +6,62 @@ import org.HdrHistogram.Histogram;
 import org.HdrHistogram.Recorder;
 import org.jspecify.annotations.Nullable;
 
-/** How long a shard's writes take, from their arrival at the agent to their acknowledgement. */
+/** How long a shard's writes take, as their clients see it. */
 final class WriteLatency implements AutoCloseable {
 
     private final Recorder recorder = new Recorder(2);
     private final List<WriteLatency> forks = new CopyOnWriteArrayList<>();
+    private final Hops hops;
     private final @Nullable WriteLatency source;
 
-    /** The times are 0 when there were no writes. */
-    record Interval(long writes, double medianMillis, double p99Millis) {}
+    /** The writes of a stretch of time. The percentiles are 0 when there were none. */
+    record Interval(Histogram micros, double seconds) {
+        long writes() {
+            return micros.getTotalCount();
+        }
 
-    WriteLatency() {
-        this(null);
+        double percentileMillis(double percentile) {
+            return micros.getValueAtPercentile(percentile) / 1000.0;
+        }
+
+        long slowerThan(double millis) {
+            return writes() - micros.getCountBetweenValues(0, (long) (millis * 1000));
+        }
     }
 
-    private WriteLatency(@Nullable WriteLatency source) {
+    WriteLatency() {
+        this(new Hops());
+    }
+
+    WriteLatency(Hops hops) {
+        this(hops, null);
+    }
+
+    private WriteLatency(Hops hops, @Nullable WriteLatency source) {
+        this.hops = hops;
         this.source = source;
     }
 
     /** The same writes for another throttle, which takes intervals of its own until it is closed. */
     WriteLatency fork() {
-        WriteLatency fork = new WriteLatency(this);
+        WriteLatency fork = new WriteLatency(hops, this);
         forks.add(fork);
         return fork;
     }
 
+    /** A write that came through a router, and spent this long in the agent. */
     void record(long nanos) {
-        recorder.recordValue(nanos / 1000);
-        forks.forEach(fork -> fork.record(nanos));
+        recordWhole(nanos + hops.unseenNanos());
     }
 
-    /** The writes since the last call. */
-    Interval take() {
-        Histogram interval = recorder.getIntervalHistogram();
-        return new Interval(
-                interval.getTotalCount(),
-                interval.getValueAtPercentile(50) / 1000.0,
-                interval.getValueAtPercentile(99) / 1000.0);
+    void recordWhole(long nanos) {
+        recorder.recordValue(nanos / 1000);
+        forks.forEach(fork -> fork.recordWhole(nanos));
+    }
+
+    /** The writes since the last call, which was this long ago. */
+    Interval take(double seconds) {
+        return new Interval(recorder.getIntervalHistogram(), seconds);
     }
 
     @Override

@@ -4,80 +4,132 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.switchback.protocol.orders.Throttle;
 import java.time.Duration;
+import org.HdrHistogram.Histogram;
 import org.junit.jupiter.api.Test;
 
 class PaceTest {
+    private static final Duration CHUNK = Duration.ofMillis(10);
+
     private final Pace pace = new Pace();
 
-    private void intervals(int count, double medianMillis, double p99Millis) {
-        for (int i = 0; i < count; i++) {
-            pace.observe(new WriteLatency.Interval(200, medianMillis, p99Millis), false, Duration.ZERO);
+    /** A tenth of a second with 100 writes, of which some met a stall of 50 ms. */
+    private static WriteLatency.Interval writes(double usualMillis, int stalled) {
+        Histogram micros = new Histogram(2);
+        micros.recordValueWithCount((long) (usualMillis * 1000), 100 - stalled);
+        micros.recordValueWithCount(50_000, stalled);
+        return new WriteLatency.Interval(micros, 0.1);
+    }
+
+    private void work(int intervals, double usualMillis, int stalled) {
+        for (int i = 0; i < intervals; i++) {
+            pace.observe(writes(usualMillis, stalled), Duration.ZERO);
         }
     }
 
-    private void idleAt(double medianMillis) {
-        for (int i = 0; i < 100; i++) {
-            pace.observeIdle(new WriteLatency.Interval(200, medianMillis, 3 * medianMillis));
+    private void idleAt(double usualMillis) {
+        for (int i = 0; i < 200; i++) {
+            pace.observeIdle(writes(usualMillis, 0));
         }
+    }
+
+    private double share() {
+        return (double) pace.streams()
+                * CHUNK.toNanos()
+                / CHUNK.plus(pace.restAfter(CHUNK)).toNanos();
     }
 
     @Test
-    void takesEveryStreamWhileWritesAreUnharmed() {
+    void takesEveryStreamWithinASecondWhileWritesAreUnharmed() {
         idleAt(1);
-        intervals(10, 1, 12);
-        assertThat(pace.streams()).isEqualTo(Pace.STREAMS);
+        work(10, 2, 0);
+        assertThat(share()).isEqualTo(Pace.STREAMS);
         assertThat(pace.slowed()).isEmpty();
     }
 
     @Test
-    void backsOffToAFractionOfOneStreamButNeverStops() {
+    void backsOffWhenWritesQueueBeforeAnyIsSlowAndComesBackAsReadily() {
         idleAt(1);
-        intervals(10, 1, 3);
-        intervals(20, 1, 50);
-        assertThat(pace.streams()).isEqualTo(1);
-        assertThat(pace.restAfter(Duration.ofMillis(10))).isBetween(Duration.ofMillis(30), Duration.ofMillis(50));
-        assertThat(pace.slowed()).contains("write p99 50 ms");
-
-        intervals(10, 1, 3);
-        assertThat(pace.streams()).isEqualTo(Pace.STREAMS);
-    }
-
-    @Test
-    void backsOffWhenWritesQueueBeforeTheP99ShowsIt() {
-        idleAt(1);
-        intervals(10, 1, 3);
-        intervals(3, 3, 8);
-        assertThat(pace.streams()).isLessThan(Pace.STREAMS);
+        work(10, 1, 0);
+        work(6, 16, 0);
+        assertThat(share()).isLessThan(2);
         assertThat(pace.slowed().orElseThrow()).contains("queueing");
+
+        work(6, 1, 0);
+        assertThat(share()).isEqualTo(Pace.STREAMS);
+    }
+
+    /** As when a server makes a new WAL file for each so many copied records. No interval's p90 shows it. */
+    @Test
+    void keepsRareStallsThatTheWorkCausesUnderOnePercentOfEveryWindow() {
+        idleAt(1);
+        double worked = 0;
+        double untilStall = 1;
+        for (int window = 0; window < 12; window++) {
+            int slow = 0;
+            for (int interval = 0; interval < 100; interval++) {
+                worked += share();
+                untilStall -= share() / 8;
+                int stalled = untilStall <= 0 ? 9 : 0;
+                untilStall += untilStall <= 0 ? 1 : 0;
+                slow += stalled;
+                work(1, 1, stalled);
+            }
+            assertThat(slow).as("slow writes of 10,000 in window %d", window).isLessThan(100);
+        }
+        assertThat(worked / 1200).as("the mean share").isGreaterThan(0.25);
+        assertThat(pace.slowed().orElseThrow()).contains("20 ms");
     }
 
     @Test
-    void givesTheProbeMoreRoomThanRoutedWrites() {
-        for (int i = 0; i < 15; i++) {
-            pace.observe(new WriteLatency.Interval(10, 1.5, 4), true, Duration.ZERO);
-        }
-        assertThat(pace.streams()).isEqualTo(Pace.STREAMS);
+    void shrugsOffALoneStall() {
+        idleAt(1);
+        work(10, 1, 0);
+        work(1, 1, 80);
+        work(5, 1, 0);
+        assertThat(share()).isGreaterThan(4);
     }
 
     @Test
     void learnsThatAServerIsSlowWithoutIt() {
-        intervals(60, 6, 9);
-        assertThat(pace.streams()).isGreaterThan(1);
+        work(60, 12, 0);
+        assertThat(share()).isGreaterThan(1);
+    }
+
+    @Test
+    void learnsThatAServerStallsWithoutIt() {
+        work(300, 1, 5);
+        assertThat(share()).isGreaterThan(1);
+    }
+
+    @Test
+    void goesOnWhenEveryWriteMissesTheTargetForReasonsOfItsOwn() {
+        work(5, 40, 0);
+        assertThat(share()).isBetween(0.02, 0.2);
+        work(300, 40, 0);
+        assertThat(share()).isGreaterThan(1);
+    }
+
+    @Test
+    void forgetsABadMomentBeforeTheWork() {
+        idleAt(30);
+        work(300, 1, 0);
+        work(6, 16, 0);
+        assertThat(share()).isLessThan(2);
     }
 
     @Test
     void backsOffForAReplicaThatLags() {
         for (int i = 0; i < 10; i++) {
-            pace.observe(new WriteLatency.Interval(0, 0, 0), false, Duration.ofSeconds(30));
+            pace.observe(new WriteLatency.Interval(new Histogram(2), 0.1), Duration.ofSeconds(30));
         }
-        assertThat(pace.restAfter(Duration.ofMillis(10))).isPositive();
+        assertThat(share()).isLessThan(0.2);
         assertThat(pace.slowed()).contains("replica lag 30 s");
     }
 
     @Test
     void startsSmallWhenACapIsLifted() {
         pace.limit(new Throttle(20, 1000));
-        intervals(20, 0, 1);
+        work(20, 1, 0);
         assertThat(pace.streams()).isEqualTo(Pace.STREAMS);
         pace.limit(Throttle.DEFAULT);
         assertThat(pace.streams()).isEqualTo(1);
@@ -86,9 +138,8 @@ class PaceTest {
     @Test
     void ignoresEverythingWhenOff() {
         pace.limit(new Throttle(0, 0));
-        intervals(20, 50, 500);
-        assertThat(pace.streams()).isEqualTo(Pace.STREAMS);
-        assertThat(pace.restAfter(Duration.ofSeconds(1))).isZero();
+        work(20, 50, 50);
+        assertThat(share()).isEqualTo(Pace.STREAMS);
     }
 
     @Test

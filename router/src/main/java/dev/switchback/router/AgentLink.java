@@ -3,6 +3,7 @@ package dev.switchback.router;
 import dev.switchback.protocol.Json;
 import dev.switchback.protocol.Problem;
 import dev.switchback.protocol.data.DataReply;
+import dev.switchback.protocol.data.DataRequest;
 import dev.switchback.protocol.search.SearchReply;
 import dev.switchback.router.Forwarder.Safety;
 import io.vertx.core.Future;
@@ -35,6 +36,7 @@ final class AgentLink {
     private final String authorization;
     private final Limits limits;
     private boolean down;
+    private long hopMicros;
     private Future<Boolean> probe = Future.succeededFuture(true);
     private long probedAtNanos = System.nanoTime() - PROBE_INTERVAL_NANOS;
 
@@ -115,6 +117,7 @@ final class AgentLink {
         private final Budget.Share share;
         private Buffer reply = Buffer.buffer(0);
         private long timer = -1;
+        private long sentNanos;
 
         Call(Safety safety, boolean impatient, Budget.Share share) {
             this.write = safety == Safety.WRITE;
@@ -127,7 +130,9 @@ final class AgentLink {
 
         void send(HttpClientRequest request, Object message) {
             timer = vertx.setTimer(limits.suspectAfter().toMillis(), _ -> overdue(request));
+            sentNanos = System.nanoTime();
             request.putHeader(HttpHeaders.AUTHORIZATION, authorization)
+                    .putHeader(DataRequest.HOP_MICROS, Long.toString(hopMicros))
                     .putHeader(HttpHeaders.CONTENT_TYPE, "application/json")
                     .exceptionHandler(this::broken)
                     .send(Buffer.buffer(Json.bytes(message)))
@@ -150,6 +155,10 @@ final class AgentLink {
         }
 
         private void receive(HttpClientResponse response) {
+            String agentMicros = response.getHeader(DataRequest.AGENT_MICROS);
+            if (agentMicros != null) {
+                hopMicros = Math.max(0, (System.nanoTime() - sentNanos) / 1000 - Long.parseLong(agentMicros));
+            }
             response.exceptionHandler(this::broken).handler(this::append).endHandler(_ -> {
                 if (!outcome.future().isComplete()) {
                     finish(interpret(response.statusCode()));

@@ -10,4 +10,10 @@ import java.util.List;
  */
 public record DataRequest(String dataset, int shard, List<Operation> operations, LayoutId authority) {
     public static final String PATH = "/v1/data";
+
+    /** A header of the reply: how long the agent had the request. */
+    public static final String AGENT_MICROS = "switchback-agent-micros";
+
+    /** A header of the request: how much longer than that the router's last call to this agent took. */
+    public static final String HOP_MICROS = "switchback-hop-micros";
 }

@@ -2,7 +2,10 @@ package dev.switchback.stores.api;
 
 import dev.switchback.protocol.orders.DatasetOrders;
 
-/** A new layout's way from empty to verified, in the order of these methods. The store keeps all progress. */
+/**
+ * A new layout's way from empty to verified, in the order of these methods, though verification may follow the copy
+ * range by range. The store keeps all progress.
+ */
 public interface Mirror {
     /** What a chunk returns when all that is left is done, or in another caller's hands. */
     int NOTHING_FREE = -1;
@@ -22,7 +25,7 @@ public interface Mirror {
     /** Starts the orders' round of verification, unless it has started. */
     void beginRound(DatasetOrders orders, LockAttempt attempt);
 
-    /** Compares up to about {@code size} records of some range, and returns how many. */
+    /** Compares up to about {@code size} records of some range that has been copied, and returns how many. */
     int verify(int size);
 
     /** Gives the round its verdict if it has covered every range. */

@@ -9,6 +9,7 @@ import dev.switchback.stores.postgres.Site.LockMode;
 import dev.switchback.stores.postgres.Table.ForeignKey;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Calls the functions of backfill.sql and verify.sql, and builds the new tables' constraints. */
@@ -28,7 +29,9 @@ final class PostgresMirror implements Mirror {
 
     @Override
     public int copy(int size) {
-        return Integer.parseInt(call("SELECT ${code}.copy_chunk(?)", size));
+        // Writers would wait for its claims through the flush. A crash that loses its rows loses its progress too.
+        return Integer.parseInt(
+                call("SELECT ${code}.copy_chunk(?), set_config('synchronous_commit', 'off', true)", size));
     }
 
     @Override
@@ -36,7 +39,15 @@ final class PostgresMirror implements Mirror {
         Installed installed = site.installed().orElseThrow();
         Expansion expansion = installed.expansion();
         if (expansion != null && !installed.attached()) {
-            armTriggers(installed, orders, attempt, attachKeys(scope, expansion, false));
+            armTriggers(
+                    installed,
+                    orders,
+                    attempt,
+                    true,
+                    triggers -> scope.render("verify#keep_round")
+                            + triggers
+                            + attachKeys(scope, expansion, false)
+                            + scope.render("verify#resume_round"));
         }
     }
 
@@ -91,7 +102,8 @@ final class PostgresMirror implements Mirror {
         MigrationOrders migration = Objects.requireNonNull(orders.migration());
         // Writes that slip past a disabled trigger would undo the round's work behind it.
         if (call(scope.render("shard#disarmed")).equals("t")) {
-            armTriggers(site.installed().orElseThrow(), orders, attempt, "");
+            Installed installed = site.installed().orElseThrow();
+            armTriggers(installed, orders, attempt, installed.attached(), UnaryOperator.identity());
         }
         call(
                 "SELECT ${code}.begin_round(?, ?, ?)",
@@ -132,7 +144,13 @@ final class PostgresMirror implements Mirror {
         return "ALTER TABLE " + key.table() + " VALIDATE CONSTRAINT " + Sql.identifier(key.name()) + ";";
     }
 
-    private void armTriggers(Installed installed, DatasetOrders orders, LockAttempt attempt, String also) {
+    /** {@code change} gets the statements that make the triggers, and gives all that is to run under the lock. */
+    private void armTriggers(
+            Installed installed,
+            DatasetOrders orders,
+            LockAttempt attempt,
+            boolean attached,
+            UnaryOperator<String> change) {
         MigrationOrders migration = Objects.requireNonNull(orders.migration());
         Expansion expansion = installed.expansion();
         if (expansion == null || !migration.layout().id().equals(installed.mirror())) {
@@ -141,10 +159,9 @@ final class PostgresMirror implements Mirror {
         site.step(installed.tables(), LockMode.WRITERS, session -> {
             if (site.beginFrom(installed, session, "READ COMMITTED")) {
                 Blueprint blueprint = site.blueprint(session, installed, orders.layout(), List.of())
-                        .beside(session, migration.layout(), expansion, true);
+                        .beside(session, migration.layout(), expansion, attached);
                 session.commit(site.lock(installed.tables(), LockMode.WRITERS, attempt)
-                        + new TriggerCode(blueprint).triggers()
-                        + also
+                        + change.apply(new TriggerCode(blueprint).triggers())
                         + scope.fill("UPDATE ${state}.state SET triggers = (SELECT count(*) FROM ${code}.triggers);"));
             }
         });

@@ -69,6 +69,7 @@ EXCEPTION WHEN ${dataErrors} THEN
   NULL; -- It stays as it was, and is reported as a difference.
 END $switchback$;
 
+-- A round that is under way starts again if the tables or their triggers have changed, since its verdict would be void.
 CREATE FUNCTION ${code}.begin_round(_layout bigint, _round bigint, _repair text) RETURNS void LANGUAGE plpgsql ${pinned} AS $switchback$
 #variable_conflict use_column
 DECLARE
@@ -76,7 +77,8 @@ DECLARE
   _last ${code}.key;
 BEGIN
   UPDATE ${state}.mirror SET round = _round, repair = _repair, round_fingerprint = ${code}.fingerprint()
-  WHERE layout = _layout AND round < _round;
+  WHERE layout = _layout
+    AND (round < _round OR round = _round AND verified_round < round AND round_fingerprint <> ${code}.fingerprint());
   IF FOUND THEN
     UPDATE ${state}.ranges SET verified_to = NULL, verified = false, verified_records = 0;
     -- What has been inserted since the last round gets a range with an end.
@@ -125,6 +127,10 @@ BEGIN
   IF _repair IS NOT NULL THEN
     _suspects := ARRAY(SELECT unnest(_suspects) UNION SELECT ROW(${keyNames})::${code}.key FROM (${misfitsBetween}) m ORDER BY 1);
   END IF;
+  IF _suspects = '{}' THEN
+    -- It writes only its progress, which the verdict's commit makes durable.
+    PERFORM set_config('synchronous_commit', 'off', true);
+  END IF;
   DELETE FROM ${state}.differences WHERE ctid = ANY (ARRAY(${differencesBetween}));
   FOREACH _key IN ARRAY _suspects LOOP
     PERFORM ${code}.enter();
@@ -153,6 +159,13 @@ BEGIN
   WHERE layout = ${mirror} AND verified_round < round
     AND (${rangesJoinUp});
 END $switchback$;
+
+-- name: keep_round
+-- Our own change of the triggers, under the tables' lock, lets no write past, so what has been compared still counts.
+UPDATE ${state}.mirror SET round_fingerprint = 'kept' WHERE round_fingerprint = ${code}.fingerprint();
+
+-- name: resume_round
+UPDATE ${state}.mirror SET round_fingerprint = ${code}.fingerprint() WHERE round_fingerprint = 'kept';
 
 -- name: ranges_join_up
 SELECT bool_and(verified AND verified_to IS NOT DISTINCT FROM upto AND after IS NOT DISTINCT FROM previous) AND count(*) FILTER (WHERE upto IS NULL) = 1
