@@ -42,6 +42,7 @@ final class LinkWork implements Workplace {
     private final String name;
     private final Ends ends;
     private final LinkMirror mirror;
+    private final MisfitRetry misfits;
     private final boolean detached;
     private final IntFunction<Fences> oldFencesOfLink;
     private volatile boolean sequencesGathered;
@@ -50,6 +51,9 @@ final class LinkWork implements Workplace {
         this.oldFencesOfLink = oldFencesOfLink;
         this.name = orders.name() + "@" + ends.old().name() + "→" + ends.next().name();
         this.ends = ends;
+        this.misfits = new MisfitRetry(
+                (key, most) -> ends.next().ranges().misfitsAfter(key, most),
+                keys -> ends.next().side().outbox().land(ends.old().ranges().pack(keys)));
         this.mirror = new LinkMirror(ends);
         this.detached = stage(orders) == MigrationOrders.Stage.DETACHED;
     }
@@ -231,6 +235,7 @@ final class LinkWork implements Workplace {
                 end.courier().compactAfter(ENTRIES_BETWEEN_COMPACTIONS);
             }
         }
+        misfits.tend(orders, latest);
     }
 
     /**

@@ -31,6 +31,7 @@ final class WholeShard implements Workplace {
     private final BiFunction<DatasetOrders, Integer, Remnant> remnants;
     private final Predicate<DatasetOrders> stillAdopting;
     private final Supplier<Optional<Blocker>> refusedWrites;
+    private final MisfitRetry misfits;
     private volatile @Nullable Leftovers cleared;
 
     WholeShard(
@@ -45,6 +46,7 @@ final class WholeShard implements Workplace {
         this.name = orders.name() + "@" + orders.store().shardName(index);
         this.index = index;
         this.shard = shard;
+        this.misfits = new MisfitRetry(shard::misfitsAfter, keys -> keys.forEach(shard::retryMisfit));
         this.remnants = remnants;
     }
 
@@ -82,6 +84,7 @@ final class WholeShard implements Workplace {
     @Override
     public void tend(DatasetOrders orders, Optional<Look> latest, Consumer<Optional<Blocker>> waiting)
             throws InterruptedException {
+        misfits.tend(orders, latest);
         Leftovers leftovers = orders.leftovers();
         // Dropping a large table can stall a disk, which must not happen while this shard commits under its tables'
         // lock.

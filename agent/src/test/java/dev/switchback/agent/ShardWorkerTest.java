@@ -187,6 +187,14 @@ class ShardWorkerTest {
         public void probe() {}
 
         @Override
+        public List<List<String>> misfitsAfter(List<String> key, int most) {
+            return List.of();
+        }
+
+        @Override
+        public void retryMisfit(List<String> key) {}
+
+        @Override
         public void divide() {}
 
         @Override

@@ -91,6 +91,8 @@ public interface Ranges {
 
     List<List<String>> misfits(@Nullable List<String> from, @Nullable List<String> upto);
 
+    List<List<String>> misfitsAfter(@Nullable List<String> key, int most);
+
     Parcel pack(Collection<List<String>> keys);
 
     List<Comparison> compare(Parcel fromOld);

@@ -1,7 +1,9 @@
 package dev.switchback.stores.api;
 
 import dev.switchback.protocol.orders.DatasetOrders;
+import java.util.List;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /** One dataset on one shard. Every call may fail with a {@link StoreException}. */
 public interface Shard extends Sessions {
@@ -18,6 +20,12 @@ public interface Shard extends Sessions {
 
     /** During a migration within the store: takes in its amendment, and replaces an earlier release's functions. */
     void refit(DatasetOrders orders, LockAttempt attempt);
+
+    /** The keys of some misfits, in order. */
+    List<List<String>> misfitsAfter(@Nullable List<String> key, int most);
+
+    /** Stores the record in the new layout if it fits by now, and else changes nothing. */
+    void retryMisfit(List<String> key);
 
     /** One small durable write, whose time stands in for that of traffic which the agent cannot see. */
     void probe();

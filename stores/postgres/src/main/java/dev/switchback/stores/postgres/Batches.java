@@ -16,7 +16,7 @@ sealed interface Batches {
     /** Some records, or their keys, as the text of an array. With no {@code last} key the shard has no more. */
     record Passed(@Nullable String last, int size, String items) {
         static Passed read(Session session, Scope scope, String template, @Nullable String after, int size) {
-            String query = scope.with("after", after == null ? "NULL" : Sql.literal(after))
+            String query = scope.with("after", after == null ? "NULL" : literal(after))
                     .with("size", size)
                     .render(template);
             return session.plainQuery(query, row -> new Passed(row.getString(1), row.getInt(2), row.getString(3)))
@@ -25,6 +25,11 @@ sealed interface Batches {
     }
 
     Optional<Batch> next();
+
+    /** With no dollar sign, because a key may hold the quote that a {@link Scope} refuses. */
+    private static String literal(String keys) {
+        return "E'" + keys.replace("\\", "\\\\").replace("'", "''").replace("$", "\\x24") + "'";
+    }
 
     /** Within one store: from the real tables to their {@link Shadows}, beginning after the rehearsal's sample. */
     final class Shadowed implements Batches {
@@ -68,7 +73,7 @@ sealed interface Batches {
                     .with("table", table.name())
                     .with("columns", Sql.columns("", columns))
                     .with("columnsOfT", Sql.columns("t.", columns))
-                    .with("keys", Sql.literal(keys))
+                    .with("keys", literal(keys))
                     .with("matches", rehearsed.blueprint().keys().matches("t.", table.key()))
                     .render("misfits#fill_shadow");
         }

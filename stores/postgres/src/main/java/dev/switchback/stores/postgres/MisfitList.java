@@ -6,7 +6,7 @@ import java.util.Objects;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** Reads the tables in which misfits are noted. */
+/** The tables in which misfits are noted. */
 final class MisfitList {
     private MisfitList() {}
 
@@ -55,6 +55,40 @@ final class MisfitList {
         return found.size() > most
                 ? new Misfits(found.subList(0, most), tried, "the list stops at " + most + " for each shard")
                 : new Misfits(found, tried, incomplete);
+    }
+
+    /** In key order. */
+    static List<List<String>> keysAfter(
+            Site site, String table, String condition, @Nullable List<String> after, int most) {
+        Scope scope = inKeyOrder(site);
+        String query = scope.with("table", table)
+                .with("condition", condition)
+                .with("past", after == null ? "true" : scope.render("misfits#past"))
+                .with("limit", most)
+                .render("misfits#keys_after");
+        try (Session session = site.server().brief()) {
+            return after == null
+                    ? session.query(query, Parcels::key)
+                    : session.query(query, Parcels::key, Parcels.parameters(after));
+        }
+    }
+
+    /**
+     * Within one store. A try that fails again is rolled back, or it would fail the record's writers that have an older
+     * snapshot, each time.
+     */
+    static void retry(Site site, List<String> key) {
+        Scope scope = inKeyOrder(site);
+        try (Session session = site.server().brief()) {
+            session.begin("").texts(scope.render("misfits#refit"), Parcels.parameters(key));
+            if (!session.isTrue(scope.render("misfits#still_misfit"), Parcels.parameters(key))) {
+                session.commit("");
+            }
+        }
+    }
+
+    private static Scope inKeyOrder(Site site) {
+        return site.names().scope().with("order", String.join(", ", Keys.parts(site.slicing())));
     }
 
     static Misfits joined(List<Misfits> shards) {

@@ -88,6 +88,11 @@ record PostgresRanges(Site site, int link) implements Ranges {
     }
 
     @Override
+    public List<List<String>> misfitsAfter(@Nullable List<String> key, int most) {
+        return MisfitList.keysAfter(site, site.names().move() + ".misfits", "link = " + link, key, most);
+    }
+
+    @Override
     public Parcel pack(Collection<List<String>> keys) {
         return parcel("pack_keys(?, ?::text[])", link, Parcels.parts(keys));
     }

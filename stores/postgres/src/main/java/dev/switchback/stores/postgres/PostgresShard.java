@@ -11,6 +11,7 @@ import dev.switchback.stores.api.Shard;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /** One dataset on one PostgreSQL server. */
 record PostgresShard(Site site) implements Shard {
@@ -62,6 +63,16 @@ record PostgresShard(Site site) implements Shard {
                     holder.transaction(),
                     holder.pid());
         }
+    }
+
+    @Override
+    public List<List<String>> misfitsAfter(@Nullable List<String> key, int most) {
+        return MisfitList.keysAfter(site, site.names().state() + ".misfits", "true", key, most);
+    }
+
+    @Override
+    public void retryMisfit(List<String> key) {
+        MisfitList.retry(site, key);
     }
 
     @Override

@@ -36,3 +36,16 @@ SELECT label, reason FROM ${table} t WHERE ${condition} ORDER BY ${order} LIMIT 
 
 -- name: key_columns
 SELECT attname FROM pg_attribute WHERE attrelid = to_regclass(?) AND attname ~ '^k\d+$' ORDER BY attnum
+
+-- name: keys_after
+SELECT ${code}.parts_of(ROW(${order})::${code}.key)
+FROM ${table} t WHERE ${condition} AND ${past} ORDER BY ${order} LIMIT ${limit}
+
+-- name: past
+(${order}) > (SELECT k.* FROM unnest(${code}.keys_of(?::text[])) k)
+
+-- name: refit
+SELECT ${code}.refit(${code}.keys_of(?::text[]))
+
+-- name: still_misfit
+SELECT EXISTS (SELECT FROM unnest(${code}.keys_of(?::text[])) k JOIN ${state}.misfits USING (${order}))

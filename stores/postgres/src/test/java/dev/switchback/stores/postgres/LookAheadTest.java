@@ -52,6 +52,33 @@ class LookAheadTest {
         }
     }
 
+    @ParameterizedTest(name = "{0} new shards")
+    @ValueSource(ints = {0, 1})
+    void awkwardKeysLoseNoRecordBetweenBatches(int newShards) throws SQLException {
+        ObjectNode spec =
+                Json.MAPPER.createObjectNode().put("new_shards", newShards).put("schema", """
+                CREATE TABLE "Odd?" (k text COLLATE "und-x-icu", at timestamptz, t integer, twice integer GENERATED ALWAYS AS (t * 2) STORED,
+                                     PRIMARY KEY (k, at));
+                INSERT INTO "Odd?" SELECT k || ' "it''s" \\ $switchback$', timestamptz '2026-11-01' + i * interval '1.000001 s', nullif(i, 777)
+                FROM unnest('{a, B}'::text[]) k, generate_series(1, 800) i""");
+        spec.putObject("dataset").putArray("\"Odd?\"").add("k").add("at");
+        spec.putObject("to")
+                .put(
+                        "create",
+                        "CREATE TABLE even (k text COLLATE \"und-x-icu\", at timestamptz, t integer NOT NULL, twice integer, PRIMARY KEY (k, at))")
+                .put("record", "TABLE even")
+                .putObject("tables")
+                .putObject("even")
+                .putArray("record_key")
+                .add("k")
+                .add("at");
+        try (PlanningRig rig = new PlanningRig(spec)) {
+            Misfits found = rig.lookAhead(ENOUGH);
+            assertThat(found.triedRecords()).isEqualTo(1600);
+            assertThat(found.misfits()).hasSize(2).allMatch(each -> each.key().contains("00:12:57.000777"));
+        }
+    }
+
     @Test
     void equalValuesThatGoToDifferentShardsAreNoMisfits() throws SQLException {
         try (PlanningRig rig = rig(3, "")) {

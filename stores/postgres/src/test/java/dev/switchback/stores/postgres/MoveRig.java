@@ -204,6 +204,10 @@ final class MoveRig implements AutoCloseable {
                 facts.mirror().faults().stream().anyMatch(fault -> fault.code().equals(code)));
     }
 
+    void awaitNoFault() {
+        awaitFacts(facts -> facts.mirror().faults().isEmpty());
+    }
+
     void awaitWaiting(String words) {
         await(report -> String.valueOf(report.progress().waiting()).contains(words));
     }
