@@ -173,7 +173,8 @@ final class Installer {
                     + code.activate(blueprint)
                     + code.seal()
                     + fences()
-                    + finish());
+                    + finish()
+                    + "\n" + keys.scope().render("shard#unlog_boot"));
         });
     }
 

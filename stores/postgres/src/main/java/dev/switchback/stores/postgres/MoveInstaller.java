@@ -71,7 +71,8 @@ record MoveInstaller(Site site, Move move, LockAttempt attempt) {
                         + code.activate(blueprint)
                         + code.dropOld()
                         + code.seal()
-                        + site.names().scope().render("move_fences#take_over_fences"));
+                        + site.names().scope().render("move_fences#take_over_fences")
+                        + "\n" + site.names().scope().render("shard#unlog_writers"));
             }
         });
     }
@@ -101,7 +102,8 @@ record MoveInstaller(Site site, Move move, LockAttempt attempt) {
             blueprint.createFunctions(session);
             CodeSwap code = new CodeSwap(site.names());
             session.commit(
-                    code.activate(blueprint) + Stamp.of(move.amendment(), true).statements(site.names()) + code.seal());
+                    code.activate(blueprint) + Stamp.of(move.amendment(), true).statements(site.names()) + code.seal()
+                            + "\n" + scope.render("shard#unlog_boot") + "\n" + scope.render("shard#unlog_writers"));
         }
     }
 

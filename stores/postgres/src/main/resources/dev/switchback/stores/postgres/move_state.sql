@@ -76,8 +76,8 @@ CREATE TABLE ${move}.ranges (
   verified_records bigint NOT NULL DEFAULT 0,
   PRIMARY KEY (link, id)) WITH (fillfactor = 50);
 
--- Sessions that have just written by unwrapped SQL.
-CREATE UNLOGGED TABLE ${move}.writers (who text NOT NULL, at timestamptz NOT NULL);
+-- Sessions that have just written by unwrapped SQL. Made unlogged as it is committed.
+CREATE TABLE ${move}.writers (who text NOT NULL, at timestamptz NOT NULL);
 CREATE INDEX ON ${move}.writers (at);
 
 INSERT INTO ${move}.links (link, doubt) SELECT unnest(ARRAY[${links}]), true;

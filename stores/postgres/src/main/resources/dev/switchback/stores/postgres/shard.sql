@@ -63,6 +63,14 @@ UPDATE ${state}.state SET generation = ${generation}, tables = ${tables}, fields
 INSERT INTO ${code}.sealed TABLE ${code}.parts;
 UPDATE ${state}.state SET shape = ${code}.shape(), triggers = (SELECT count(*) FROM ${code}.triggers);
 
+-- name: unlog_boot
+-- This and the next must come just before a commit. If a server crashes right after an unlogged table's creation has been
+-- rolled back, its recovery fails with "could not create file".
+ALTER TABLE ${state}.boot SET UNLOGGED;
+
+-- name: unlog_writers
+ALTER TABLE ${move}.writers SET UNLOGGED;
+
 -- name: forget_mirror
 DELETE FROM ${state}.mirror;
 DELETE FROM ${state}.ranges;

@@ -31,8 +31,8 @@ CREATE TABLE ${state}.fences (
   authority bigint NOT NULL,
   open boolean NOT NULL DEFAULT false); -- plain SQL may write the new tables; the same on every row
 
--- Crash recovery empties an unlogged table, and any other restart changes the start time.
-CREATE UNLOGGED TABLE ${state}.boot (
+-- Made unlogged as it is committed: crash recovery then empties it, and any other restart changes the start time.
+CREATE TABLE ${state}.boot (
   only_row boolean PRIMARY KEY DEFAULT true CHECK (only_row),
   token text NOT NULL DEFAULT gen_random_uuid()::text,
   started_at timestamptz NOT NULL DEFAULT pg_postmaster_start_time(),
