@@ -144,8 +144,10 @@ public final class Torture implements Callable<Integer> {
                 Map<String, String> backends = Map.of(
                         Shards.MAIN, applications.url(Shards.MAIN),
                         LeaveTables.NEW_STORE, applications.url(LeaveTables.NEW_STORE));
-                return new Run(rig, new Nemesis(machines, kinds, seed, diary), diary)
+                Report report = new Run(rig, new Nemesis(machines, kinds, seed, diary), diary)
                         .go(machines.forClients(fleet), backends, new Size(duration, rate), machines::notReady);
+                applications.ended().forEach(program -> diary.note("ended by itself: " + program));
+                return report;
             }
         }
     }

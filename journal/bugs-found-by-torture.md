@@ -1,0 +1,33 @@
+# Bugs found by torture
+
+`bin/torture` ran on 4 cores a seed, with the machines saturated. One model wrote the harness, and another ran it and made these fixes.
+
+## In the product
+
+**A contract stalled for good, on one session.** Seed 3: `status` said `step_failed: cache lookup failed for function 17473` until the run
+gave up. The code already took such errors for passing ones, since a step replaces the functions under running calls. But the server's log had
+the same process id 72 times, and with verbose errors turned on in the live server it named the planner, and our look. The driver had prepared
+that statement while a step replaced the functions: the analysis found the old function, waited for a table's lock, and was stored as valid
+after the drop. Nothing invalidates it again, and the pool always hands a thread its last connection. Now any `XX000` evicts the connection.
+`ServerTest` makes the race by hand, and failed before.
+
+**A full disk kept a controller down.** Seeds 110 and 111: after the disk had room again, the controller refused its own snapshot as "format 0".
+The file was empty. Ratis's `AtomicFileOutputStream` renames on `close`, and try-with-resources closes it after a failed write too. In seed 111 a
+second controller then restarted, and all control stopped. `WholeFile` aborts instead, for the snapshot and for a run's origin (`WholeFileTest`).
+
+**Our rehearsal made PostgreSQL's crash recovery fail.** Seed 201 killed a server during a `start`, and its recovery ended with
+`could not create file "base/13573/23389": File exists`. The next start worked. A rehearsal created our unlogged `boot` table in a transaction that is
+always rolled back. Our reading of the log, which we did not reproduce by hand: the abort removed the table's init fork and left its main fork, the abort's
+record never reached the disk, so redo made the init fork again, and recovery then copied it onto a file that existed. That is PostgreSQL's defect,
+but a planning command should not be what exposes a user's server to it. The two unlogged tables are now created logged, and made unlogged in the
+round trip that commits them (`UnloggedTablesTest`). Sparing only rehearsals would have left the installs, which roll back at every lock timeout.
+
+## In the harness
+
+| Symptom | Cause | Change |
+|---|---|---|
+| "Two authorities for one epoch", `5` and `split-0`, in 3 of 16 seeds | A router that knows a layout only from a store gives its number, as the manual says. | The checker looks the number up among the epochs at which the run's own `start` commands were accepted. Any other number is still a violation. |
+| 4,057 violations of P1 after the stalled contract above | A round that stuck after its contract was checked against the old layout. | It is checked against the new one. |
+| The check of searches took minutes | For each search and each write in doubt it read all of a hot key's versions. | That is worked out once for each write. |
+| The harness ran out of open files on 32 cores | Behind a paused router the loads opened 256 connections for every four cores, each through a relay. | It uses at most 8 cores' worth. |
+| The leave service's clients were never served again | The example's monolith had been ended, with no trace and no fault in force, on a machine that others shared. Not explained. | The timeline now names an application that has ended, with its exit code. |

@@ -1,0 +1,35 @@
+package dev.switchback.lab.torture;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.switchback.protocol.Json;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import tools.jackson.databind.JsonNode;
+
+class TortureIT {
+    private static final int MIGRATIONS = 4;
+
+    /** The limit leaves room for a stuck step to be reported as one. */
+    @Test
+    @Timeout(value = 10, unit = TimeUnit.MINUTES)
+    void everyKindOfMigrationGoesForwardAndBackUnderFaultsWithNoViolation() {
+        StringWriter printed = new StringWriter();
+
+        int exitCode = Torture.commandLine()
+                .setOut(new PrintWriter(printed, true))
+                .execute("--seed", "1", "--duration", "30s", "--rate", "100");
+
+        assertThat(exitCode).as(printed.toString()).isZero();
+        JsonNode report = Json.MAPPER.readTree(printed.toString());
+        assertThat(report.get("violations").asLong()).isZero();
+        assertThat(report.get("faults").asLong()).isPositive();
+        for (String steps : new String[] {"cutovers", "rollbacks", "contracts"}) {
+            assertThat(report.get(steps).asLong()).as(steps).isGreaterThanOrEqualTo(MIGRATIONS);
+        }
+        assertThat(report.get("operations_by_client").values()).hasSize(5).allMatch(answered -> answered.asLong() > 0);
+    }
+}
