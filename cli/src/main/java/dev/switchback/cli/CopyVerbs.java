@@ -9,6 +9,7 @@ import dev.switchback.protocol.orders.MigrationOrders;
 import dev.switchback.protocol.orders.Throttle;
 import java.nio.file.Path;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -130,6 +131,28 @@ final class CopyVerbs {
         @Override
         Command command() {
             return new Command.Repair(name, from);
+        }
+    }
+
+    @CommandLine.Command(
+            name = "amend",
+            description = "Carry an ALTER TABLE into both layouts, and wait for a new verdict.")
+    static final class Amend extends Round {
+        @Option(
+                names = "--plan",
+                paramLabel = "FILE",
+                description = "The migration's plan, with a mapping for what was added.")
+        private @Nullable Path file;
+
+        @Override
+        Command command() {
+            if (file == null) {
+                return new Command.Amend(name, null);
+            }
+            if (AnyPlanFile.read(file) instanceof PlanFile tables) {
+                return new Command.Amend(name, tables.plan());
+            }
+            throw misuse("an index is not amended; start a rebuild with that plan");
         }
     }
 }

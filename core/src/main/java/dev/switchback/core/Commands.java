@@ -121,6 +121,7 @@ final class Commands {
             case Command.SetThrottle throttle -> Migrations.throttle(draft, throttle);
             case Command.Verify verify -> Migrations.verify(draft, verify.migration(), null);
             case Command.Repair repair -> Migrations.verify(draft, repair.migration(), repair.from());
+            case Command.Amend amend -> Amendments.amend(draft, amend, findings);
             case Command.Cutover cutover -> Handoffs.cutover(draft, cutover);
             case Command.Rollback rollback -> Handoffs.rollback(draft, rollback);
             case Command.Approve approve -> Migrations.approve(draft, approve.migration());
@@ -154,6 +155,7 @@ final class Commands {
             case Command.SetThrottle throttle -> new Label("throttle", throttle.migration());
             case Command.Verify verify -> new Label("verify", verify.migration());
             case Command.Repair repair -> new Label("repair", repair.migration());
+            case Command.Amend amend -> new Label("amend", amend.migration());
             case Command.Cutover cutover -> new Label("cutover", cutover.migration());
             case Command.Rollback rollback -> new Label("rollback", rollback.migration());
             case Command.Approve approve -> new Label("approve", approve.migration());

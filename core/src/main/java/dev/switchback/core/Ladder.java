@@ -51,9 +51,11 @@ final class Ladder {
 
     /** The verb that takes up stopped work or clears a fault, if either is needed. */
     Optional<String> remedy() {
-        return migration.paused() && hasRoundToFinish()
-                ? Optional.of("resume")
-                : remedy(Gates.faults(subject, _ -> true));
+        List<Blocker> faults = Gates.faults(subject, _ -> true);
+        if (faults.stream().anyMatch(fault -> fault.code().equals("schema_changed"))) {
+            return Optional.of("amend");
+        }
+        return migration.paused() && hasRoundToFinish() ? Optional.of("resume") : remedy(faults);
     }
 
     static Optional<String> remedy(List<Blocker> faults) {

@@ -30,6 +30,7 @@ import org.jspecify.annotations.Nullable;
     @JsonSubTypes.Type(value = Command.SetThrottle.class, name = "throttle"),
     @JsonSubTypes.Type(value = Command.Verify.class, name = "verify"),
     @JsonSubTypes.Type(value = Command.Repair.class, name = "repair"),
+    @JsonSubTypes.Type(value = Command.Amend.class, name = "amend"),
     @JsonSubTypes.Type(value = Command.Cutover.class, name = "cutover"),
     @JsonSubTypes.Type(value = Command.Rollback.class, name = "rollback"),
     @JsonSubTypes.Type(value = Command.Approve.class, name = "approve"),
@@ -86,6 +87,9 @@ public sealed interface Command {
     record Verify(String migration) implements Command {}
 
     record Repair(String migration, MigrationOrders.RepairSource from) implements Command {}
+
+    /** Carries a change of the tables into both layouts. {@code plan} is present where the mapping is to change too. */
+    record Amend(String migration, @Nullable Plan plan) implements Command {}
 
     /** Afterwards at least {@code percent} of the slices have the new layout as their authority. */
     record Cutover(String migration, double percent) implements Command {}

@@ -1,0 +1,106 @@
+package dev.switchback.core;
+
+import dev.switchback.core.state.Dataset;
+import dev.switchback.core.state.Event;
+import dev.switchback.core.state.Migration;
+import dev.switchback.protocol.Blocker;
+import dev.switchback.protocol.ProblemException;
+import dev.switchback.protocol.operator.Command;
+import dev.switchback.protocol.orders.Inspection;
+import dev.switchback.protocol.orders.MigrationOrders;
+import dev.switchback.protocol.spec.Amendment;
+import dev.switchback.protocol.spec.Layout;
+import dev.switchback.protocol.spec.Plan;
+import dev.switchback.protocol.spec.TableSpec;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** The command that carries a change of a migration's tables into both layouts. It moves no fence, so it takes no epoch. */
+final class Amendments {
+    private Amendments() {}
+
+    static Outcome amend(Draft draft, Command.Amend command, @Nullable Findings findings) {
+        String name = command.migration();
+        if (Names.isOfSearch(draft.state(), name)) {
+            throw ProblemException.refused(
+                    "not_supported", name + " is of a search index, which is not amended", "start a rebuild");
+        }
+        Dataset dataset = Migrations.attached(Migrations.running(draft.state(), name));
+        Migration migration = dataset.running();
+        MigrationOrders orders = migration.orders();
+        if (orders.stage() == MigrationOrders.Stage.CONTRACTING) {
+            throw Migrations.contracted(name);
+        }
+        List<Blocker> blockers = Gates.health(dataset);
+        if (orders.amendment() == null) {
+            // Later on, a handoff or a readmit may itself be waiting for an amendment that has to be corrected.
+            blockers.addAll(Gates.unreported(Subject.of(dataset), _ -> true));
+        }
+        Gates.require(blockers);
+
+        Plan plan = Objects.requireNonNullElse(command.plan(), orders.plan());
+        requireSameTables(orders.plan(), plan);
+        Layout next =
+                plan.equals(orders.plan()) ? orders.layout() : dataset.layout().successor(migration.layoutId(), plan);
+        Outcome.Question question = new Outcome.InspectAmendment(new Inspection.OfAmendment(
+                dataset.store(),
+                dataset.slicing(),
+                dataset.layout(),
+                next,
+                plan,
+                command.plan() != null,
+                orders.move(),
+                orders.amendment()));
+        return Commands.onceAnswered(
+                question, findings, found -> commit(draft, dataset, plan, Objects.requireNonNull(found.amended())));
+    }
+
+    private static Outcome commit(Draft draft, Dataset dataset, Plan plan, Inspection.Amended found) {
+        Migration migration = dataset.running();
+        Amendment earlier = migration.orders().amendment();
+        boolean known = earlier == null
+                ? found.changes().isEmpty()
+                : earlier.structures().equals(found.structures())
+                        && found.changes().isEmpty();
+        if (known && found.layout().equals(migration.orders().layout())) {
+            return Commands.alreadySo(migration.name() + " has nothing to amend", dataset.epoch());
+        }
+        Amendment amendment = new Amendment(earlier == null ? 1 : earlier.number() + 1, found.structures());
+        draft.emit(new Event.MigrationSet(migration.amended(plan, found.layout(), amendment)));
+        return Commands.changed(
+                "amending " + migration.name()
+                        + (found.changes().isEmpty() ? "" : ": " + String.join("; ", found.changes())),
+                dataset.epoch());
+    }
+
+    /** Only the queries may change. {@code create} may be brought up to date for its readers, but is not run again. */
+    private static void requireSameTables(Plan running, Plan given) {
+        if (!withoutQueries(running).equals(withoutQueries(given))) {
+            throw ProblemException.refused(
+                    "plan_differs",
+                    "an amended plan may differ from " + running.migration()
+                            + " only in create, rows, record and normalize",
+                    "restore the rest, or run rollback --all and start again");
+        }
+    }
+
+    private static Plan withoutQueries(Plan plan) {
+        return new Plan(
+                plan.migration(),
+                plan.dataset(),
+                plan.reversibleFor(),
+                plan.store(),
+                plan.keep(),
+                plan.dropAtContract(),
+                null,
+                plan.tables().stream()
+                        .map(table -> new TableSpec(table.name(), table.recordKey(), TableSpec.Source.COLUMNS, null))
+                        .toList(),
+                plan.record() == null ? null : "",
+                null,
+                plan.addToOld(),
+                plan.placement(),
+                plan.detachAfter());
+    }
+}

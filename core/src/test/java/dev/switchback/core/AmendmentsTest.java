@@ -1,0 +1,47 @@
+package dev.switchback.core;
+
+import static dev.switchback.core.Scenario.CONTRACT;
+import static dev.switchback.core.Scenario.SPLIT;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.switchback.protocol.operator.Command;
+import dev.switchback.protocol.operator.CommandRequest;
+import dev.switchback.protocol.orders.Inspection;
+import dev.switchback.protocol.spec.Amendment;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class AmendmentsTest {
+    private static final Command AMEND = new Command.Amend(SPLIT, null);
+
+    @Test
+    void anAmendmentBeginsARoundThatNoApprovalCovers() {
+        Scenario scenario = Scenario.approved();
+        amend(scenario, List.of("people gained the column email"));
+        assertThat(scenario.orders().migration().amendment()).isEqualTo(new Amendment(1, "{}"));
+        assertThat(scenario.refusal(CONTRACT)).contains("not_verified_since_cutover", "not_approved");
+    }
+
+    @Test
+    void withNoChangeItChangesNothing() {
+        Scenario scenario = Scenario.approved();
+        amend(scenario, List.of());
+        assertThat(scenario.orders().migration().amendment()).isNull();
+    }
+
+    @Test
+    void aPlanThatDiffersInMoreThanItsQueriesIsRefused() {
+        Command.Start other = (Command.Start) Scenario.start(SPLIT, "main", Duration.ofSeconds(1));
+        assertThat(Scenario.verified().refusal(new Command.Amend(SPLIT, other.plan())))
+                .containsExactly("plan_differs");
+    }
+
+    private static void amend(Scenario scenario, List<String> changes) {
+        CommandRequest request = scenario.request(AMEND);
+        Outcome.InspectAmendment question = (Outcome.InspectAmendment) scenario.input(new Input.Operate(request, null));
+        Inspection.Amended found = new Inspection.Amended(question.inspection().next(), "{}", changes);
+        assertThat(scenario.input(new Input.Operate(request, new Findings(question, null, null, null, null, found))))
+                .isInstanceOf(Outcome.Accepted.class);
+    }
+}
