@@ -71,6 +71,9 @@ public final class AgentNode implements AutoCloseable {
                 .handler(server.blocking(context -> driver.misfits(NodeServer.body(context, Misfits.Noted.class))));
         router.post(PlanDraft.Question.PATH)
                 .handler(server.blocking(context -> driver.draft(NodeServer.body(context, PlanDraft.Question.class))));
+        router.post(Inspection.OfAmendment.PATH)
+                .handler(server.blocking(
+                        context -> driver.inspect(NodeServer.body(context, Inspection.OfAmendment.class))));
         router.post(Inspection.OfPlan.PATH)
                 .handler(
                         server.blocking(context -> driver.rehearse(NodeServer.body(context, Inspection.OfPlan.class))));

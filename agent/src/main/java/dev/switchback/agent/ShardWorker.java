@@ -48,6 +48,9 @@ final class ShardWorker implements AutoCloseable {
     private volatile @Nullable Look lastLook;
     private volatile boolean adopting;
 
+    /** The round of the orders that the sighting was made under. An earlier look cannot tell that an amendment is due. */
+    private volatile long sightedRound;
+
     private ShardWorker(DatasetOrders orders, int index, Workplace shard, WriteLatency latency, Signal news) {
         this.orders = orders;
         this.index = index;
@@ -140,6 +143,7 @@ final class ShardWorker implements AutoCloseable {
             return;
         }
         sighting = seen;
+        sightedRound = current.migration() == null ? 0 : current.migration().verifyRound();
         look.ifPresent(found -> {
             lastLook = found;
             MirrorFacts mirrored = found.facts().mirror();
@@ -170,9 +174,20 @@ final class ShardWorker implements AutoCloseable {
     private void fill() throws InterruptedException {
         DatasetOrders current = orders;
         MigrationOrders migration = current.migration();
+        if (migration == null || sightedRound != migration.verifyRound()) {
+            return;
+        }
         Look look = latest().orElse(null);
         MirrorFacts facts = look == null ? null : look.facts().mirror();
-        if (migration == null || look == null || facts == null || !isWanted(facts) || !isMirroring(look.facts())) {
+        if (look != null && facts != null && look.outdated()) {
+            // Paused or not, because writes may be waiting for it. A round must not begin before it.
+            if (migration.stage() != MigrationOrders.Stage.DISCARDING) {
+                patiently(filling, () -> orders.equals(current), attempt -> shard.refit(current, attempt));
+                awaitFreshLook();
+            }
+            return;
+        }
+        if (look == null || facts == null || !isWanted(facts) || !isMirroring(look.facts())) {
             return;
         }
         BooleanSupplier wanted = () -> isWanted(facts) && asked().verifyRound() == migration.verifyRound();

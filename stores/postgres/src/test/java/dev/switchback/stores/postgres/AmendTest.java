@@ -1,0 +1,152 @@
+package dev.switchback.stores.postgres;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.switchback.protocol.Json;
+import dev.switchback.protocol.ProblemException;
+import dev.switchback.protocol.orders.MigrationOrders.RepairSource;
+import dev.switchback.stores.api.Parcel;
+import java.sql.SQLException;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** What {@code amend} carries, and what it refuses. */
+class AmendTest {
+    private static final String TABLES = "{\"boxes\": [\"id\"], \"parts\": [\"box\"]}";
+    private static final String BOXES = """
+            CREATE TABLE boxes (id integer PRIMARY KEY, label text, weight integer);
+            CREATE TABLE parts (box integer NOT NULL, n integer, size integer, PRIMARY KEY (box, n));
+            INSERT INTO boxes SELECT i, 'l' || i, i FROM generate_series(1, 5) i;
+            INSERT INTO parts SELECT i, 1, i FROM generate_series(1, 5) i;
+            """;
+
+    @Test
+    void aReplacedTableAndItsReplacementEachGetTheOthersColumn() throws SQLException {
+        try (Rig rig = replacingBoxes()) {
+            rig.database.alter(
+                    "ALTER TABLE boxes ADD colour text DEFAULT 'grey'; UPDATE boxes SET colour = 'red' WHERE id = 1");
+            rig.database.alter("ALTER TABLE %1$s ADD price numeric; UPDATE %1$s SET price = 1.50 WHERE id = 2"
+                    .formatted(staged()));
+
+            assertThat(rig.amend().verify().mirror().faults()).isEmpty();
+
+            assertThat(rig.get("1").record()).contains("red");
+            assertThat(rig.database.texts("SELECT colour || price FROM boxes WHERE id = 2"))
+                    .containsExactly("grey1.50");
+            assertThat(rig.rollBack().get("2").record()).contains("1.50");
+        }
+    }
+
+    @Test
+    void aReplacementKeepsTheColumnThroughContract() throws SQLException {
+        try (Rig rig = replacingBoxes()) {
+            rig.database.alter("ALTER TABLE boxes ADD colour text; UPDATE boxes SET colour = 'red' WHERE id = 1");
+            assertThat(rig.amend().verify().contract().get("1").record()).contains("red");
+        }
+    }
+
+    @Test
+    void valuesThatClashAreLeftAsTheyAreUntilSomeoneDecides() throws SQLException {
+        try (Rig rig = replacingBoxes()) {
+            rig.database.alter("""
+                    ALTER TABLE boxes ADD colour text; UPDATE boxes SET colour = 'red' WHERE id = 1;
+                    ALTER TABLE %1$s ADD colour text; UPDATE %1$s SET colour = 'blue' WHERE id = 1""".formatted(staged()));
+            assertThatThrownBy(rig::amend)
+                    .hasMessageContaining("different values")
+                    .hasMessageContaining("records 1;");
+
+            rig.database.alter("UPDATE boxes SET colour = NULL");
+            assertThat(rig.amend().verify().mirror().faults()).isEmpty();
+            assertThat(rig.database.texts("SELECT colour FROM boxes WHERE id = 1"))
+                    .containsExactly("blue");
+        }
+    }
+
+    @Test
+    void aMoveCarriesAChildsColumnAndEveryKindOfRule() throws SQLException {
+        try (MoveRig rig = moving()) {
+            rig.old.alter("""
+                    ALTER TABLE parts ADD colour text; UPDATE parts SET colour = 'red' WHERE box = 1;
+                    ALTER TABLE boxes ADD CONSTRAINT one UNIQUE (label), ADD CONSTRAINT light CHECK (weight < 9), ALTER weight SET NOT NULL;
+                    CREATE INDEX by_colour ON parts (colour)""");
+
+            assertThat(rig.amend().faults()).isEmpty();
+
+            assertThat(rig.newRows(List.of("parts"))).contains("parts(1,1,1,red)", "parts(2,1,2,)");
+            assertThat(rig.next.getFirst().texts("""
+                    SELECT conname::text FROM pg_constraint WHERE conrelid = 'boxes'::regclass AND convalidated AND contype IN ('c', 'u')
+                    UNION SELECT attname FROM pg_attribute WHERE attrelid = 'boxes'::regclass AND attnotnull AND attnum > 1
+                    UNION SELECT indexname FROM pg_indexes WHERE indexname LIKE 'by%'""")).containsExactlyInAnyOrder("one", "light", "weight", "by_colour");
+        }
+    }
+
+    @Test
+    void aParcelFromBeforeAnAmendmentDoesNotLandAfterIt() throws SQLException {
+        try (MoveRig rig = moving()) {
+            Parcel late = rig.side(true).ranges().pack(List.of(List.of("1")));
+            rig.old.alter("ALTER TABLE parts ADD colour text");
+            rig.amend();
+            assertThatThrownBy(() -> rig.side(false).outbox().land(late)).hasMessageContaining("amendment");
+        }
+    }
+
+    @Test
+    void valuesThatARollbackLeftInTheMirrorAreReportedAndCanBeTakenBack() throws SQLException {
+        try (MoveRig rig = moving().cutOver()) {
+            rig.next.getFirst().alter("ALTER TABLE boxes ADD colour text");
+            Rig.served(rig.wrapped("UPDATE boxes SET colour = 'red' WHERE id = 1"));
+
+            assertThat(rig.rollBack().amend().faultyKeys("differences")).containsExactly("1");
+
+            assertThat(rig.repair(RepairSource.NEW).faults()).isEmpty();
+            assertThat(rig.records().get(List.of("1"))).contains("red");
+        }
+    }
+
+    @Test
+    void aMisfitOutlastsAnAmendment() throws SQLException {
+        try (MoveRig rig = moving()) {
+            rig.next.getFirst().alter("ALTER TABLE boxes ADD CHECK (weight < 9)");
+            Rig.served(rig.wrapped("UPDATE boxes SET weight = 10 WHERE id = 1"));
+            rig.old.alter("ALTER TABLE boxes ADD colour text DEFAULT 'grey'");
+
+            assertThat(rig.amend().faultyKeys("misfits")).containsExactly("1");
+            assertThat(rig.side(false)
+                            .ranges()
+                            .pack(List.of(List.of("1")))
+                            .parts()
+                            .toString())
+                    .contains("(1,l1,10,grey,");
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            ALTER TABLE boxes RENAME label TO title                     | boxes.label was renamed
+            ALTER TABLE boxes ADD seen timestamptz DEFAULT now()        | boxes.seen must allow NULL or have a constant default
+            ALTER TABLE boxes ADD CONSTRAINT c CHECK (id > 3) NOT VALID | the constraint c of public.boxes cannot be added
+            ALTER TABLE parts ADD FOREIGN KEY (box) REFERENCES boxes    | parts_box_fkey of public.parts cannot be added
+            """)
+    void aMoveRefusesWhatItCannotCarry(String change, String words) throws SQLException {
+        try (MoveRig rig = moving()) {
+            rig.old.alter(change);
+            assertThatThrownBy(rig::amend).isInstanceOf(ProblemException.class).hasMessageContaining(words);
+        }
+    }
+
+    private static String staged() {
+        return Sql.identifier(Staging.schemaOf(Fixtures.DATASET)) + ".boxes";
+    }
+
+    private static Rig replacingBoxes() throws SQLException {
+        Rig rig = new Rig(BOXES, Json.MAPPER.readTree(TABLES)).adopt();
+        return rig.migrate(rig.draft("ALTER TABLE boxes ALTER weight TYPE bigint"));
+    }
+
+    private static MoveRig moving() throws SQLException {
+        return new MoveRig(BOXES, Json.MAPPER.readTree(TABLES)).start().fill();
+    }
+}
