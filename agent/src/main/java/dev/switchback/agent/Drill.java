@@ -1,7 +1,9 @@
 package dev.switchback.agent;
 
+import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.Version;
 import dev.switchback.protocol.orders.MigrationOrders;
+import dev.switchback.stores.api.Parcel;
 import dev.switchback.stores.api.Ranges;
 import dev.switchback.stores.api.StoreException;
 import java.util.Collection;
@@ -20,9 +22,10 @@ import org.jspecify.annotations.Nullable;
  * equal versions are compared. One that is in flight must arrive, and is read back as it lands. The chunk's misfits
  * are tried again first, since one may only have arrived before the record that made room for it.
  *
+ * @param readmit the new store's last one when the chunk's range was read
  * @param repair present if it is to mend what it finds
  */
-record Drill(Ends ends, MigrationOrders.@Nullable RepairSource repair) {
+record Drill(Ends ends, Epoch readmit, MigrationOrders.@Nullable RepairSource repair) {
 
     private static final int RECORDS_AT_ONCE = 500;
 
@@ -104,8 +107,22 @@ record Drill(Ends ends, MigrationOrders.@Nullable RepairSource repair) {
             if (isRight) {
                 end.ranges().resend(keys);
             } else {
-                end.ranges().takeBack(ends.other(end).ranges().pack(keys));
+                Parcel theirs = ends.other(end).ranges().pack(keys);
+                requireNoReadmit();
+                end.ranges().takeBack(theirs);
             }
+        }
+    }
+
+    /** A restored store may lack records that the copy has yet to bring again, and a repair would take them as deleted. */
+    private void requireNoReadmit() {
+        if (ends.next()
+                .fences()
+                .read()
+                .filter(held -> held.valid() && held.readmit().equals(readmit))
+                .isEmpty()) {
+            throw new StoreException(
+                    StoreException.Kind.NOT_READY, "shard_not_ready", "a store has restarted under the repair", null);
         }
     }
 

@@ -92,7 +92,8 @@ final class LinkMirror implements Mirror {
             Long mirrored = next.digest(range.from(), chunk.ends(), 0).value();
             Map<List<String>, String> differences = mirrored != null && mirrored.equals(chunk.value())
                     ? Map.of()
-                    : new Drill(ends, range.round() == round ? repair : null).differences(range.from(), chunk.ends());
+                    : new Drill(ends, range.readmit(), range.round() == round ? repair : null)
+                            .differences(range.from(), chunk.ends());
             return next.noteVerified(range, chunk, differences)
                     ? new RangeClaims.Step(chunk.size(), range.after(chunk.ends(), chunk.size()))
                     : RangeClaims.Step.OVERTAKEN;
