@@ -23,6 +23,7 @@
     <module>cli</module>
     <module>examples/quillmark/apps</module>
     <module>lab</module>
+    <module>simulator</module>
   </modules>
 
   <properties>

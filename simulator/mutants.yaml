@@ -1,0 +1,239 @@
+# Each entry takes one safety rule out of the product. bin/mutants applies it to a scratch copy; see docs/simulator.md.
+#   file   the end of one file's path; `text` occurs in it exactly once
+#   model  the same edit to the stores in memory, which find a seed quickly; PostgreSQL must then fail on that seed
+#   test   a module and the test of it that must fail; without one, the simulator must report a broken promise
+
+# Fences and versions
+- name: write-fence
+  rule: A routed write needs the fence at its epoch
+  file: postgres/routed.sql
+  text: 'k.epoch IS DISTINCT FROM ${epochOfK}'
+  replacement: '${epochOfK} IS NULL'
+  model:
+    file: MemoryAuthority.java
+    text: 'return !operation.epoch().equals('
+    replacement: 'return operation.kind() != Operation.Kind.GET ? server.servingEpoch(Items.id(operation.key())) == null : !operation.epoch().equals('
+- name: read-fence
+  rule: So does a routed read
+  file: postgres/routed.sql
+  text: 'k.asked IS DISTINCT FROM ${epochOfK}'
+  replacement: 'false'
+  model:
+    file: MemoryAuthority.java
+    text: 'return !operation.epoch().equals('
+    replacement: 'return operation.kind() != Operation.Kind.GET && !operation.epoch().equals('
+- name: fence-lock
+  rule: Raising a fence waits for the transactions past it
+  file: postgres/fences.sql
+  text: 'PERFORM pg_advisory_xact_lock(${fenceLock});'
+  replacement: ''
+  test: lab OpenTransactionIT#aMisfitThatCommitsBetweenTheGateAndTheFenceHasTheCutoverDeclined
+- name: late-open
+  rule: A late opening does nothing
+  file: postgres/move_fences.sql
+  text: '(epoch, authority) < (_epochs[bucket + 1], true) AND'
+  replacement: ''
+  model: {file: MemoryFences.java, text: 'if (behind && ', replacement: 'if ('}
+- name: split-copy
+  rule: The copy within a database is guarded
+  file: postgres/backfill.sql
+  text: 'IF cardinality(_claimed) < cardinality(_keys) THEN'
+  replacement: '_claimed := _keys; IF false THEN'
+  test: lab CopyRaceIT
+- name: move-copy
+  rule: The copy between stores is guarded
+  file: postgres/move_ranges.sql
+  text: &guard 'NOT IN (SELECT (key).* FROM unnest(_held)));'
+  replacement: 'IS NOT NULL);'
+  model: {file: MemoryRanges.java, text: &held '!side.disk().versions.containsKey(item.key())', replacement: 'true'}
+- name: tombstones
+  rule: A tombstone stops the copy too
+  file: postgres/move_ranges.sql
+  text: *guard
+  replacement: 'NOT IN (SELECT (key).* FROM unnest(_held) WHERE (key).k1 IN (SELECT id FROM things)));'
+  model:
+    file: MemoryRanges.java
+    text: *held
+    replacement: '!side.disk().versions.containsKey(item.key()) || !side.disk().rows.containsKey(item.key())'
+
+# Layouts in different stores
+- name: version-guard
+  rule: A record lands only over a lower version
+  file: postgres/move_outbox.sql
+  text: 'WHERE NOT EXISTS (SELECT FROM ${state}.versions t WHERE ${versionMatches} AND (t.epoch, t.counter) >= (i.epoch, i.counter) OFFSET 0)'
+  replacement: 'WHERE true'
+  model: {file: MemoryOutbox.java, text: 'item.version().compareTo(disk.versionOf(item.key())) > 0', replacement: 'true'}
+- name: stamp
+  rule: A record lands only where the fence is (stamp, mirror)
+  file: postgres/move_outbox.sql
+  text: 'epoch = _stamps[bucket + 1] AND NOT authority'
+  replacement: 'true'
+  model: {file: stores/Cargo.java, text: 'throw MemoryServer.notReady("its fence is at another epoch");', replacement: ''}
+- name: run-token
+  rule: A fence is valid only in the run that recorded it
+  file: postgres/move_fences.sql
+  text: 'WHERE boot = (SELECT token FROM ${code}.running);'
+  replacement: "WHERE boot <> '';"
+  model: {file: stores/Disk.java, text: 'link.boot.equals(boot)', replacement: '!link.boot.isEmpty()'}
+- name: named-run
+  rule: A readmit or detach takes only the run that it names
+  file: postgres/move_fences.sql
+  text: 'IF _boot IS DISTINCT FROM (SELECT token FROM ${code}.running) OR'
+  replacement: '_boot := (SELECT token FROM ${code}.running); IF _boot IS NULL OR'
+  model:
+    file: MemoryFences.java
+    text: 'private boolean recordRun(Epoch epoch, String boot) {'
+    replacement: 'private boolean recordRun(Epoch epoch, String named) { String boot = String.valueOf(side.disk().boot);'
+- name: verify-copied
+  rule: Verification never goes ahead of the copy
+  file: postgres/move_ranges.sql
+  text: "(r.copied OR '${progress}' = 'copied')"
+  replacement: 'true'
+  model: {file: stores/Progress.java, text: '(pass == Pass.COPY || copy.done)', replacement: 'true'}
+- name: repair-readmit
+  rule: A repair takes nothing from a store that has restarted under it
+  file: agent/Drill.java
+  text: 'requireNoReadmit();'
+  replacement: ''
+- name: settled-writes
+  rule: A write is settled before it is acknowledged
+  file: agent/LinkConfirmer.java
+  text: '} else if (mirrored == null) {'
+  replacement: '} else if (mirrored == null || pending.isWrite()) {'
+- name: settled-reads
+  rule: A read returns only settled versions
+  file: agent/LinkConfirmer.java
+  text: 'mirrored.unsettled().contains(i)'
+  replacement: 'false'
+- name: fresh-round
+  rule: Only a round that began after a write settles it
+  file: agent/Rounds.java
+  text: 'void answerEarly(T result) {'
+  replacement: 'void answerEarly(T result) { members.addAll(waiters);'
+- name: vouched-reads
+  rule: The old store vouches for each read of the new one
+  file: agent/LinkConfirmer.java
+  text: '!vouched.isEmpty() && vouched.get(bucket).equals(epoch)'
+  replacement: 'true'
+- name: restarted-write
+  rule: A write is not acknowledged across its store's restart
+  file: agent/LinkConfirmer.java
+  text: 'taken.admittedAt().isAfter(first.epoch())'
+  replacement: 'false'
+- name: undone-write
+  rule: An undone write is not acknowledged
+  file: agent/LinkConfirmer.java
+  text: 'return taken.mark() == mark'
+  replacement: 'return true'
+- name: undone-read
+  rule: An undone write is not shown
+  file: agent/LinkConfirmer.java
+  text: '&& taken.mark() == mark;'
+  replacement: ';'
+- name: restarted-sql
+  rule: Wrapped SQL is not settled across its store's restart
+  file: agent/LinkConfirmer.java
+  text: 'epoch.isAfter(Epoch.NONE) && taken.admittedAt().isAfter(epoch)'
+  replacement: 'false'
+- name: handoff-drain
+  rule: A handoff drains the outbox after the close
+  file: agent/LinkSteps.java
+  text: '!areAt(from.courier().drain().epochs(), epochs)'
+  replacement: 'false'
+- name: reconcile-new
+  rule: A readmit brings the new store what it lost
+  file: agent/LinkSteps.java
+  text: 'reconcile(old);'
+  replacement: ''
+- name: reconcile-old
+  rule: A readmit brings the old store what it lost
+  file: agent/LinkSteps.java
+  text: 'reconcile(next);'
+  replacement: ''
+
+# Gates
+- name: gate-detach
+  rule: No detach once the old store has restarted
+  file: core/Detaches.java
+  text: 'link -> isHeld(dataset, link),'
+  replacement: 'link -> false,'
+- name: gate-cutover
+  rule: Cutover needs a copy, its constraints and a verdict
+  file: core/Gates.java
+  text: 'List<Blocker> blockers = verified(subject, concerned);'
+  replacement: 'List<Blocker> blockers = unreported(subject, concerned);'
+- name: gate-reported
+  rule: A cutover waits for the previous intent's report
+  file: core/Gates.java
+  text: 'blockers.addAll(unreported(subject, concerned));'
+  replacement: ''
+- name: gate-whole
+  rule: Contract needs every slice cut over
+  file: core/Gates.java
+  text: 'subject.slicesCutOver() < subject.slices()'
+  replacement: 'false'
+- name: gate-routers
+  rule: Contract needs every router's confirmation
+  file: core/Gates.java
+  text: 'subject.toConfirm().isAfter(confirmed)'
+  replacement: 'false'
+- name: gate-verified
+  rule: Contract needs a verification since the cutover
+  file: core/Gates.java
+  text: 'if (migration.roundFollowsCutover()) {'
+  replacement: 'if (true) {'
+- name: gate-window
+  rule: Contract waits for the window
+  file: core/Gates.java
+  text: 'now.isBefore(windowEnd)'
+  replacement: 'false'
+- name: gate-approval
+  rule: Contract needs a standing approval
+  file: core/Gates.java
+  text: 'if (!migration.approved()) {'
+  replacement: 'if (migration.approval() == null) {'
+- name: gate-unused
+  rule: Contract needs the old layout to be out of use
+  file: core/Gates.java
+  text: 'blockers.addAll(oldLayoutInUse(subject));'
+  replacement: ''
+  test: core GatesTest#contractHeedsWhatTheStoresSayAfterTheApproval
+
+# Controllers
+- name: deduplication
+  rule: A command takes effect once
+  file: core/Commands.java
+  text: 'earlier.isPresent() &&'
+  replacement: 'false &&'
+- name: log-reads
+  rule: Reads go through the log
+  file: controller/Quorum.java
+  text: 'return after(new Proposal(new Input.Read(), lookAt));'
+  replacement: 'return caughtUp ? replica.state() : after(new Proposal(new Input.Read(), lookAt));'
+  test: controller ControllerNodeTest#aLeaderWithoutAMajorityAnswersNoReadAndConfirmsNoCommand
+
+# Search
+- name: search-fence
+  rule: A search that overlapped a switch runs again
+  file: agent/Searches.java
+  text: '(request.layout() != null || after.equals(fence))'
+  replacement: 'true'
+  test: lab SearchSwitchIT#aSearchThatOverlapsASwitchRunsAgain
+- name: search-refresh
+  rule: A search waits for a refresh
+  file: agent/Searches.java
+  text: '!request.eventual() &&'
+  replacement: 'false &&'
+  test: lab SearchSwitchIT#noRequestFailsAcrossSwitchesAndTheAliasFollowsEach
+- name: search-drain
+  rule: A switch drains its target
+  file: agent/IndexSwitch.java
+  text: 'index.drain(target, IntStream.range(0, index.slicing().shards()), PATIENCE);'
+  replacement: ''
+  test: lab SearchSwitchIT#aSwitchWaitsUntilItsTargetHasWhatASearchHasAlreadyShown
+- name: search-settled
+  rule: Every index is settled before the acknowledgement
+  file: agent/IndexConfirmer.java
+  text: 'if (attached.isEmpty()) {'
+  replacement: 'if (true) {'
+  test: lab SearchRaceIT#aWriteWhoseItemKeepsFailingIsNotAcknowledged

@@ -1,0 +1,41 @@
+package dev.switchback.controller;
+
+import dev.switchback.core.Detaches;
+import dev.switchback.core.Input;
+import dev.switchback.core.Progress;
+import dev.switchback.core.state.State;
+import dev.switchback.protocol.orders.AgentReport;
+import dev.switchback.simulator.Leader;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+
+/** What the production controller keeps outside its log, and puts before the rules at each tick. */
+public final class SimulatedLeader implements Leader {
+    private final Inbox inbox = new Inbox(System::nanoTime);
+    private final Liveness liveness = new Liveness(inbox);
+
+    @Override
+    public boolean take(AgentReport report) {
+        return inbox.take(report);
+    }
+
+    @Override
+    public void awaitLooks(String dataset, int shards) throws InterruptedException {
+        inbox.awaitLooks(dataset, shards, Duration.ofSeconds(2));
+    }
+
+    @Override
+    public List<Input> observations(State state) {
+        List<Input> inputs = new ArrayList<>();
+        inputs.add(new Input.Observe(inbox.looks(), liveness.of(state.agents().keySet())));
+        inputs.add(new Input.ObserveIndexes(inbox.indexes().looks()));
+        inputs.addAll(Detaches.due(state, inbox));
+        return inputs;
+    }
+
+    @Override
+    public Progress progress() {
+        return inbox;
+    }
+}

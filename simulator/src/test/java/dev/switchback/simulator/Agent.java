@@ -1,0 +1,20 @@
+package dev.switchback.simulator;
+
+import dev.switchback.protocol.data.DataReply;
+import dev.switchback.protocol.data.DataRequest;
+import dev.switchback.protocol.data.SettleRequest;
+import dev.switchback.protocol.orders.AgentReport;
+import dev.switchback.protocol.orders.Orders;
+import java.util.concurrent.CompletableFuture;
+
+/** An agent, whose own classes have been rewritten and so cannot be named here. */
+public interface Agent {
+    void obey(Orders orders);
+
+    /** Waits until one is due. */
+    AgentReport nextReport() throws InterruptedException;
+
+    CompletableFuture<DataReply> serve(DataRequest request);
+
+    CompletableFuture<DataReply> serve(SettleRequest request);
+}

@@ -1,0 +1,134 @@
+package dev.switchback.simulator;
+
+import dev.switchback.core.Decision;
+import dev.switchback.core.Input;
+import dev.switchback.core.Outcome;
+import dev.switchback.core.Rules;
+import dev.switchback.core.Statuses;
+import dev.switchback.core.state.Dataset;
+import dev.switchback.core.state.Event;
+import dev.switchback.core.state.State;
+import dev.switchback.protocol.Blocker;
+import dev.switchback.protocol.Json;
+import dev.switchback.protocol.operator.History;
+import dev.switchback.protocol.orders.AgentReport;
+import dev.switchback.protocol.orders.ShardReport;
+import dev.switchback.simulator.stores.Items;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The controllers, as one log that loses nothing and one leader at a time. The rules are production's. */
+final class Control {
+    private static final Duration TICK = Duration.ofMillis(100);
+
+    private final Run run;
+    private final List<Event> sinceSnapshot = new ArrayList<>();
+    private State snapshot = State.EMPTY;
+    private State state = State.EMPTY;
+    private Leader leader = newLeader();
+    private long leaderlessUntilNanos;
+    private boolean news;
+
+    Control(Run run) {
+        this.run = run;
+        run.start("controller", () -> {
+            while (true) {
+                run.scheduler.await(() -> news && hasLeader(), TICK);
+                if (hasLeader()) {
+                    observe();
+                }
+            }
+        });
+    }
+
+    State state() {
+        return state;
+    }
+
+    /** Null until it is adopted. */
+    Dataset dataset() {
+        return state.datasets().get(Items.DATASET);
+    }
+
+    Statuses statuses() {
+        return new Statuses(state, leader.progress(), run.now());
+    }
+
+    boolean hasLeader() {
+        return run.calm || run.scheduler.nanos() >= leaderlessUntilNanos;
+    }
+
+    void awaitLeader() {
+        while (!hasLeader()) {
+            run.scheduler.sleep(TICK);
+        }
+    }
+
+    /** The next leader has heard nothing, and takes its state from a stored snapshot and the stored log after it. */
+    void loseLeaderUntil(long nanos) {
+        leaderlessUntilNanos = nanos;
+        leader = newLeader();
+        State replayed = snapshot.apply(sinceSnapshot.stream()
+                .map(event -> Json.read(Json.bytes(event), Event.class))
+                .toList());
+        Violation.unless(replayed.equals(state), "P5", "the stored log does not replay to the state");
+        state = replayed;
+        snapshot = Json.read(Json.bytes(state), State.class);
+        sinceSnapshot.clear();
+    }
+
+    void hear(AgentReport report) {
+        for (ShardReport shard : report.shards()) {
+            if (shard.facts() != null && shard.facts().mirror() != null) {
+                for (Blocker fault : shard.facts().mirror().faults()) {
+                    run.reached.add("fault " + fault.code());
+                    Violation.unless(!fault.code().equals("differences"), "P1", "verification found " + fault);
+                }
+            }
+        }
+        if (hasLeader()) {
+            news |= leader.take(report);
+        }
+    }
+
+    /** What a leader does before it decides a command. */
+    void lookAfresh() throws InterruptedException {
+        if (state.migrating(Items.MIGRATION).isPresent()) {
+            leader.awaitLooks(Items.DATASET, dataset().shards().size());
+        }
+        awaitLeader();
+        observe();
+    }
+
+    Outcome decide(Input input) {
+        State before = state;
+        Decision decision = Rules.decide(state, input, run.now());
+        state = state.apply(decision.events());
+        sinceSnapshot.addAll(decision.events());
+        if (!state.audit().equals(before.audit())) {
+            List<History.Entry> earlier = before.audit().history(null).entries();
+            for (History.Entry entry : state.audit().history(null).entries()) {
+                if (!earlier.contains(entry)) {
+                    run.reached.add("log " + entry.action());
+                    run.timeline.note(
+                            "LOG", entry.action(), entry.subject(), "at", entry.epoch() + ":", entry.detail());
+                }
+            }
+        }
+        Violation.unless(
+                dataset() == null || !dataset().logIsBehind(),
+                "P5",
+                "a store holds an epoch that the log never gave it");
+        return decision.outcome();
+    }
+
+    private void observe() {
+        news = false;
+        leader.observations(state).forEach(this::decide);
+    }
+
+    private static Leader newLeader() {
+        return Run.PRODUCT.create(Leader.class, "dev.switchback.controller.SimulatedLeader");
+    }
+}

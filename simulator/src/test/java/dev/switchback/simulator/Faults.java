@@ -1,0 +1,147 @@
+package dev.switchback.simulator;
+
+import dev.switchback.core.Views;
+import dev.switchback.protocol.LayoutId;
+import dev.switchback.protocol.orders.DatasetOrders;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Strikes at random moments, and just after chosen calls. Each run leaves some kinds out, so that the others get further. */
+final class Faults {
+    private final World world;
+    private final Run run;
+    private final List<Kind> kinds = new ArrayList<>();
+    private final List<Backup> backups = new ArrayList<>();
+
+    private enum Kind {
+        PAUSE,
+        CRASH,
+        STALE_ORDERS,
+        TAKEOVER,
+        PARTITION,
+        RESTART,
+        RESTORE,
+        POWER_LOSS,
+        LEADER_CHANGE,
+        STALE_ROUTER
+    }
+
+    private record Backup(Machine machine, LayoutId move, Runnable restore) {}
+
+    Faults(World world) {
+        this.world = world;
+        this.run = world.run;
+        Stream.of(Kind.values())
+                .filter(kind -> kind == Kind.PAUSE || run.chance(0.65))
+                .forEach(kinds::add);
+    }
+
+    void strikeUntilCalm() {
+        double gapMillis = run.pick(List.of(600.0, 2_000.0, 5_000.0));
+        while (!run.calm) {
+            backUp(run.pick(world.machines));
+            // The copy is over in moments, and a restore to the middle of it is the hardest.
+            world.network.trap("divide", (_, machine) -> backUp(machine));
+            Kind kind = run.pick(kinds);
+            if (run.chance(0.5)) {
+                strike(kind, run.pick(world.hosts), run.pick(world.machines));
+            } else {
+                world.network.trap(run.pick(Network.STEPS), (agent, machine) -> {
+                    Host caller = world.hosts.stream()
+                            .filter(host -> host.name.equals(agent))
+                            .findAny()
+                            .orElseThrow();
+                    // A pause lets the others get ahead of the caller, whatever else then happens.
+                    if (kind != Kind.PAUSE && run.chance(0.5)) {
+                        strike(Kind.PAUSE, caller, machine);
+                    }
+                    strike(kind, caller, run.chance(0.7) ? machine : run.pick(world.machines));
+                });
+            }
+            run.sleep(gapMillis / 10, gapMillis * 2);
+        }
+    }
+
+    private void strike(Kind kind, Host host, Machine machine) {
+        Duration lasting = run.millis(kind == Kind.RESTART || kind == Kind.RESTORE ? 1 : 300, 10_000);
+        long until = run.nanosAfter(lasting);
+        Router router = run.pick(world.routers);
+        String victim = switch (kind) {
+            case PAUSE, CRASH, STALE_ORDERS, TAKEOVER -> host.name;
+            case PARTITION -> host.name + " from " + machine.name;
+            case RESTART, RESTORE -> machine.name;
+            case STALE_ROUTER -> router.name;
+            case POWER_LOSS, LEADER_CHANGE -> "";
+        };
+        if (kind == Kind.RESTORE && !restore(machine)) {
+            return;
+        }
+        run.reached.add("fault " + kind);
+        run.timeline.note("FAULT", kind, victim, "for", lasting.toMillis(), "ms");
+        switch (kind) {
+            case PAUSE -> host.pauseUntil(until);
+            case CRASH -> host.crash(lasting);
+            case STALE_ORDERS -> host.deafenUntil(until);
+            case TAKEOVER -> {
+                host.deafenUntil(until);
+                host.muteUntil(until);
+            }
+            case PARTITION -> machine.cutUntil(host.name, until);
+            case RESTART, RESTORE -> {
+                machine.server.restart();
+                machine.downUntil(until);
+            }
+            case POWER_LOSS -> world.network.crashAtNextUnsyncedCommit();
+            case LEADER_CHANGE -> world.control.loseLeaderUntil(run.nanosAfter(lasting.dividedBy(4)));
+            case STALE_ROUTER -> router.freezeUntil(until);
+        }
+    }
+
+    private void backUp(Machine machine) {
+        LayoutId move = world.mirroredMove();
+        if (kinds.contains(Kind.RESTORE) && move != null && isAttached(move) && (!machine.isOld || mirrors(machine))) {
+            backups.add(new Backup(machine, move, machine.server.backup()));
+        }
+    }
+
+    /** Both stores have held this very layout since the link's first readmit under it was ordered. */
+    private boolean isAttached(LayoutId move) {
+        return world.control.dataset().shards().stream()
+                .map(link -> link.intent().readmit())
+                .allMatch(readmit -> readmit != null && readmit.epoch().value() > move.value());
+    }
+
+    /** Until then a write has one copy, and no system could survive a restore to before it. */
+    private boolean mirrors(Machine old) {
+        DatasetOrders orders = Views.orders(world.control.state()).datasets().getFirst();
+        return IntStream.range(0, orders.shards().size())
+                .filter(link -> world.store(true)
+                        .get(orders.slicing().link(link).from())
+                        .equals(old))
+                .allMatch(link -> world.stores
+                        .driver()
+                        .openSide(orders, link, true)
+                        .fences()
+                        .read()
+                        .filter(standing -> !standing.alone())
+                        .isPresent());
+    }
+
+    /** The promises assume that the two stores do not both lose a write, so one must be mended before the next is restored. */
+    private boolean restore(Machine machine) {
+        List<Backup> usable = backups.stream()
+                .filter(backup ->
+                        backup.machine().equals(machine) && backup.move().equals(world.mirroredMove()))
+                .toList();
+        if (usable.isEmpty() || world.lacking() != null) {
+            return false;
+        }
+        run.pick(usable).restore().run();
+        run.reached.add(machine.isOld ? "old store restored" : "new store restored");
+        world.noteRestore(machine);
+        return true;
+    }
+}

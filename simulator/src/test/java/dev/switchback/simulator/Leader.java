@@ -1,0 +1,19 @@
+package dev.switchback.simulator;
+
+import dev.switchback.core.Input;
+import dev.switchback.core.Progress;
+import dev.switchback.core.state.State;
+import dev.switchback.protocol.orders.AgentReport;
+import java.util.List;
+
+/** What one leader has heard from the agents. Its own classes have been rewritten, and so cannot be named here. */
+public interface Leader {
+    /** Returns whether it holds news for the log. */
+    boolean take(AgentReport report);
+
+    void awaitLooks(String dataset, int shards) throws InterruptedException;
+
+    List<Input> observations(State state);
+
+    Progress progress();
+}

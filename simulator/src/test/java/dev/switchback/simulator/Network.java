@@ -1,0 +1,217 @@
+package dev.switchback.simulator;
+
+import dev.switchback.protocol.data.Operation;
+import dev.switchback.protocol.orders.DatasetOrders;
+import dev.switchback.protocol.spec.Link;
+import dev.switchback.protocol.spec.StoreSpec;
+import dev.switchback.simulator.stores.Calls;
+import dev.switchback.simulator.stores.Items;
+import dev.switchback.stores.api.Outbox;
+import dev.switchback.stores.api.StoreDriver;
+import dev.switchback.stores.api.StoreException;
+import java.lang.reflect.Method;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+
+/** Stands between agents and stores. A call takes time each way, and may be cut off, lose its reply or arrive very late. */
+final class Network {
+    /** The calls that faults are aimed at. */
+    static final List<String> STEPS = List.of(
+            "apply",
+            "install",
+            "beginReadmit",
+            "endReadmit",
+            "attach",
+            "close",
+            "open",
+            "detach",
+            "contract",
+            "remove",
+            "write",
+            "read",
+            "mirrorEpochs",
+            "take",
+            "land",
+            "clear",
+            "undo",
+            "whyUndone",
+            "look",
+            "copyOut",
+            "copyIn",
+            "digest",
+            "compare",
+            "noteVerified",
+            "beginRound",
+            "listVersions",
+            "behindOn",
+            "packToReconcile");
+
+    /** Their SQL does not wait for the disk, so a crash may take them back. */
+    private static final Set<String> UNSYNCED = Set.of("clear", "copyIn", "noteVerified");
+
+    private static final Set<String> POLLS = Set.of("look", "read", "probe", "mirrorEpochs", "unfinished", "build");
+
+    /** The place of each chunk's size among the arguments. The dataset is tiny, so its chunks must be too. */
+    private static final Map<String, Integer> SIZES = Map.of("copy", 0, "verify", 0, "copyOut", 1, "digest", 2);
+
+    private static final int CHUNK_RECORDS = 3;
+
+    private final Run run;
+    private final StoreDriver stores;
+    private final Function<String, Machine> machines;
+    private final Map<String, Double> slowness = new HashMap<>();
+    private final Map<String, BiConsumer<String, Machine>> traps = new HashMap<>();
+    private final double lossRate;
+    private boolean crashAtUnsynced;
+
+    Network(Run run, StoreDriver stores, Function<String, Machine> machines) {
+        this.run = run;
+        this.stores = stores;
+        this.machines = machines;
+        lossRate = run.pick(List.of(0.0, 0.002, 0.02));
+        for (int slow = run.random.nextInt(6); slow > 0; slow--) {
+            slowness.put(run.pick(STEPS), run.pick(List.of(0.02, 0.1, 0.5)));
+        }
+    }
+
+    /** Springs once, with the agent and the server, just after the next such call has taken effect. */
+    void trap(String step, BiConsumer<String, Machine> fault) {
+        traps.put(step, fault);
+    }
+
+    void crashAtNextUnsyncedCommit() {
+        crashAtUnsynced = true;
+    }
+
+    StoreDriver driverOf(String agent) {
+        return Calls.intercept(
+                StoreDriver.class,
+                (method, arguments) ->
+                        remote(agent, machineOf(method, arguments), method, Calls.invoke(stores, method, arguments)));
+    }
+
+    private Machine machineOf(Method opening, Object[] arguments) {
+        DatasetOrders dataset = (DatasetOrders) arguments[0];
+        int shard = (int) arguments[1];
+        StoreSpec store =
+                opening.getName().equals("openRemnant") ? dataset.leftovers().store() : dataset.store();
+        if (opening.getName().equals("openSide")) {
+            Link link = dataset.slicing().link(shard);
+            boolean old = (boolean) arguments[2];
+            store = old ? store : dataset.migration().move().store();
+            shard = old ? link.from() : link.to();
+        }
+        return machines.apply(store.shards().get(shard));
+    }
+
+    private Object remote(String agent, Machine machine, Method accessor, Object target) {
+        return Calls.intercept(
+                accessor.getReturnType(),
+                (method, arguments) -> Calls.isAccessor(method)
+                        ? remote(agent, machine, method, Calls.invoke(target, method, arguments))
+                        : call(agent, machine, target, method, arguments));
+    }
+
+    private Object call(String agent, Machine machine, Object target, Method method, Object[] arguments) {
+        String step = method.getName();
+        if (SIZES.containsKey(step)) {
+            arguments[SIZES.get(step)] = Math.min((int) arguments[SIZES.get(step)], CHUNK_RECORDS);
+        }
+        travel(step);
+        if (!machine.isReachableBy(agent)) {
+            run.sleep(1, 2_000);
+            throw new StoreException(StoreException.Kind.UNREACHABLE, "store_unreachable", "no connection", null);
+        }
+        if (!run.calm && run.chance(lossRate)) {
+            run.start(agent + "'", () -> {
+                run.sleep(1, 8_000);
+                deliverLate(agent, machine, target, method, arguments);
+            });
+            throw lost();
+        }
+        try {
+            return deliver(agent, machine, target, method, arguments);
+        } finally {
+            travel(step);
+            loseReplyByChance();
+        }
+    }
+
+    private void loseReplyByChance() {
+        if (!run.calm && run.chance(lossRate)) {
+            run.reached.add("lost reply");
+            throw lost();
+        }
+    }
+
+    private void deliverLate(String agent, Machine machine, Object target, Method method, Object[] arguments) {
+        try {
+            if (machine.isReachableBy(agent)) {
+                run.reached.add("call arrives after its caller gave up");
+                deliver(agent, machine, target, method, arguments);
+            }
+        } catch (StoreException refused) {
+            // Nobody is left to hear it.
+        }
+    }
+
+    private Object deliver(String agent, Machine machine, Object target, Method method, Object[] arguments) {
+        String step = method.getName();
+        Runnable crash = crashAtUnsynced && !run.calm && UNSYNCED.contains(step) ? machine.server.backup() : null;
+        try {
+            Object result = Calls.invoke(target, method, arguments);
+            record(machine, step, arguments, result);
+            return result;
+        } catch (StoreException e) {
+            record(machine, step, arguments, e);
+            throw e;
+        } finally {
+            if (crash != null) {
+                crashAtUnsynced = false;
+                run.timeline.note("FAULT", machine.name, "crashes, and loses that commit");
+                run.reached.add("unsynced commit lost");
+                crash.run();
+            }
+            BiConsumer<String, Machine> trap = run.calm ? null : traps.remove(step);
+            if (trap != null) {
+                trap.accept(agent, machine);
+            }
+        }
+    }
+
+    private void record(Machine machine, String step, Object[] arguments, Object result) {
+        run.reached.add(step
+                + switch (result) {
+                    case StoreException e -> " fails: " + e.code();
+                    case Boolean done when !done -> " comes too late";
+                    case Optional<?> answer when answer.isPresent() && step.equals("land") -> " is rejected";
+                    case null, default -> "";
+                });
+        int key = arguments.length > 0
+                        && arguments[0] instanceof List<?> list
+                        && !list.isEmpty()
+                        && list.getFirst() instanceof Operation first
+                ? Items.id(first.key())
+                : Timeline.NO_KEY;
+        boolean idle = step.equals("take")
+                && !(result instanceof Outbox.Taken taken && taken.parcel().size() > 0);
+        if (key != Timeline.NO_KEY || !(idle || POLLS.contains(step))) {
+            run.timeline.noteOn(key, machine.name + ":", step, Arrays.asList(arguments), "->", result);
+        }
+    }
+
+    private void travel(String step) {
+        boolean slow = !run.calm && run.chance(slowness.getOrDefault(step, 0.001));
+        run.scheduler.sleep(slow ? run.millis(10, 5_000) : run.millis(0.1, 2));
+    }
+
+    private static StoreException lost() {
+        return new StoreException(StoreException.Kind.LOST, "outcome_unknown", "the connection broke", null);
+    }
+}

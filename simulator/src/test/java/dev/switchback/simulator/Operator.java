@@ -1,0 +1,246 @@
+package dev.switchback.simulator;
+
+import dev.switchback.core.Findings;
+import dev.switchback.core.Input;
+import dev.switchback.core.Outcome;
+import dev.switchback.core.state.Dataset;
+import dev.switchback.core.state.Shard;
+import dev.switchback.core.state.State;
+import dev.switchback.protocol.Epoch;
+import dev.switchback.protocol.Problem;
+import dev.switchback.protocol.operator.Command;
+import dev.switchback.protocol.operator.CommandReply;
+import dev.switchback.protocol.operator.CommandRequest;
+import dev.switchback.protocol.operator.MigrationStatus;
+import dev.switchback.protocol.orders.MigrationOrders;
+import dev.switchback.protocol.orders.MirrorFacts;
+import dev.switchback.protocol.orders.Throttle;
+import dev.switchback.simulator.stores.Items;
+import dev.switchback.stores.api.StoreDriver;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+
+/** Gives commands, and holds the gates to its own record of what was accepted. */
+final class Operator {
+    private static final String NAME = Items.MIGRATION;
+    private static final String STATEMENT = "--old-store-lost-nothing";
+    private static final Command VOUCH = new Command.Rollback(NAME, false, false, false, true, true);
+    private static final Command CONTRACT = new Command.Contract(NAME);
+
+    private final World world;
+    private final Run run;
+    private final Control control;
+    private final List<Map.Entry<CommandRequest, Outcome>> answered = new ArrayList<>();
+    private Instant cutOverAt;
+    private boolean verifiedSince;
+    private boolean approved;
+    private boolean contracted;
+
+    Operator(World world) {
+        this.world = world;
+        this.run = world.run;
+        this.control = world.control;
+    }
+
+    void adopt() throws InterruptedException {
+        give(new Command.Adopt(Items.SPEC, world.spec(true)));
+    }
+
+    /** Null before the first start. */
+    MigrationStatus status() {
+        State state = control.state();
+        return state.migrating(NAME).isPresent()
+                        || state.ended().containsKey(NAME)
+                        || state.ending(NAME).isPresent()
+                ? control.statuses().migration(NAME)
+                : null;
+    }
+
+    boolean hasContracted() {
+        return contracted;
+    }
+
+    /** It would take a statement that is not true, so the promises allow the work to stay stopped. */
+    boolean isAskedToLie() {
+        return !isHonest() && String.valueOf(status()).contains(STATEMENT);
+    }
+
+    /** Mostly what status advises, so that runs get far. Contract ends a run's migration, so it is put off. */
+    void actAtRandom() throws InterruptedException {
+        int dice = run.random.nextInt(100);
+        Command advised = advice();
+        if (dice < 4) {
+            repeat();
+        } else if (dice < 60 && advised != null && (!advised.equals(CONTRACT) || dice < 12)) {
+            give(advised);
+        } else if (dice >= 60 && dice < 90) {
+            give(run.pick(List.of(
+                    new Command.Rollback(NAME, false, run.chance(0.5), false, false, false),
+                    new Command.Cutover(NAME, run.pick(List.of(5, 10, 15, 60, 100, 100))))));
+        } else if (dice >= 90) {
+            give(run.pick(List.of(
+                    new Command.Rollback(
+                            NAME, run.chance(0.4), false, false, world.shape.move() && run.chance(0.7), false),
+                    new Command.Verify(NAME),
+                    new Command.Repair(NAME, run.pick(List.of(MigrationOrders.RepairSource.values()))),
+                    new Command.Approve(NAME),
+                    CONTRACT)));
+        }
+    }
+
+    void followAdvice() throws InterruptedException {
+        Command advised = advice();
+        if (advised != null) {
+            give(advised);
+        }
+    }
+
+    private Command advice() {
+        MigrationStatus status = status();
+        if (status == null || status.phase() == MigrationStatus.Phase.ROLLED_BACK) {
+            return start();
+        }
+        if (status.toString().contains(STATEMENT)) {
+            return VOUCH;
+        }
+        return switch (String.valueOf(status.next()).replace("switchback ", "").replace(" " + NAME, "")) {
+            case "start FILE" -> start();
+            case "cutover" -> new Command.Cutover(NAME, 100);
+            case "verify" -> new Command.Verify(NAME);
+            case "approve" -> new Command.Approve(NAME);
+            case "contract" -> CONTRACT;
+            default -> null;
+        };
+    }
+
+    private Command start() {
+        World.Shape shape = world.shape;
+        return new Command.Start(
+                Items.plan(shape.move(), shape.detachAfter()),
+                Throttle.DEFAULT,
+                false,
+                shape.move() ? world.spec(false) : null);
+    }
+
+    private boolean isHonest() {
+        return world.lacking() == null || !world.lacking().isOld;
+    }
+
+    private void give(Command command) throws InterruptedException {
+        run.travel();
+        control.lookAfresh();
+        if (command.equals(VOUCH) && !isHonest()) {
+            return;
+        }
+        Dataset before = control.dataset();
+        CommandRequest request = new CommandRequest("id-" + answered.size(), "operator", false, command);
+        Outcome outcome = control.decide(new Input.Operate(request, null));
+        if (outcome instanceof Outcome.Question question) {
+            outcome = control.decide(new Input.Operate(request, inspect(question)));
+        }
+        answered.add(Map.entry(request, outcome));
+        if (outcome instanceof Outcome.Accepted(CommandReply reply) && reply.changed()) {
+            tookEffect(command, before);
+        } else if (outcome instanceof Outcome.Refused(Problem problem)) {
+            problem.blockers().forEach(blocker -> run.reached.add("refused " + blocker.code()));
+            Violation.unless(
+                    !(command instanceof Command.Rollback)
+                            || List.of("contracted", "no_such_migration", "old_store_restarted")
+                                    .contains(problem.code()),
+                    "the gate of rollback",
+                    "it was refused: " + problem.detail());
+        }
+    }
+
+    private Findings inspect(Outcome.Question question) {
+        StoreDriver driver = world.stores.driver();
+        return switch (question) {
+            case Outcome.InspectDataset dataset ->
+                new Findings(question, driver.inspect(dataset.inspection()), null, null, null);
+            case Outcome.InspectPlan plan ->
+                new Findings(question, null, driver.rehearse(plan.inspection()).design(), null, null);
+            default -> throw new AssertionError(question);
+        };
+    }
+
+    private void tookEffect(Command command, Dataset before) {
+        switch (command) {
+            case Command.Start _ -> handedOff(null);
+            case Command.Cutover cutover -> {
+                checkCutover(before);
+                handedOff(cutover.percent() == 100 ? run.now() : null);
+            }
+            case Command.Rollback rollback -> {
+                Violation.unless(!contracted, "P4", "a rollback was accepted after contract");
+                handedOff(null);
+                if (rollback.oldStoreLostNothing()) {
+                    run.reached.add("operator vouches");
+                }
+            }
+            case Command.Verify _, Command.Repair _ -> {
+                verifiedSince = true;
+                approved = false;
+            }
+            case Command.Approve _ -> approved = true;
+            case Command.Contract _ -> {
+                checkContract(before);
+                contracted = true;
+            }
+            default -> {}
+        }
+    }
+
+    private void handedOff(Instant fullCutoverAt) {
+        cutOverAt = fullCutoverAt;
+        verifiedSince = false;
+        approved = false;
+    }
+
+    private void checkCutover(Dataset before) {
+        for (Shard shard : before.shards()) {
+            if (!shard.intent()
+                    .equals(control.dataset().shards().get(shard.number()).intent())) {
+                MirrorFacts mirror = shard.mirror(before.running().layoutId());
+                Violation.unless(
+                        shard.reported(), "the gate of cutover", "it overtook an intent that was not reported");
+                Violation.unless(
+                        mirror.copied()
+                                && mirror.built()
+                                && mirror.verifiedRound() > 0
+                                && mirror.faults().isEmpty(),
+                        "the gate of cutover",
+                        "it was accepted on " + mirror);
+            }
+        }
+    }
+
+    private void checkContract(Dataset before) {
+        Epoch current =
+                before.shards().stream().map(shard -> shard.intent().epoch()).reduce(Epoch.NONE, Epoch::max);
+        Violation.unless(cutOverAt != null, "P4", "contract was accepted with no full cutover");
+        Violation.unless(
+                !run.now().isBefore(cutOverAt.plus(Items.WINDOW)), "P4", "contract was accepted inside the window");
+        Violation.unless(verifiedSince, "P4", "contract was accepted with no verification since the cutover");
+        Violation.unless(approved, "P4", "contract was accepted with no standing approval");
+        for (Router router : world.routers) {
+            Violation.unless(
+                    !current.isAfter(router.confirmed()),
+                    "P4",
+                    "contract was accepted before " + router.name + " confirmed " + current);
+        }
+    }
+
+    /** A retry whose first reply was lost, however late. */
+    private void repeat() {
+        Map.Entry<CommandRequest, Outcome> earlier = run.pick(answered);
+        State before = control.state();
+        Outcome again = control.decide(new Input.Operate(earlier.getKey(), null));
+        run.reached.add("command repeated");
+        Violation.unless(
+                again.equals(earlier.getValue()) && control.state().equals(before),
+                "P5",
+                "command " + earlier.getKey().id() + " was decided twice");
+    }
+}

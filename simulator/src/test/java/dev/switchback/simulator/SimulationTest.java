@@ -1,0 +1,106 @@
+package dev.switchback.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.switchback.simulator.stores.MemoryStores;
+import dev.switchback.simulator.stores.Twins;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Predicate;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+class SimulationTest {
+    private static final int QUICK_SET = 200;
+
+    /** Some run must take each, or the quick set proves little. */
+    private static final List<String> RARE_BRANCHES = List.of(
+            "old store restored",
+            "new store restored",
+            "unsynced commit lost",
+            "lost reply",
+            "call arrives after its caller gave up",
+            "packToReconcile",
+            "voidVerdict",
+            "land is rejected",
+            "land fails: shard_not_ready",
+            "undo",
+            "whyUndone",
+            "clear comes too late",
+            "copyIn comes too late",
+            "copyIn fails: shard_not_ready",
+            "noteVerified comes too late",
+            "compare",
+            "reply stale",
+            "reply 422 misfit",
+            "reply 503 read_again",
+            "reply 503 mirror_unavailable",
+            "reply 504 outcome_unknown",
+            "SQL 409 stale_read",
+            "SQL 422 misfit",
+            "log agent_silent",
+            "log cutover_declined",
+            "log detach",
+            "log detached",
+            "log rolled_back",
+            "log contracted",
+            "refused old_store_restarted",
+            "refused router_unconfirmed",
+            "refused window_open",
+            "refused not_approved",
+            "refused not_verified_since_cutover",
+            "refused contracted",
+            "operator vouches",
+            "command repeated");
+
+    @Test
+    void theQuickSetKeepsEveryPromiseAndTakesTheRareBranches() {
+        Set<String> reached = new TreeSet<>();
+        LongStream.rangeClosed(1, QUICK_SET)
+                .forEach(seed -> reached.addAll(
+                        passing(Simulation.of(seed, new MemoryStores())).reached()));
+
+        assertThat(reached).containsAll(RARE_BRANCHES);
+    }
+
+    @Test
+    void aSeedReplaysExactly() {
+        for (long seed = 1; seed <= 5; seed++) {
+            List<String> first = Simulation.of(seed, new MemoryStores()).timeline();
+
+            assertThat(Simulation.of(seed, new MemoryStores()).timeline()).isEqualTo(first);
+            assertThat(Simulation.of(seed + 100, new MemoryStores()).timeline()).isNotEqualTo(first);
+        }
+    }
+
+    @Test
+    void theStoresInMemoryAnswerAsPostgresDoesInASplit() {
+        passing(Simulation.of(
+                firstSeedThat(reached -> reached.containsAll(List.of("copy", "fault RESTART"))), new Twins()));
+    }
+
+    @Test
+    void theStoresInMemoryAnswerAsPostgresDoesInAMove() {
+        List<String> wanted = List.of("undo", "packToReconcile", "log detached", "log contracted");
+
+        assertThat(passing(Simulation.of(firstSeedThat(reached -> reached.containsAll(wanted)), new Twins()))
+                        .reached())
+                .containsAll(wanted);
+    }
+
+    private static long firstSeedThat(Predicate<Set<String>> takes) {
+        return LongStream.rangeClosed(1, QUICK_SET)
+                .filter(seed ->
+                        takes.test(Simulation.of(seed, new MemoryStores()).reached()))
+                .findFirst()
+                .orElseThrow();
+    }
+
+    private static Simulation passing(Simulation simulation) {
+        simulation.failure().ifPresent(failure -> {
+            throw failure;
+        });
+        return simulation;
+    }
+}

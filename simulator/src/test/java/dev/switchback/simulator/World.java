@@ -1,0 +1,169 @@
+package dev.switchback.simulator;
+
+import dev.switchback.core.state.Dataset;
+import dev.switchback.core.state.Intent;
+import dev.switchback.protocol.Epoch;
+import dev.switchback.protocol.LayoutId;
+import dev.switchback.protocol.Version;
+import dev.switchback.protocol.orders.MigrationOrders;
+import dev.switchback.protocol.spec.StoreSpec;
+import dev.switchback.simulator.stores.Items;
+import dev.switchback.simulator.stores.Stores;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+
+/** The machines and processes of one run, and what is true of them that none of them can know. */
+final class World {
+    private static final List<Integer> ABSENT_AT_FIRST = List.of(1, 35);
+
+    final Run run;
+    final Shape shape;
+    final Stores stores;
+    final Control control;
+    final Network network;
+    final List<Machine> machines = new ArrayList<>();
+    final List<Host> hosts;
+    final List<Router> routers = new ArrayList<>();
+    final Map<Integer, Register> registers = new TreeMap<>();
+
+    private Machine restored;
+    private Epoch restoredAt;
+    private long events;
+    private long values;
+
+    /**
+     * What a seed has chosen for its whole run.
+     *
+     * @param newShards 0 for a split
+     * @param awkward the share of written values that only one of the layouts can hold
+     */
+    record Shape(int oldShards, int newShards, int agents, double awkward, Duration detachAfter) {
+        static Shape draw(Run run) {
+            int newShards = run.pick(List.of(0, 1, 1, 1, 2));
+            return new Shape(
+                    run.pick(List.of(1, 1, 2)),
+                    newShards,
+                    run.pick(List.of(2, 2, 3)),
+                    run.pick(List.of(0.0, 0.02, 0.2)),
+                    newShards > 0 && run.chance(0.2) ? Duration.ofSeconds(3) : null);
+        }
+
+        boolean move() {
+            return newShards > 0;
+        }
+    }
+
+    World(Run run, Shape shape, Stores stores) {
+        this.run = run;
+        this.shape = shape;
+        this.stores = stores;
+        for (int shard = 0; shard < shape.oldShards(); shard++) {
+            Map<Integer, String> rows = new TreeMap<>();
+            for (int key : Client.KEYS) {
+                if (key % shape.oldShards() == shard) {
+                    String value = rows.compute(key, (_, _) -> ABSENT_AT_FIRST.contains(key) ? null : "first");
+                    registers.put(key, new Register(key, value, () -> ++events));
+                }
+            }
+            add("old-" + shard, rows);
+        }
+        IntStream.range(0, shape.newShards()).forEach(shard -> add("new-" + shard, Map.of()));
+        control = new Control(run);
+        network = new Network(
+                run,
+                stores.driver(),
+                url -> machines.stream()
+                        .filter(machine -> machine.server.url().equals(url))
+                        .findAny()
+                        .orElseThrow());
+        hosts = IntStream.range(0, shape.agents())
+                .mapToObj(i -> new Host(run, "agent-" + i, control, network))
+                .toList();
+    }
+
+    List<Machine> store(boolean old) {
+        return machines.stream().filter(machine -> machine.isOld == old).toList();
+    }
+
+    StoreSpec spec(boolean old) {
+        return new StoreSpec(
+                old ? Items.OLD_STORE : Items.NEW_STORE,
+                store(old).stream().map(machine -> machine.server.url()).toList());
+    }
+
+    String nextValue() {
+        boolean awkward = !run.calm && run.chance(shape.awkward());
+        return (!awkward ? "v" : run.chance(0.1) ? Items.ONLY_OLD : Items.ONLY_NEW) + ++values;
+    }
+
+    /** The new layout of the move that both stores are mirroring, or null. */
+    LayoutId mirroredMove() {
+        Dataset dataset = control.dataset();
+        return dataset.moving() && dataset.isIn(MigrationOrders.Stage.MIRRORING)
+                ? dataset.running().layoutId()
+                : null;
+    }
+
+    void noteRestore(Machine machine) {
+        restored = machine;
+        restoredAt = control.dataset().epoch();
+    }
+
+    /** The server that may lack acknowledged writes, because it was restored and has not been readmitted since; or null. */
+    Machine lacking() {
+        Dataset dataset = control.dataset();
+        if (restored != null
+                && (!dataset.moving()
+                        || IntStream.range(0, dataset.shards().size()).allMatch(this::isMended))) {
+            restored = null;
+        }
+        return restored;
+    }
+
+    /** P1, for a version that a client has just been shown. */
+    void requireInBothStores(int key, Version version) {
+        LayoutId move = mirroredMove();
+        if (move == null || version.epoch().value() <= move.value()) {
+            return;
+        }
+        for (List<Machine> store : List.of(store(true), store(false))) {
+            Machine machine = store.get(key % store.size());
+            Version held = machine.server.versionOf(key);
+            Violation.unless(
+                    machine.equals(lacking()) || held.compareTo(version) >= 0,
+                    "P1",
+                    key,
+                    "a client has version %s, and %s holds only %s",
+                    version,
+                    machine.name,
+                    held);
+        }
+    }
+
+    /** Of all shards together. */
+    Map<Integer, String> rows(String table) {
+        Map<Integer, String> rows = new TreeMap<>();
+        machines.forEach(machine -> rows.putAll(machine.server.rows(table)));
+        return rows;
+    }
+
+    private boolean isMended(int link) {
+        Dataset dataset = control.dataset();
+        int shard = restored.isOld
+                ? dataset.slicing().link(link).from()
+                : dataset.slicing().link(link).to();
+        Intent.Readmit readmit = dataset.shards().get(link).intent().readmit();
+        return !store(restored.isOld).get(shard).equals(restored)
+                || (dataset.shards().get(link).reported()
+                        && readmit != null
+                        && readmit.epoch().isAfter(restoredAt));
+    }
+
+    private void add(String name, Map<Integer, String> rows) {
+        machines.add(new Machine(run, name, stores.add(name, rows), !rows.isEmpty()));
+    }
+}

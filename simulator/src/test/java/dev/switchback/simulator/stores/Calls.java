@@ -1,0 +1,45 @@
+package dev.switchback.simulator.stores;
+
+import dev.switchback.stores.api.StoreDriver;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Method;
+import java.lang.reflect.Proxy;
+import java.util.function.BiFunction;
+
+/** Treats every call of the stores' interfaces alike, so that a new one needs no code here. */
+public final class Calls {
+    private Calls() {}
+
+    public static <T> T intercept(Class<T> type, BiFunction<Method, Object[], Object> handler) {
+        Object identity = new Object();
+        return type.cast(Proxy.newProxyInstance(
+                type.getClassLoader(), new Class<?>[] {type}, (proxy, method, arguments) -> {
+                    Object[] given = arguments == null ? new Object[0] : arguments;
+                    if (method.getDeclaringClass() != Object.class) {
+                        return handler.apply(method, given);
+                    }
+                    return method.getName().equals("equals")
+                            ? (Object) (proxy == given[0])
+                            : invoke(identity, method, given);
+                }));
+    }
+
+    /** Whether it gives another of the store's interfaces, and so does not reach the server. */
+    public static boolean isAccessor(Method method) {
+        Class<?> type = method.getReturnType();
+        return type.isInterface() && type.getPackageName().equals(StoreDriver.class.getPackageName());
+    }
+
+    public static Object invoke(Object target, Method method, Object[] arguments) {
+        try {
+            return method.invoke(target, arguments);
+        } catch (InvocationTargetException e) {
+            if (e.getCause() instanceof Error error) {
+                throw error;
+            }
+            throw (RuntimeException) e.getCause();
+        } catch (IllegalAccessException e) {
+            throw new LinkageError(method.toString(), e);
+        }
+    }
+}

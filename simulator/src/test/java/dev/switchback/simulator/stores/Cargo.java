@@ -1,0 +1,64 @@
+package dev.switchback.simulator.stores;
+
+import dev.switchback.protocol.Epoch;
+import dev.switchback.protocol.Json;
+import dev.switchback.protocol.Version;
+import dev.switchback.stores.api.Parcel;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * What a parcel holds between servers in memory.
+ *
+ * @param stamps by bucket
+ * @param units by key; keys that share a number land, or are undone, as one
+ * @param settled by key, the counter past which no version has been acknowledged, where that is certain
+ */
+record Cargo(Map<Integer, Epoch> stamps, List<Item> items, Map<Integer, Long> units, Map<Integer, Long> settled) {
+    /** The value is null where there is no record. */
+    record Item(int key, Version version, String value) {}
+
+    static Cargo pack(MemorySide side, Collection<Integer> keys) {
+        Disk disk = side.disk();
+        Map<Integer, Epoch> stamps = new TreeMap<>();
+        keys.stream()
+                .map(disk::bucketOf)
+                .forEach(bucket -> stamps.put(bucket, side.link().fences.get(bucket).stamp));
+        List<Item> items = keys.stream()
+                .map(key -> new Item(key, disk.versionOf(key), disk.misfits.getOrDefault(key, disk.rows.get(key))))
+                .toList();
+        return new Cargo(stamps, items, new TreeMap<>(), new TreeMap<>());
+    }
+
+    static Cargo of(Parcel parcel) {
+        return Json.read(parcel.parts().getFirst(), Cargo.class);
+    }
+
+    Parcel parcel() {
+        return items.isEmpty() && stamps.isEmpty()
+                ? new Parcel(0, List.of())
+                : new Parcel(items.size(), List.of(Json.text(this)));
+    }
+
+    long unitOf(Item item) {
+        return units.getOrDefault(item.key(), -1L - item.key());
+    }
+
+    boolean hasStampsOf(Disk.Link link) {
+        return stamps.entrySet().stream()
+                .allMatch(stamp -> link.fences.get(stamp.getKey()).stamp.equals(stamp.getValue()));
+    }
+
+    /** The mirror's fence. */
+    void requireMirror(MemorySide side) {
+        Disk.Link link = side.validLink();
+        stamps.forEach((bucket, stamp) -> {
+            if (link.fences.get(bucket).authority
+                    || !link.fences.get(bucket).epoch.equals(stamp)) {
+                throw MemoryServer.notReady("its fence is at another epoch");
+            }
+        });
+    }
+}

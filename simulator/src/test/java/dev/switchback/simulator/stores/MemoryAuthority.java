@@ -1,0 +1,130 @@
+package dev.switchback.simulator.stores;
+
+import dev.switchback.protocol.Version;
+import dev.switchback.protocol.data.DataReply;
+import dev.switchback.protocol.data.ListRequest;
+import dev.switchback.protocol.data.Operation;
+import dev.switchback.protocol.data.RecordResult;
+import dev.switchback.protocol.data.RecordResult.Outcome;
+import dev.switchback.stores.api.Answers;
+import dev.switchback.stores.api.Authority;
+import dev.switchback.stores.api.StoreException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+
+/** Follows routed.sql, for GET, PUT and DELETE. A batch is of PUTs alone. */
+record MemoryAuthority(MemoryServer server) implements Authority {
+    private static final DataReply NOT_FOUND = DataReply.failed(404, "not_found", "");
+
+    @Override
+    public Answers read(List<Operation> gets) {
+        Disk disk = enter();
+        List<DataReply> replies = new ArrayList<>();
+        Set<Integer> unsettled = new TreeSet<>();
+        for (Operation get : gets) {
+            int key = Items.id(get.key());
+            if (server.isMirrored(key) && disk.move.link(key).outbox.stream().anyMatch(entry -> entry.key() == key)) {
+                unsettled.add(replies.size());
+            }
+            String value = (isCutOver(key) ? disk.split.rows : disk.rows).get(key);
+            replies.add(
+                    isStale(get)
+                            ? stale()
+                            : value == null
+                                    ? NOT_FOUND
+                                    : new DataReply.Served(
+                                            List.of(result(Outcome.FOUND, key, disk.versionOf(key), value))));
+        }
+        return new Answers(replies, mirrored(gets, unsettled));
+    }
+
+    @Override
+    public Answers write(List<Operation> writes, Duration rowWait) {
+        Disk disk = enter();
+        writes.stream().filter(write -> !isStale(write)).forEach(this::requireFit);
+        List<DataReply> replies = new ArrayList<>();
+        for (Operation write : writes) {
+            boolean missing = write.body() == null && !disk.rows.containsKey(Items.id(write.key()));
+            replies.add(
+                    isStale(write) ? stale() : missing ? NOT_FOUND : new DataReply.Served(List.of(apply(write, 0))));
+        }
+        return new Answers(replies, mirrored(writes, Set.of()));
+    }
+
+    @Override
+    public Answers writeAtomically(List<Operation> writes, Duration rowWait) {
+        enter();
+        if (writes.stream().anyMatch(this::isStale)) {
+            return new Answers(List.of(stale()), mirrored(writes, Set.of()));
+        }
+        writes.forEach(this::requireFit);
+        long transaction = server.nextTransaction();
+        List<RecordResult> results =
+                writes.stream().map(write -> apply(write, transaction)).toList();
+        return new Answers(List.of(new DataReply.Served(results)), mirrored(writes, Set.of()));
+    }
+
+    @Override
+    public Answers list(ListRequest request) {
+        throw new UnsupportedOperationException("no simulated client lists");
+    }
+
+    private Disk enter() {
+        Disk disk = server.disk;
+        if (!disk.installed) {
+            throw MemoryServer.failed("the dataset is not here");
+        }
+        if (disk.move == null && !disk.admitted) {
+            throw MemoryServer.notReady("the shard has restarted");
+        }
+        return disk;
+    }
+
+    private boolean isStale(Operation operation) {
+        return !operation.epoch().equals(server.servingEpoch(Items.id(operation.key())));
+    }
+
+    private boolean isCutOver(int key) {
+        Disk disk = server.disk;
+        return disk.split != null
+                && disk.fences.get(disk.bucketOf(key)).authority().value() == disk.split.layout;
+    }
+
+    private void requireFit(Operation write) {
+        Disk disk = server.disk;
+        String value = valueOf(write);
+        boolean misfitsRefused = disk.split != null && (disk.open || isCutOver(Items.id(write.key())));
+        if (!Items.fits(disk.table, value) || (misfitsRefused && !Items.fits(Items.NEW, value))) {
+            throw new StoreException(StoreException.Kind.REJECTED, "invalid_record", "it breaks a check", null);
+        }
+    }
+
+    private RecordResult apply(Operation write, long transaction) {
+        int key = Items.id(write.key());
+        String value = valueOf(write);
+        Outcome outcome =
+                value == null ? Outcome.DELETED : server.disk.rows.containsKey(key) ? Outcome.UPDATED : Outcome.CREATED;
+        return result(outcome, key, server.store(key, value, write.epoch(), transaction), value);
+    }
+
+    private DataReply stale() {
+        return new DataReply.Stale(List.copyOf(server.disk.fences));
+    }
+
+    private Answers.Mirrored mirrored(List<Operation> operations, Set<Integer> unsettled) {
+        return server.isMirrored(Items.id(operations.getFirst().key()))
+                ? new Answers.Mirrored(server.disk.move.undone.size(), unsettled)
+                : null;
+    }
+
+    private static String valueOf(Operation write) {
+        return write.body() == null ? null : Items.valueOf(write.body());
+    }
+
+    private static RecordResult result(Outcome outcome, int key, Version version, String value) {
+        return new RecordResult(outcome, null, version, value == null ? null : Items.record(key, value));
+    }
+}

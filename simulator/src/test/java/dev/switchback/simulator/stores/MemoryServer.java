@@ -1,0 +1,169 @@
+package dev.switchback.simulator.stores;
+
+import com.fasterxml.jackson.annotation.JsonAutoDetect;
+import dev.switchback.protocol.Epoch;
+import dev.switchback.protocol.Json;
+import dev.switchback.protocol.LayoutId;
+import dev.switchback.protocol.Route;
+import dev.switchback.protocol.Version;
+import dev.switchback.protocol.data.SqlTicket;
+import dev.switchback.protocol.spec.Slicing;
+import dev.switchback.stores.api.StoreException;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import tools.jackson.databind.ObjectMapper;
+
+/** A server in memory: its disk, and what the functions of every layout share. */
+final class MemoryServer implements Server {
+    private static final ObjectMapper FIELDS = Json.MAPPER
+            .rebuild()
+            .changeDefaultVisibility(visible -> visible.withFieldVisibility(JsonAutoDetect.Visibility.ANY))
+            .build();
+
+    Disk disk = new Disk();
+
+    private final String name;
+    private int runs;
+    private long transactions;
+
+    MemoryServer(String name, Map<Integer, String> rows) {
+        this.name = name;
+        disk.table = rows.isEmpty() ? null : Items.OLD;
+        disk.rows.putAll(rows);
+    }
+
+    @Override
+    public String url() {
+        return Items.url(name);
+    }
+
+    @Override
+    public void restart() {
+        disk.boot = null;
+        disk.admitted = false;
+    }
+
+    @Override
+    public Runnable backup() {
+        byte[] saved = FIELDS.writeValueAsBytes(disk);
+        return () -> {
+            disk = FIELDS.readValue(saved, Disk.class);
+            restart();
+        };
+    }
+
+    @Override
+    public Version versionOf(int key) {
+        return disk.versionOf(key);
+    }
+
+    @Override
+    public Map<Integer, String> rows(String table) {
+        return new TreeMap<>(
+                table.equals(disk.table)
+                        ? disk.rows
+                        : table.equals(Items.NEW) && disk.split != null ? disk.split.rows : Map.of());
+    }
+
+    @Override
+    public Transaction transact(String table, int key, String value) {
+        Epoch epoch = disk.installed && table.equals(disk.table) ? servingEpoch(key) : null;
+        if (epoch == null || !Items.fits(table, value)) {
+            throw failed("the transaction was refused");
+        }
+        SqlTicket ticket = null;
+        if (isMirrored(key)) {
+            List<Epoch> epochs = IntStream.range(0, Slicing.BUCKETS)
+                    .mapToObj(bucket -> bucket == disk.bucketOf(key) ? epoch : Epoch.NONE)
+                    .toList();
+            ticket = new SqlTicket(
+                    new LayoutId(disk.layout),
+                    disk.move.undone.size(),
+                    List.of(new SqlTicket.Part(disk.move.linkOf(key), epochs)),
+                    !disk.move.isOld);
+        }
+        String found = disk.rows.get(key);
+        long id = value == null ? 0 : nextTransaction();
+        if (value != null) {
+            store(key, value, epoch, id);
+        }
+        return new Transaction(ticket, id, found);
+    }
+
+    void install(long layout, Slicing slicing) {
+        disk.slicing = slicing;
+        disk.fences.addAll(Collections.nCopies(Slicing.BUCKETS, new Route(Epoch.NONE, new LayoutId(layout))));
+        disk.installed = true;
+        disk.layout = layout;
+        disk.boot = nextBoot();
+        disk.admitted = true;
+    }
+
+    /** Notices a restart, and draws the look's number. */
+    long beginLook() {
+        if (disk.boot == null) {
+            disk.boot = nextBoot();
+        }
+        return ++disk.looks;
+    }
+
+    long nextTransaction() {
+        return ++transactions;
+    }
+
+    /** The epoch at which this server is open for the record, or null. */
+    Epoch servingEpoch(int key) {
+        if (disk.move == null) {
+            return disk.admitted ? disk.fences.get(disk.bucketOf(key)).epoch() : null;
+        }
+        Disk.Link link = disk.move.link(key);
+        Disk.Fence fence = link == null ? null : link.fences.get(disk.bucketOf(key));
+        return fence != null && disk.isValid(link) && fence.authority ? fence.epoch : null;
+    }
+
+    boolean isMirrored(int key) {
+        return disk.move != null
+                && disk.move.link(key) != null
+                && !disk.move.link(key).alone();
+    }
+
+    /** Writes the next version of a record, and posts it if a mirror must have it. */
+    Version store(int key, String value, Epoch epoch, long transaction) {
+        Version before = disk.versionOf(key);
+        Version version = new Version(epoch.max(before.epoch()), before.counter() + 1);
+        Disk.put(disk.rows, key, value);
+        disk.versions.put(key, version);
+        if (isMirrored(key)) {
+            disk.move.link(key).outbox.add(new Disk.Entry(key, version, transaction));
+        }
+        if (disk.split != null) {
+            storeOrKeepAsMisfit(disk.split.rows, key, value);
+        }
+        return version;
+    }
+
+    void storeOrKeepAsMisfit(Map<Integer, String> newTable, int key, String value) {
+        boolean fits = Items.fits(Items.NEW, value);
+        Disk.put(newTable, key, fits ? value : null);
+        Disk.put(disk.misfits, key, fits ? null : value);
+    }
+
+    Integer lastKey() {
+        return disk.rows.isEmpty() ? null : disk.rows.lastKey();
+    }
+
+    static StoreException notReady(String why) {
+        return new StoreException(StoreException.Kind.NOT_READY, "shard_not_ready", why, null);
+    }
+
+    static StoreException failed(String why) {
+        return new StoreException(StoreException.Kind.FAILED, "failed", why, null);
+    }
+
+    private String nextBoot() {
+        return name + "#" + ++runs;
+    }
+}

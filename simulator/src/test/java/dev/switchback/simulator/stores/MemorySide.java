@@ -1,0 +1,167 @@
+package dev.switchback.simulator.stores;
+
+import dev.switchback.protocol.LayoutId;
+import dev.switchback.protocol.orders.DatasetOrders;
+import dev.switchback.protocol.orders.MirrorFacts;
+import dev.switchback.protocol.spec.Link;
+import dev.switchback.protocol.spec.Slicing;
+import dev.switchback.stores.api.Fences;
+import dev.switchback.stores.api.LockAttempt;
+import dev.switchback.stores.api.Outbox;
+import dev.switchback.stores.api.Ranges;
+import dev.switchback.stores.api.Shard;
+import dev.switchback.stores.api.Side;
+import dev.switchback.stores.api.SideLook;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+
+/** Follows {@code MoveInstaller} and {@code MoveLooker}. */
+record MemorySide(MemoryServer server, int shardIndex, int number, boolean isOld, LayoutId layout) implements Side {
+    @Override
+    public Shard shard() {
+        return new MemoryShard(server, shardIndex);
+    }
+
+    @Override
+    public Fences fences() {
+        return new MemoryFences(this);
+    }
+
+    @Override
+    public Outbox outbox() {
+        return new MemoryOutbox(this);
+    }
+
+    @Override
+    public Ranges ranges() {
+        return new MemoryRanges(this);
+    }
+
+    @Override
+    public Optional<SideLook> look(DatasetOrders orders, String oldFingerprint) {
+        Disk disk = disk();
+        if (!disk.installed) {
+            return Optional.empty();
+        }
+        long look = server.beginLook();
+        if (!isOld && !isThisMove()) {
+            return Optional.empty();
+        }
+        Progress progress = disk.move == null ? new Progress() : link().progress;
+        MirrorFacts facts = new MirrorFacts(
+                layout,
+                progress.isDone(Ranges.Pass.COPY),
+                disk.move != null && disk.move.built,
+                false,
+                progress.verifiedRound,
+                Disk.faults(
+                        disk.move == null ? List.of() : misfits(),
+                        progress.differences.keySet(),
+                        progress.verdictVoid || (progress.verifiedRound > 0 && oldFingerprint.isEmpty())),
+                List.of());
+        long copied = progress.records(Ranges.Pass.COPY);
+        return Optional.of(new SideLook(
+                look,
+                disk.boot,
+                fences().read().orElse(null),
+                fingerprint(),
+                facts,
+                List.of(),
+                copied,
+                copied,
+                0,
+                Duration.ZERO));
+    }
+
+    @Override
+    public void install(DatasetOrders orders, LockAttempt attempt) {
+        if (!isOld) {
+            if (disk().move != null && disk().move.layout < layout.value()) {
+                server.disk = new Disk();
+            }
+            if (!disk().installed) {
+                disk().table = Items.NEW;
+                server.install(layout.value(), orders.slicing().target());
+                createState(orders.slicing());
+            }
+        } else if (disk().installed && disk().move == null && disk().epoch.value() < layout.value()) {
+            createState(orders.slicing());
+            for (Disk.Link link : disk().move.links.values()) {
+                for (int bucket = 0; bucket < Slicing.BUCKETS; bucket++) {
+                    link.fences.get(bucket).set(disk().fences.get(bucket).epoch(), true, true);
+                }
+                link.boot = disk().admitted ? disk().boot : "";
+                link.doubt = !disk().admitted;
+            }
+        }
+    }
+
+    @Override
+    public String armTriggers(DatasetOrders orders, LockAttempt attempt) {
+        if (!disk().installed) {
+            throw MemoryServer.failed("the dataset is not here");
+        }
+        return fingerprint();
+    }
+
+    @Override
+    public boolean build() {
+        boolean copied = move().links.values().stream().allMatch(link -> link.progress.isDone(Ranges.Pass.COPY));
+        move().built |= copied && isThisMove();
+        return copied;
+    }
+
+    Disk disk() {
+        return server.disk;
+    }
+
+    Disk.Move move() {
+        if (disk().move == null) {
+            throw MemoryServer.failed("the function went with the move");
+        }
+        return disk().move;
+    }
+
+    Disk.Link link() {
+        return move().links.get(number);
+    }
+
+    Disk.Link validLink() {
+        if (!disk().isValid(link())) {
+            throw MemoryServer.notReady("the server has restarted");
+        }
+        return link();
+    }
+
+    /** The old store keeps its structures through a detach, so only the new one's must be this very layout's. */
+    boolean isThisMove() {
+        return disk().move != null && (disk().move.isOld || disk().move.layout == layout.value());
+    }
+
+    boolean holds(int key) {
+        return move().linkOf(key) == number;
+    }
+
+    List<Integer> misfits() {
+        return disk().misfits.keySet().stream().filter(this::holds).toList();
+    }
+
+    private String fingerprint() {
+        return server.url();
+    }
+
+    private void createState(Slicing slicing) {
+        Disk.Move move = new Disk.Move();
+        move.isOld = isOld;
+        move.layout = layout.value();
+        move.slicing = slicing;
+        for (int link = 0; link < slicing.routedShards(); link++) {
+            Link ends = slicing.link(link);
+            if ((isOld ? ends.from() : ends.to()) == shardIndex) {
+                move.links.put(link, new Disk.Link());
+            }
+        }
+        disk().move = move;
+    }
+}

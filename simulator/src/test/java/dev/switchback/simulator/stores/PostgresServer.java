@@ -1,0 +1,187 @@
+package dev.switchback.simulator.stores;
+
+import dev.switchback.fleet.LoneServer;
+import dev.switchback.protocol.Json;
+import dev.switchback.protocol.Version;
+import dev.switchback.protocol.data.SqlTicket;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/** One database that plays a whole server. A restart does to it what crash recovery would: it empties the unlogged table. */
+final class PostgresServer implements Server {
+    private static final AtomicInteger COUNT = new AtomicInteger();
+    private static final String STATE = "switchback_" + Items.DATASET;
+
+    private final String database = "run_" + COUNT.incrementAndGet();
+    private final LoneServer cluster;
+    private final String name;
+    private final Connection connection;
+
+    PostgresServer(LoneServer cluster, String name, Map<Integer, String> rows) {
+        this.cluster = cluster;
+        this.name = name;
+        administer("CREATE DATABASE " + database + " OWNER " + cluster.owner());
+        connection = connect(database);
+        // The names of the server's runs would otherwise be random, and a seed could not be replayed.
+        run("""
+                CREATE SCHEMA simulated; CREATE TABLE simulated.runs AS SELECT 0 AS count;
+                ALTER FUNCTION pg_catalog.gen_random_uuid RENAME TO replaced_uuid;
+                CREATE FUNCTION pg_catalog.gen_random_uuid() RETURNS text LANGUAGE sql SECURITY DEFINER
+                  AS $$ UPDATE simulated.runs SET count = count + 1 RETURNING '%s#' || count $$;
+                SET ROLE %s""".formatted(name, cluster.owner()));
+        if (!rows.isEmpty()) {
+            run(Items.create(Items.OLD));
+            rows.forEach((key, value) -> run("INSERT INTO " + Items.OLD + " VALUES (?, ?)", key, value));
+        }
+    }
+
+    @Override
+    public String url() {
+        return Items.url(name);
+    }
+
+    String realUrl() {
+        return "postgresql://%s@%s/%s?password=%s"
+                .formatted(cluster.owner(), cluster.address(), database, cluster.ownerPassword());
+    }
+
+    @Override
+    public void restart() {
+        if (exists(STATE + ".boot")) {
+            run("DELETE FROM " + STATE + ".boot");
+        }
+    }
+
+    @Override
+    public Runnable backup() {
+        Map<String, String> tables = new TreeMap<>();
+        for (String table :
+                run("SELECT schemaname || '.' || tablename FROM pg_tables WHERE schemaname ~ '^(public|switchback)'")) {
+            tables.put(
+                    table,
+                    run("SELECT coalesce(json_agg(t), '[]') FROM " + table + " t")
+                            .getFirst());
+        }
+        return () -> {
+            run("SET switchback.landing = on; SET switchback.storing = 0");
+            tables.forEach((table, rows) -> run(
+                    "DELETE FROM %1$s; INSERT INTO %1$s OVERRIDING SYSTEM VALUE SELECT * FROM json_populate_recordset(NULL::%1$s, ?::json)"
+                            .formatted(table),
+                    rows));
+            run("RESET switchback.landing; RESET switchback.storing");
+            tables.keySet().stream()
+                    .filter(table -> table.endsWith(".undone"))
+                    .forEach(table -> run(
+                            "SELECT setval(pg_get_serial_sequence(?, 'id'), coalesce(max(id), 0) + 1, false) FROM "
+                                    + table,
+                            table));
+            restart();
+        };
+    }
+
+    @Override
+    public Version versionOf(int key) {
+        List<String> found = exists(STATE + ".versions")
+                ? run("SELECT epoch || '.' || counter FROM " + STATE + ".versions WHERE k1 = ?", key)
+                : List.of();
+        return found.isEmpty() ? Disk.UNWRITTEN : Version.parse(found.getFirst());
+    }
+
+    @Override
+    public Map<Integer, String> rows(String table) {
+        Map<Integer, String> rows = new TreeMap<>();
+        for (String key : exists(table) ? run("SELECT id FROM " + table) : List.<String>of()) {
+            rows.put(Integer.valueOf(key), valueOf(table, Integer.parseInt(key)));
+        }
+        return rows;
+    }
+
+    @Override
+    public Transaction transact(String table, int key, String value) {
+        run("BEGIN");
+        try {
+            String ticket = run(SqlTicket.beginStatement(Items.DATASET), Integer.toString(key))
+                    .getFirst();
+            String found = valueOf(table, key);
+            if (value != null) {
+                run(
+                        found == null
+                                ? "INSERT INTO " + table + " (v, id) VALUES (?, ?)"
+                                : "UPDATE " + table + " SET v = ? WHERE id = ?",
+                        value,
+                        key);
+            }
+            String id = run("SELECT coalesce(pg_current_xact_id_if_assigned()::text, '0')")
+                    .getFirst();
+            return new Transaction(
+                    ticket == null ? null : Json.read(ticket, SqlTicket.class), Long.parseLong(id), found);
+        } catch (IllegalStateException refused) {
+            throw MemoryServer.failed(refused.getMessage());
+        } finally {
+            run("COMMIT");
+        }
+    }
+
+    void drop() {
+        try {
+            connection.close();
+        } catch (SQLException e) {
+            throw new IllegalStateException(e);
+        }
+        administer("DROP DATABASE " + database + " WITH (FORCE)");
+    }
+
+    private String valueOf(String table, int key) {
+        return run("SELECT (SELECT v FROM " + table + " WHERE id = ?)", key).getFirst();
+    }
+
+    private boolean exists(String table) {
+        return run("SELECT to_regclass(?)", table).getFirst() != null;
+    }
+
+    private List<String> run(String sql, Object... values) {
+        return run(connection, sql, values);
+    }
+
+    private void administer(String sql) {
+        try (Connection other = connect("postgres")) {
+            run(other, sql);
+        } catch (SQLException e) {
+            throw new IllegalStateException(e);
+        }
+    }
+
+    private Connection connect(String to) {
+        try {
+            return DriverManager.getConnection(
+                    "jdbc:postgresql://" + cluster.address() + "/" + to, "postgres", cluster.superuserPassword());
+        } catch (SQLException e) {
+            throw new IllegalStateException(e);
+        }
+    }
+
+    /** The first column of what it returns. */
+    private static List<String> run(Connection on, String sql, Object... values) {
+        try (PreparedStatement statement = on.prepareStatement(sql)) {
+            for (int i = 0; i < values.length; i++) {
+                statement.setObject(i + 1, values[i]);
+            }
+            List<String> texts = new ArrayList<>();
+            for (ResultSet rows = statement.execute() ? statement.getResultSet() : null;
+                    rows != null && rows.next(); ) {
+                texts.add(rows.getString(1));
+            }
+            return texts;
+        } catch (SQLException e) {
+            throw new IllegalStateException(e.getMessage(), e);
+        }
+    }
+}

@@ -1,0 +1,15 @@
+package dev.switchback.simulator.stores;
+
+import dev.switchback.stores.api.StoreDriver;
+import java.util.Map;
+
+/** One run's servers, and the driver that agents reach them with. */
+public interface Stores extends AutoCloseable {
+    /** A server with the old table and these rows or, with none, an empty one for a move to go to. */
+    Server add(String name, Map<Integer, String> rows);
+
+    StoreDriver driver();
+
+    @Override
+    void close();
+}
