@@ -66,7 +66,7 @@ record Drill(Ends ends, Epoch readmit, MigrationOrders.@Nullable RepairSource re
         } else {
             return found;
         }
-        settle();
+        ends.settle();
         return compare(found.keySet());
     }
 
@@ -81,7 +81,7 @@ record Drill(Ends ends, Epoch readmit, MigrationOrders.@Nullable RepairSource re
             }
         }
         if (!inFlight.isEmpty()) {
-            settle();
+            ends.settle();
             for (Ranges.Comparison each : look(inFlight.keySet())) {
                 Version lower = Collections.min(List.of(each.theirs(), each.ours()));
                 if (lower.compareTo(Objects.requireNonNull(inFlight.get(each.key()))) < 0) {
@@ -123,18 +123,6 @@ record Drill(Ends ends, Epoch readmit, MigrationOrders.@Nullable RepairSource re
                 .isEmpty()) {
             throw new StoreException(
                     StoreException.Kind.NOT_READY, "shard_not_ready", "a store has restarted under the repair", null);
-        }
-    }
-
-    private void settle() {
-        try {
-            for (End end : ends.both()) {
-                end.courier().drain();
-            }
-        } catch (InterruptedException stopped) {
-            Thread.currentThread().interrupt();
-            throw new StoreException(
-                    StoreException.Kind.NOT_READY, "shard_not_ready", "the agent is stopping", stopped);
         }
     }
 }

@@ -8,6 +8,7 @@ import dev.switchback.protocol.spec.Link;
 import dev.switchback.stores.api.Side;
 import dev.switchback.stores.api.Standing;
 import dev.switchback.stores.api.StoreDriver;
+import dev.switchback.stores.api.StoreException;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Executor;
@@ -48,6 +49,19 @@ record Ends(int link, End old, End next) {
 
     End other(End end) {
         return end.equals(old) ? next : old;
+    }
+
+    /** Carries over all that either store has committed so far. */
+    void settle() {
+        try {
+            for (End end : both()) {
+                end.courier().drain();
+            }
+        } catch (InterruptedException stopped) {
+            Thread.currentThread().interrupt();
+            throw new StoreException(
+                    StoreException.Kind.NOT_READY, "shard_not_ready", "the agent is stopping", stopped);
+        }
     }
 
     /** The route of each slice: that of the store which has it open, or one at epoch 0. */

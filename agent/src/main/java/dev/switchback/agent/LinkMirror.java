@@ -50,7 +50,10 @@ final class LinkMirror implements Mirror {
             throw new StoreException(
                     StoreException.Kind.NOT_READY, "shard_not_ready", "the mirror is not attached", null);
         }
-        next.divide(ofNew.readmit(), old.survey());
+        Ranges.Survey survey = old.survey();
+        // An unsettled delete can hide the last key, and a restore would bring that record back outside every range.
+        ends.settle();
+        next.divide(ofNew.readmit(), survey);
     }
 
     @Override
