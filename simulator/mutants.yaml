@@ -95,6 +95,13 @@
   file: agent/Drill.java
   text: 'requireNoReadmit();'
   replacement: ''
+  test: simulator FoundSchedulesTest#aRepairTakesNoDeleteFromAStoreThatHasLostItsCopy
+- name: settled-survey
+  rule: The copy's last key rests only on settled deletes
+  file: agent/LinkMirror.java
+  text: 'ends.settle();'
+  replacement: ''
+  test: simulator FoundSchedulesTest#theCopyCoversALastRecordWhoseDeleteARestoreTakesBack
 - name: settled-writes
   rule: A write is settled before it is acknowledged
   file: agent/LinkConfirmer.java

@@ -5,6 +5,7 @@ import dev.switchback.protocol.data.DataRequest;
 import dev.switchback.protocol.data.SettleRequest;
 import dev.switchback.protocol.orders.AgentReport;
 import dev.switchback.protocol.orders.Orders;
+import dev.switchback.protocol.orders.Trial;
 import dev.switchback.simulator.Agent;
 import dev.switchback.stores.api.StoreDriver;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
@@ -15,11 +16,14 @@ public final class SimulatedAgent implements Agent {
     private final String name;
     private final Signal news = new Signal();
     private final Shards shards;
+    private final Trials trials;
     private long seen;
 
     public SimulatedAgent(String name, StoreDriver driver) {
         this.name = name;
-        shards = new Shards(name, driver, null, new SimpleMeterRegistry(), news);
+        // No run releases its dataset, so an adoption is never out of date.
+        shards = new Shards(name, driver, null, new SimpleMeterRegistry(), news, _ -> true);
+        trials = new Trials(shards::reaches);
     }
 
     @Override
@@ -30,7 +34,12 @@ public final class SimulatedAgent implements Agent {
     @Override
     public AgentReport nextReport() throws InterruptedException {
         seen = news.await(seen, AgentReport.INTERVAL);
-        return new AgentReport(name, shards.reports(), shards.indexes().reports());
+        return new AgentReport(name, shards.reports(), shards.indexes().reports(), trials.reached());
+    }
+
+    @Override
+    public void want(Trial.Wanted wanted) {
+        trials.want(wanted.trials());
     }
 
     @Override

@@ -3,8 +3,10 @@ package dev.switchback.controller;
 import dev.switchback.core.Detaches;
 import dev.switchback.core.Input;
 import dev.switchback.core.Progress;
+import dev.switchback.core.Takeovers;
 import dev.switchback.core.state.State;
 import dev.switchback.protocol.orders.AgentReport;
+import dev.switchback.protocol.orders.Trial;
 import dev.switchback.simulator.Leader;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -21,6 +23,11 @@ public final class SimulatedLeader implements Leader {
     }
 
     @Override
+    public Trial.Wanted reply(AgentReport report, State state) {
+        return inbox.trials().take(report, state);
+    }
+
+    @Override
     public void awaitLooks(String dataset, int shards) throws InterruptedException {
         inbox.awaitLooks(dataset, shards, Duration.ofSeconds(2));
     }
@@ -31,6 +38,7 @@ public final class SimulatedLeader implements Leader {
         inputs.add(new Input.Observe(inbox.looks(), liveness.of(state.agents().keySet())));
         inputs.add(new Input.ObserveIndexes(inbox.indexes().looks()));
         inputs.addAll(Detaches.due(state, inbox));
+        Takeovers.due(state, inbox, inbox.trials()).ifPresent(inputs::add);
         return inputs;
     }
 

@@ -5,11 +5,15 @@ import dev.switchback.protocol.data.DataRequest;
 import dev.switchback.protocol.data.SettleRequest;
 import dev.switchback.protocol.orders.AgentReport;
 import dev.switchback.protocol.orders.Orders;
+import dev.switchback.protocol.orders.Trial;
 import java.util.concurrent.CompletableFuture;
 
 /** An agent, whose own classes have been rewritten and so cannot be named here. */
 public interface Agent {
     void obey(Orders orders);
+
+    /** The reply to a report. */
+    void want(Trial.Wanted wanted);
 
     /** Waits until one is due. */
     AgentReport nextReport() throws InterruptedException;

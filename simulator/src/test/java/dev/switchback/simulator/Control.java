@@ -13,6 +13,7 @@ import dev.switchback.protocol.Json;
 import dev.switchback.protocol.operator.History;
 import dev.switchback.protocol.orders.AgentReport;
 import dev.switchback.protocol.orders.ShardReport;
+import dev.switchback.protocol.orders.Trial;
 import dev.switchback.simulator.stores.Items;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -78,7 +79,7 @@ final class Control {
         sinceSnapshot.clear();
     }
 
-    void hear(AgentReport report) {
+    Trial.Wanted hear(AgentReport report) {
         for (ShardReport shard : report.shards()) {
             if (shard.facts() != null && shard.facts().mirror() != null) {
                 for (Blocker fault : shard.facts().mirror().faults()) {
@@ -87,9 +88,12 @@ final class Control {
                 }
             }
         }
-        if (hasLeader()) {
-            news |= leader.take(report);
+        if (!hasLeader()) {
+            return new Trial.Wanted(List.of());
         }
+        Leader hearing = leader;
+        news |= hearing.take(report);
+        return hearing.reply(report, state);
     }
 
     /** What a leader does before it decides a command. */

@@ -1,12 +1,9 @@
 package dev.switchback.simulator;
 
-import dev.switchback.core.Views;
 import dev.switchback.protocol.LayoutId;
-import dev.switchback.protocol.orders.DatasetOrders;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Strikes at random moments, and just after chosen calls. Each run leaves some kinds out, so that the others get further. */
@@ -66,6 +63,9 @@ final class Faults {
     }
 
     private void strike(Kind kind, Host host, Machine machine) {
+        if (run.calm) {
+            return;
+        }
         Duration lasting = run.millis(kind == Kind.RESTART || kind == Kind.RESTORE ? 1 : 300, 10_000);
         long until = run.nanosAfter(lasting);
         Router router = run.pick(world.routers);
@@ -100,9 +100,13 @@ final class Faults {
         }
     }
 
+    /** Until an old server mirrors, each write has one copy, and no system could survive a restore to before it. */
     private void backUp(Machine machine) {
         LayoutId move = world.mirroredMove();
-        if (kinds.contains(Kind.RESTORE) && move != null && isAttached(move) && (!machine.isOld || mirrors(machine))) {
+        if (kinds.contains(Kind.RESTORE)
+                && move != null
+                && isAttached(move)
+                && (!machine.isOld || world.mirrors(machine))) {
             backups.add(new Backup(machine, move, machine.server.backup()));
         }
     }
@@ -112,22 +116,6 @@ final class Faults {
         return world.control.dataset().shards().stream()
                 .map(link -> link.intent().readmit())
                 .allMatch(readmit -> readmit != null && readmit.epoch().value() > move.value());
-    }
-
-    /** Until then a write has one copy, and no system could survive a restore to before it. */
-    private boolean mirrors(Machine old) {
-        DatasetOrders orders = Views.orders(world.control.state()).datasets().getFirst();
-        return IntStream.range(0, orders.shards().size())
-                .filter(link -> world.store(true)
-                        .get(orders.slicing().link(link).from())
-                        .equals(old))
-                .allMatch(link -> world.stores
-                        .driver()
-                        .openSide(orders, link, true)
-                        .fences()
-                        .read()
-                        .filter(standing -> !standing.alone())
-                        .isPresent());
     }
 
     /** The promises assume that the two stores do not both lose a write, so one must be mended before the next is restored. */

@@ -5,6 +5,7 @@ import dev.switchback.core.Views;
 import dev.switchback.protocol.data.DataReply;
 import dev.switchback.protocol.orders.AgentReport;
 import dev.switchback.protocol.orders.Orders;
+import dev.switchback.protocol.orders.Trial;
 import dev.switchback.simulator.fibers.Node;
 import java.time.Duration;
 import java.util.List;
@@ -85,7 +86,7 @@ final class Host {
             Agent started = Run.PRODUCT.create(
                     Agent.class, "dev.switchback.agent.SimulatedAgent", name, network.driverOf(name));
             agent = started;
-            run.scheduler.start(booting, () -> report(started));
+            run.scheduler.start(booting, () -> report(booting, started));
             control.awaitLeader();
             control.decide(new Input.EnrolAgent(name, url(), List.of()));
             watch(started);
@@ -107,13 +108,17 @@ final class Host {
         }
     }
 
-    private void report(Agent reporter) throws InterruptedException {
+    private void report(Node own, Agent reporter) throws InterruptedException {
         while (true) {
             AgentReport report = reporter.nextReport();
             if (isPast(muteUntilNanos)) {
                 run.start(name, () -> {
                     run.travel();
-                    control.hear(report);
+                    Trial.Wanted wanted = control.hear(report);
+                    if (!wanted.trials().isEmpty()) {
+                        run.travel();
+                        run.scheduler.start(own, () -> reporter.want(wanted));
+                    }
                 });
             }
         }

@@ -4,12 +4,15 @@ import dev.switchback.core.Input;
 import dev.switchback.core.Progress;
 import dev.switchback.core.state.State;
 import dev.switchback.protocol.orders.AgentReport;
+import dev.switchback.protocol.orders.Trial;
 import java.util.List;
 
 /** What one leader has heard from the agents. Its own classes have been rewritten, and so cannot be named here. */
 public interface Leader {
     /** Returns whether it holds news for the log. */
     boolean take(AgentReport report);
+
+    Trial.Wanted reply(AgentReport report, State state);
 
     void awaitLooks(String dataset, int shards) throws InterruptedException;
 

@@ -67,6 +67,7 @@ final class Network {
     private final Function<String, Machine> machines;
     private final Map<String, Double> slowness = new HashMap<>();
     private final Map<String, BiConsumer<String, Machine>> traps = new HashMap<>();
+    private final Map<String, Runnable> preludes = new HashMap<>();
     private final double lossRate;
     private boolean crashAtUnsynced;
 
@@ -83,6 +84,11 @@ final class Network {
     /** Springs once, with the agent and the server, just after the next such call has taken effect. */
     void trap(String step, BiConsumer<String, Machine> fault) {
         traps.put(step, fault);
+    }
+
+    /** Runs once, just before the next such call takes effect. */
+    void before(String step, Runnable prelude) {
+        preludes.put(step, prelude);
     }
 
     void crashAtNextUnsyncedCommit() {
@@ -163,6 +169,7 @@ final class Network {
 
     private Object deliver(String agent, Machine machine, Object target, Method method, Object[] arguments) {
         String step = method.getName();
+        Optional.ofNullable(preludes.remove(step)).ifPresent(Runnable::run);
         Runnable crash = crashAtUnsynced && !run.calm && UNSYNCED.contains(step) ? machine.server.backup() : null;
         try {
             Object result = Calls.invoke(target, method, arguments);
@@ -178,7 +185,7 @@ final class Network {
                 run.reached.add("unsynced commit lost");
                 crash.run();
             }
-            BiConsumer<String, Machine> trap = run.calm ? null : traps.remove(step);
+            BiConsumer<String, Machine> trap = traps.remove(step);
             if (trap != null) {
                 trap.accept(agent, machine);
             }

@@ -62,6 +62,13 @@ final class Operator {
         return contracted;
     }
 
+    /** The limit in docs/moves.md: after contract, a new store whose disk is from before the end of its copy stays closed. */
+    boolean isAskedForALaterDisk() {
+        return contracted
+                && world.newStoreLostItsCopy()
+                && String.valueOf(status()).contains("no longer holds every record");
+    }
+
     /** It would take a statement that is not true, so the promises allow the work to stay stopped. */
     boolean isAskedToLie() {
         return !isHonest() && String.valueOf(status()).contains(STATEMENT);
@@ -128,7 +135,7 @@ final class Operator {
         return world.lacking() == null || !world.lacking().isOld;
     }
 
-    private void give(Command command) throws InterruptedException {
+    void give(Command command) throws InterruptedException {
         run.travel();
         control.lookAfresh();
         if (command.equals(VOUCH) && !isHonest()) {

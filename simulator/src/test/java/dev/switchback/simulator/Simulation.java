@@ -149,8 +149,10 @@ final class Simulation {
         while (!attempt.getAsBoolean()) {
             if (run.scheduler.nanos() > deadline) {
                 Violation.unless(
-                        operator.isAskedToLie(), "progress", "still waiting for " + what + ": " + operator.status());
-                run.reached.add("held for a restored old store");
+                        operator.isAskedToLie() || operator.isAskedForALaterDisk(),
+                        "progress",
+                        "still waiting for " + what + ": " + operator.status());
+                run.reached.add(operator.hasContracted() ? "held for a later disk" : "held for a restored old store");
                 return false;
             }
             run.sleep(100, 500);

@@ -1,11 +1,14 @@
 package dev.switchback.simulator;
 
+import dev.switchback.core.Views;
 import dev.switchback.core.state.Dataset;
 import dev.switchback.core.state.Intent;
 import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.LayoutId;
 import dev.switchback.protocol.Version;
+import dev.switchback.protocol.orders.DatasetOrders;
 import dev.switchback.protocol.orders.MigrationOrders;
+import dev.switchback.protocol.spec.Link;
 import dev.switchback.protocol.spec.StoreSpec;
 import dev.switchback.simulator.stores.Items;
 import dev.switchback.simulator.stores.Stores;
@@ -49,7 +52,7 @@ final class World {
                     newShards,
                     run.pick(List.of(2, 2, 3)),
                     run.pick(List.of(0.0, 0.02, 0.2)),
-                    newShards > 0 && run.chance(0.2) ? Duration.ofSeconds(3) : null);
+                    newShards > 0 && run.chance(0.2) ? Duration.ofSeconds(1) : null);
         }
 
         boolean move() {
@@ -116,12 +119,40 @@ final class World {
     /** The server that may lack acknowledged writes, because it was restored and has not been readmitted since; or null. */
     Machine lacking() {
         Dataset dataset = control.dataset();
-        if (restored != null
-                && (!dataset.moving()
-                        || IntStream.range(0, dataset.shards().size()).allMatch(this::isMended))) {
+        if (restored != null && (!dataset.moving() || linksOf(restored).allMatch(this::isMended))) {
             restored = null;
         }
         return restored;
+    }
+
+    /** The restore that has not been mended took a new store back to before the end of its copy. */
+    boolean newStoreLostItsCopy() {
+        Machine machine = lacking();
+        DatasetOrders orders = orders();
+        return machine != null
+                && !machine.isOld
+                && linksOf(machine)
+                        .anyMatch(link -> !stores.driver()
+                                .openSide(orders, link, false)
+                                .look(orders, "")
+                                .orElseThrow()
+                                .facts()
+                                .copied());
+    }
+
+    /** Whether this old server posts its writes to every new shard. */
+    boolean mirrors(Machine old) {
+        return linksOf(old)
+                .allMatch(link -> stores.driver()
+                        .openSide(orders(), link, true)
+                        .fences()
+                        .read()
+                        .filter(standing -> !standing.alone())
+                        .isPresent());
+    }
+
+    DatasetOrders orders() {
+        return Views.orders(control.state()).datasets().getFirst();
     }
 
     /** P1, for a version that a client has just been shown. */
@@ -151,16 +182,22 @@ final class World {
         return rows;
     }
 
+    private IntStream linksOf(Machine machine) {
+        Dataset dataset = control.dataset();
+        return IntStream.range(0, dataset.shards().size()).filter(number -> {
+            Link link = dataset.slicing().link(number);
+            return store(machine.isOld)
+                    .get(machine.isOld ? link.from() : link.to())
+                    .equals(machine);
+        });
+    }
+
     private boolean isMended(int link) {
         Dataset dataset = control.dataset();
-        int shard = restored.isOld
-                ? dataset.slicing().link(link).from()
-                : dataset.slicing().link(link).to();
         Intent.Readmit readmit = dataset.shards().get(link).intent().readmit();
-        return !store(restored.isOld).get(shard).equals(restored)
-                || (dataset.shards().get(link).reported()
-                        && readmit != null
-                        && readmit.epoch().isAfter(restoredAt));
+        return dataset.shards().get(link).reported()
+                && readmit != null
+                && readmit.epoch().isAfter(restoredAt);
     }
 
     private void add(String name, Map<Integer, String> rows) {

@@ -138,6 +138,7 @@ public final class Hooks {
     }
 
     /** Comes before a call that would wait, or start a thread, outside the scheduler. */
+    @SuppressWarnings("DoNotCallSuggester")
     public static void unsupported(String call) {
         throw new AssertionError("the simulator has no hook for " + call + "; add one to Hooks");
     }

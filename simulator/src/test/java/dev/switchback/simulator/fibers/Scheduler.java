@@ -21,7 +21,7 @@ public final class Scheduler {
     private static final ThreadLocal<Fiber> CURRENT = new ThreadLocal<>();
     private static final long NANOS_PER_TURN = 1_000;
 
-    final Map<Object, Monitor> monitors = new IdentityHashMap<>();
+    final IdentityHashMap<Object, Monitor> monitors = new IdentityHashMap<>();
 
     private final RandomGenerator random;
     private final List<Fiber> fibers = new ArrayList<>();

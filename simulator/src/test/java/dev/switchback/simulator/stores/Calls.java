@@ -10,6 +10,7 @@ import java.util.function.BiFunction;
 public final class Calls {
     private Calls() {}
 
+    @SuppressWarnings("ReferenceEquality") // It implements equals.
     public static <T> T intercept(Class<T> type, BiFunction<Method, Object[], Object> handler) {
         Object identity = new Object();
         return type.cast(Proxy.newProxyInstance(

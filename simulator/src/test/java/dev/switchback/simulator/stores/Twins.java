@@ -49,7 +49,7 @@ public final class Twins implements Stores {
     private final MemoryStores memory = new MemoryStores();
 
     /** What the store in memory gave where the real one gave this, for when an agent passes it back. */
-    private final Map<Object, Object> counterparts = new IdentityHashMap<>();
+    private final IdentityHashMap<Object, Object> counterparts = new IdentityHashMap<>();
 
     private final Map<Object, Object> transactions = new HashMap<>();
 

@@ -1,0 +1,115 @@
+package dev.switchback.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.switchback.protocol.data.Operation;
+import dev.switchback.protocol.operator.Command;
+import dev.switchback.protocol.operator.MigrationStatus;
+import dev.switchback.protocol.orders.DatasetOrders;
+import dev.switchback.protocol.orders.MigrationOrders;
+import dev.switchback.simulator.fibers.Scheduler;
+import dev.switchback.simulator.stores.Items;
+import dev.switchback.simulator.stores.MemoryStores;
+import dev.switchback.simulator.stores.Server;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BooleanSupplier;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Schedules that random seeds found, written out, because any change to the agent changes what a seed means. */
+class FoundSchedulesTest {
+    private static final int LAST_KEY = 34;
+
+    private final Run run = new Run(1);
+    private World world;
+    private Operator operator;
+    private Server old;
+    private Server next;
+    private Runnable restore;
+
+    @BeforeEach
+    void strikeOnlyAsWritten() {
+        run.calm = true;
+    }
+
+    @Test
+    void theCopyCoversALastRecordWhoseDeleteARestoreTakesBack() {
+        play(() -> {
+            world.network.before("survey", () -> {
+                restore = old.backup();
+                deleteUnsettled(LAST_KEY);
+            });
+            world.network.trap("divide", (_, _) -> restore.run());
+
+            operator.followAdvice();
+
+            awaitVerdict();
+            assertThat(run.reached).contains("log readmit");
+            assertThat(next.rows(Items.NEW)).isEqualTo(old.rows(Items.OLD));
+        });
+    }
+
+    @Test
+    void aRepairTakesNoDeleteFromAStoreThatHasLostItsCopy() {
+        play(() -> {
+            world.network.trap("divide", (_, _) -> restore = next.backup());
+            operator.followAdvice();
+            awaitVerdict();
+            Map<Integer, String> before = old.rows(Items.OLD);
+            // The chunk's range has been read by then. The call is held until the restored store has been readmitted.
+            world.network.before("digest", () -> {
+                restore.run();
+                world.network.before("copyIn", () -> run.scheduler.sleep(Duration.ofSeconds(1)));
+                await(() -> run.reached.contains("log readmit")
+                        && world.control.dataset().shards().getFirst().reported());
+            });
+
+            operator.give(new Command.Repair(Items.MIGRATION, MigrationOrders.RepairSource.NEW));
+
+            await(() -> run.reached.contains("hashes"));
+            awaitVerdict();
+            assertThat(old.rows(Items.OLD)).isEqualTo(before);
+            assertThat(next.rows(Items.NEW)).isEqualTo(before);
+        });
+    }
+
+    private void deleteUnsettled(int key) {
+        DatasetOrders orders = world.orders();
+        Operation delete = new Operation(
+                Operation.Kind.DELETE,
+                Items.key(key),
+                orders.shards().getFirst().epoch(),
+                null,
+                null,
+                null);
+        world.stores.driver().openSide(orders, 0, true).shard().authority().write(List.of(delete), Duration.ZERO);
+        assertThat(old.rows(Items.OLD)).doesNotContainKey(key);
+    }
+
+    private void awaitVerdict() {
+        await(() -> operator.status().phase() == MigrationStatus.Phase.VERIFIED);
+    }
+
+    private void await(BooleanSupplier condition) {
+        assertThat(run.scheduler.await(condition, Duration.ofSeconds(30))).isTrue();
+    }
+
+    /** On an adopted dataset, whose first advice is to start a move from one shard to another. */
+    private void play(Scheduler.Task scenario) {
+        run.scheduler
+                .run(() -> {
+                    world = new World(run, new World.Shape(1, 1, 1, 0, null), new MemoryStores());
+                    old = world.store(true).getFirst().server;
+                    next = world.store(false).getFirst().server;
+                    operator = new Operator(world);
+                    operator.adopt();
+                    await(() -> world.control.dataset().stage() == DatasetOrders.Stage.ACTIVE);
+                    scenario.run();
+                })
+                .ifPresent(failure -> {
+                    throw new AssertionError(String.join("\n", run.timeline.lines()), failure);
+                });
+    }
+}
