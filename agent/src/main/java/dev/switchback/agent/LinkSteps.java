@@ -114,12 +114,12 @@ final class LinkSteps {
             old.courier().drain();
             takeBack(next.courier()::drain);
             reconcile(old);
-            // At contract the new store may have taken writes alone, which the old one need not be able to hold.
+            // At contract the old store is about to go, so it need not be able to hold what the new one has taken.
             if (!contracting) {
                 reconcile(next);
-            }
-            if (notTakenBack != null) {
-                throw notTakenBack;
+                if (notTakenBack != null) {
+                    throw notTakenBack;
+                }
             }
         }
         ofNew = next.fences().endReadmit(epoch, ofOld);

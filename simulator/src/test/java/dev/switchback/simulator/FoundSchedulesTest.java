@@ -11,6 +11,8 @@ import dev.switchback.simulator.fibers.Scheduler;
 import dev.switchback.simulator.stores.Items;
 import dev.switchback.simulator.stores.MemoryStores;
 import dev.switchback.simulator.stores.Server;
+import dev.switchback.stores.api.Side;
+import dev.switchback.stores.api.StoreException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -21,6 +23,7 @@ import org.junit.jupiter.api.Test;
 /** Schedules that random seeds found, written out, because any change to the agent changes what a seed means. */
 class FoundSchedulesTest {
     private static final int LAST_KEY = 34;
+    private static final Duration PATIENCE = Duration.ofSeconds(30);
 
     private final Run run = new Run(1);
     private World world;
@@ -39,7 +42,7 @@ class FoundSchedulesTest {
         play(() -> {
             world.network.before("survey", () -> {
                 restore = old.backup();
-                deleteUnsettled(LAST_KEY);
+                writeUnsettled(true, LAST_KEY, null);
             });
             world.network.trap("divide", (_, _) -> restore.run());
 
@@ -75,17 +78,46 @@ class FoundSchedulesTest {
         });
     }
 
-    private void deleteUnsettled(int key) {
+    @Test
+    void contractEndsThoughBothStoresRestartOverAWriteThatTheOldOneRejects() {
+        play(() -> {
+            followAdviceUntil(MigrationStatus.Phase.WINDOW);
+            world.network.before("close", () -> {
+                writeUnsettled(false, LAST_KEY, Items.ONLY_NEW);
+                old.restart();
+                next.restart();
+            });
+
+            followAdviceUntil(MigrationStatus.Phase.CONTRACTED);
+
+            assertThat(run.reached).contains("land fails: " + StoreException.CANNOT_TAKE_BACK);
+            assertThat(next.rows(Items.NEW)).containsEntry(LAST_KEY, Items.ONLY_NEW);
+        });
+    }
+
+    /** A null value is a delete. */
+    private void writeUnsettled(boolean inOld, int key, String value) {
         DatasetOrders orders = world.orders();
-        Operation delete = new Operation(
-                Operation.Kind.DELETE,
+        Side side = world.stores.driver().openSide(orders, 0, inOld);
+        Operation write = new Operation(
+                value == null ? Operation.Kind.DELETE : Operation.Kind.PUT,
                 Items.key(key),
-                orders.shards().getFirst().epoch(),
-                null,
+                side.fences().read().orElseThrow().fences().getFirst().epoch(),
+                value == null ? null : Items.record(key, value),
                 null,
                 null);
-        world.stores.driver().openSide(orders, 0, true).shard().authority().write(List.of(delete), Duration.ZERO);
-        assertThat(old.rows(Items.OLD)).doesNotContainKey(key);
+        side.shard().authority().write(List.of(write), Duration.ZERO);
+        assertThat((inOld ? old.rows(Items.OLD) : next.rows(Items.NEW)).get(key))
+                .isEqualTo(value);
+    }
+
+    private void followAdviceUntil(MigrationStatus.Phase phase) throws InterruptedException {
+        long deadline = run.nanosAfter(PATIENCE);
+        do {
+            assertThat(run.scheduler.nanos()).as("the time to reach %s", phase).isLessThan(deadline);
+            operator.followAdvice();
+            run.sleep(200, 400);
+        } while (operator.status().phase() != phase);
     }
 
     private void awaitVerdict() {
@@ -93,7 +125,7 @@ class FoundSchedulesTest {
     }
 
     private void await(BooleanSupplier condition) {
-        assertThat(run.scheduler.await(condition, Duration.ofSeconds(30))).isTrue();
+        assertThat(run.scheduler.await(condition, PATIENCE)).isTrue();
     }
 
     /** On an adopted dataset, whose first advice is to start a move from one shard to another. */
