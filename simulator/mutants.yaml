@@ -39,7 +39,7 @@
   file: postgres/backfill.sql
   text: 'IF cardinality(_claimed) < cardinality(_keys) THEN'
   replacement: '_claimed := _keys; IF false THEN'
-  test: lab CopyRaceIT
+  test: lab CopyRaceIT#version7NeverLandsAfterARoutedWrite
 - name: move-copy
   rule: The copy between stores is guarded
   file: postgres/move_ranges.sql
@@ -102,6 +102,12 @@
   text: 'ends.settle();'
   replacement: ''
   test: simulator FoundSchedulesTest#theCopyCoversALastRecordWhoseDeleteARestoreTakesBack
+- name: contract-takes-all
+  rule: Contract does not wait for the old store to take a write back
+  file: agent/LinkSteps.java
+  text: 'takeBack(next.courier()::drain);'
+  replacement: 'next.courier().drain();'
+  test: simulator FoundSchedulesTest#contractEndsThoughBothStoresRestartOverAWriteThatTheOldOneRejects
 - name: settled-writes
   rule: A write is settled before it is acknowledged
   file: agent/LinkConfirmer.java
@@ -167,8 +173,8 @@
 - name: gate-cutover
   rule: Cutover needs a copy, its constraints and a verdict
   file: core/Gates.java
-  text: 'List<Blocker> blockers = verified(subject, concerned);'
-  replacement: 'List<Blocker> blockers = unreported(subject, concerned);'
+  text: 'blockers.addAll(verified(subject, concerned));'
+  replacement: 'blockers.addAll(unreported(subject, concerned));'
 - name: gate-reported
   rule: A cutover waits for the previous intent's report
   file: core/Gates.java
@@ -216,7 +222,7 @@
   rule: Reads go through the log
   file: controller/Quorum.java
   text: 'return after(new Proposal(new Input.Read(), lookAt));'
-  replacement: 'return caughtUp ? replica.state() : after(new Proposal(new Input.Read(), lookAt));'
+  replacement: 'return replica.state();'
   test: controller ControllerNodeTest#aLeaderWithoutAMajorityAnswersNoReadAndConfirmsNoCommand
 
 # Search

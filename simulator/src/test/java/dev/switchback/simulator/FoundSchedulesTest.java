@@ -46,9 +46,8 @@ class FoundSchedulesTest {
             });
             world.network.trap("divide", (_, _) -> restore.run());
 
-            operator.followAdvice();
+            followAdviceUntil(MigrationStatus.Phase.VERIFIED);
 
-            awaitVerdict();
             assertThat(run.reached).contains("log readmit");
             assertThat(next.rows(Items.NEW)).isEqualTo(old.rows(Items.OLD));
         });

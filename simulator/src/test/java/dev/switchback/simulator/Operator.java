@@ -213,7 +213,8 @@ final class Operator {
                 Violation.unless(
                         shard.reported(), "the gate of cutover", "it overtook an intent that was not reported");
                 Violation.unless(
-                        mirror.copied()
+                        mirror != null
+                                && mirror.copied()
                                 && mirror.built()
                                 && mirror.verifiedRound() > 0
                                 && mirror.faults().isEmpty(),

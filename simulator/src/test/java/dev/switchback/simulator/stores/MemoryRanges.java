@@ -106,6 +106,11 @@ record MemoryRanges(MemorySide side) implements Ranges {
     }
 
     @Override
+    public List<List<String>> misfitsAfter(List<String> key, int most) {
+        return misfits(key, null).stream().limit(most).toList();
+    }
+
+    @Override
     public Parcel pack(Collection<List<String>> keys) {
         side.validLink();
         return Cargo.pack(side, keys.stream().map(Items::id).toList()).parcel();

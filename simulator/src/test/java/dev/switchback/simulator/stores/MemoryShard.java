@@ -182,6 +182,23 @@ record MemoryShard(MemoryServer server, int index) implements Shard {
     }
 
     @Override
+    public void refit(DatasetOrders orders, LockAttempt attempt) {
+        throw new AssertionError("no run alters its table");
+    }
+
+    @Override
+    public List<List<String>> misfitsAfter(List<String> key, int most) {
+        return Disk.between(server.disk.misfits, key == null ? null : Items.id(key), null).keySet().stream()
+                .limit(most)
+                .map(Items::key)
+                .toList();
+    }
+
+    /** Whether a record fits depends on its value alone here, so a misfit stays one. */
+    @Override
+    public void retryMisfit(List<String> key) {}
+
+    @Override
     public void probe() {}
 
     @Override

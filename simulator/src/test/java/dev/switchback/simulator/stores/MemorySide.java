@@ -71,7 +71,8 @@ record MemorySide(MemoryServer server, int shardIndex, int number, boolean isOld
                 copied,
                 copied,
                 0,
-                Duration.ZERO));
+                Duration.ZERO,
+                false));
     }
 
     @Override
@@ -103,6 +104,16 @@ record MemorySide(MemoryServer server, int shardIndex, int number, boolean isOld
             throw MemoryServer.failed("the dataset is not here");
         }
         return fingerprint();
+    }
+
+    @Override
+    public void refit(DatasetOrders orders, LockAttempt attempt) {
+        throw new AssertionError("no run alters its table");
+    }
+
+    @Override
+    public void addRules(DatasetOrders orders, LockAttempt attempt) {
+        refit(orders, attempt);
     }
 
     @Override
