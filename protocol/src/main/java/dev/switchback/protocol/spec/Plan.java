@@ -33,6 +33,23 @@ public record Plan(
         @Nullable Placement placement,
         @Nullable Duration detachAfter) {
 
+    public Plan creating(String sql) {
+        return new Plan(
+                migration,
+                dataset,
+                reversibleFor,
+                store,
+                keep,
+                dropAtContract,
+                sql,
+                tables,
+                record,
+                normalize,
+                addToOld,
+                placement,
+                detachAfter);
+    }
+
     public boolean keeps(TableSpec table) {
         return keepsEverything() || keep.stream().anyMatch(table::isNamed);
     }

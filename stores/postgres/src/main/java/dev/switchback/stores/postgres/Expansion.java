@@ -192,6 +192,11 @@ record Expansion(
         }
     }
 
+    Expansion holdingBack(List<ForeignKey> keys) {
+        return new Expansion(
+                layout, objects, recordKeys, addedColumns, keys, unvacuumed, doomed, strayChecks, replacements);
+    }
+
     /** What contract drops with nothing to take its name. */
     List<Doomed> dropped() {
         return doomed.stream().filter(each -> !replaces(each.table())).toList();

@@ -210,25 +210,30 @@ final class Installer {
         });
     }
 
-    /** A transaction of its own, because the plan's foreign keys lock the old tables until it ends. */
+    /** A transaction of its own, because the plan's SQL may lock the old tables until it ends. */
     private void createTables(Installed installed, MigrationOrders migration) {
         site.step(installed.tables(), LockMode.EVERYONE, session -> {
             if (site.beginFrom(installed, session, "REPEATABLE READ")) {
                 Plan plan = migration.plan();
                 LayoutId id = migration.layout().id();
-                // A cold run holds the lock several times as long, so the same steps first run where they lock nothing.
-                session.execute("SAVEPOINT warming");
-                if (Shadows.create(session, dataset.layout(), plan, Shadows.freshSchema())) {
-                    Expansion.run(session, dataset.layout(), plan, id, "");
-                }
-                session.execute("ROLLBACK TO warming; RELEASE warming");
-                Expansion expansion = Expansion.run(
-                        session, dataset.layout(), plan, id, site.lock(installed.tables(), LockMode.EVERYONE, attempt));
+                Expansion expansion = StandIns.expand(session, dataset.layout(), plan, id)
+                        .orElseGet(() -> expandUnderLock(session, installed, plan, id));
                 session.commit(TriggerCode.closeUntilMirrored(scope, expansion.newTables())
                         + scope.with("expansion", Sql.literal(Json.text(expansion)))
                                 .fill("UPDATE ${state}.state SET expansion = ${expansion};"));
             }
         });
+    }
+
+    private Expansion expandUnderLock(Session session, Installed installed, Plan plan, LayoutId id) {
+        // A cold run holds the lock several times as long, so the same steps first run where they lock nothing.
+        session.execute("SAVEPOINT warming");
+        if (Shadows.create(session, dataset.layout(), plan, Shadows.freshSchema())) {
+            Expansion.run(session, dataset.layout(), plan, id, "");
+        }
+        session.execute("ROLLBACK TO warming; RELEASE warming");
+        return Expansion.run(
+                session, dataset.layout(), plan, id, site.lock(installed.tables(), LockMode.EVERYONE, attempt));
     }
 
     private void startMirroring(Installed installed, Expansion expansion, MigrationOrders migration) {

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -84,6 +85,21 @@ final class SqlText {
             return Matcher.quoteReplacement(
                     other == null ? token.group() : other + Objects.requireNonNullElse(token.group("call"), ""));
         });
+    }
+
+    /** Rewrites the name after each REFERENCES. Strings and comments stay as they are. */
+    static String withParents(String sql, UnaryOperator<String> rewrite) {
+        StringBuilder rewritten = new StringBuilder();
+        Matcher token = TOKEN.matcher(sql);
+        for (boolean isParent = false; token.find(); isParent = token.group().equalsIgnoreCase("REFERENCES")) {
+            if (isParent && token.group("name") != null) {
+                String parent = rewrite.apply(sql.substring(token.start(), token.end("name")));
+                token.appendReplacement(
+                        rewritten,
+                        Matcher.quoteReplacement(parent + Objects.requireNonNullElse(token.group("call"), "")));
+            }
+        }
+        return token.appendTail(rewritten).toString();
     }
 
     /** A statement that the server wrote, with each quoted part blanked, so that a search finds only keywords. */
