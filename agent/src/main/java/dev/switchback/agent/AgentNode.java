@@ -5,6 +5,7 @@ import dev.switchback.node.NodeServer;
 import dev.switchback.protocol.data.DataReply;
 import dev.switchback.protocol.data.DataRequest;
 import dev.switchback.protocol.data.ListRequest;
+import dev.switchback.protocol.data.Operation;
 import dev.switchback.protocol.data.SettleRequest;
 import dev.switchback.protocol.operator.Misfits;
 import dev.switchback.protocol.operator.PlanDraft;
@@ -14,6 +15,7 @@ import dev.switchback.protocol.search.SearchRequest;
 import dev.switchback.stores.api.SearchDriver;
 import dev.switchback.stores.api.StoreDriver;
 import io.vertx.ext.web.Router;
+import io.vertx.ext.web.handler.BodyHandler;
 import java.util.List;
 
 /** An agent process. */
@@ -25,11 +27,13 @@ public final class AgentNode implements AutoCloseable {
     private final SearchDriver search;
     private final Shards shards;
     private final ControllerLink link;
+    private final Payloads payloads;
 
     private AgentNode(NodeConfig config, List<String> near, StoreDriver driver, SearchDriver search) {
         this.server = new NodeServer(config, Math.clamp(Runtime.getRuntime().availableProcessors() / 8, 1, 4));
         this.driver = driver;
         this.search = search;
+        this.payloads = new Payloads(server.metrics());
         Signal news = new Signal();
         this.shards =
                 new Shards(config.name(), driver, search, server.metrics(), news, ControllerLink.adoptionCheck(config));
@@ -39,20 +43,28 @@ public final class AgentNode implements AutoCloseable {
     /** Returns once it listens. {@code near} names the shards that it should be first choice for. */
     public static AgentNode start(NodeConfig config, List<String> near, StoreDriver driver, SearchDriver search) {
         AgentNode node = new AgentNode(config, near, driver, search);
-        node.server.listen(MAX_BODY_BYTES, node.shards::hasOrders, node::routes);
+        node.server.listenStreaming(
+                MAX_BODY_BYTES, node.shards::hasOrders, node.server.door()::nodesOnly, node::routes);
         node.link.start();
         DataReply.warmUp();
         return node;
     }
 
     private void routes(Router router) {
-        router.post(DataRequest.PATH)
-                .handler(shards.hops()::time)
-                .handler(context ->
-                        NodeServer.reply(context, shards.serve(NodeServer.body(context, DataRequest.class))));
+        router.post(DataRequest.PATH).handler(payloads.admitting((context, problem) -> {
+            var _ = Payloads.send(context, new DataReply.Failed(problem));
+        }));
+        router.post(SearchRequest.PATH)
+                .handler(payloads.admitting((context, problem) -> NodeServer.send(context.response(), problem)));
+        router.route().handler(BodyHandler.create(false).setBodyLimit(MAX_BODY_BYTES));
+        router.post(DataRequest.PATH).handler(shards.hops()::time).handler(context -> {
+            DataRequest request = NodeServer.body(context, DataRequest.class);
+            boolean write = request.operations().stream().anyMatch(each -> each.kind() != Operation.Kind.GET);
+            payloads.reply(context, write, shards.serve(request));
+        });
         router.post(ListRequest.PATH)
                 .handler(context ->
-                        NodeServer.reply(context, shards.serve(NodeServer.body(context, ListRequest.class))));
+                        payloads.reply(context, false, shards.serve(NodeServer.body(context, ListRequest.class))));
         router.post(SettleRequest.PATH)
                 .handler(context ->
                         NodeServer.reply(context, shards.serve(NodeServer.body(context, SettleRequest.class))));

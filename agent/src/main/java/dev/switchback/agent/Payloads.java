@@ -1,0 +1,122 @@
+package dev.switchback.agent;
+
+import dev.switchback.protocol.Json;
+import dev.switchback.protocol.Problem;
+import dev.switchback.protocol.data.DataReply;
+import dev.switchback.protocol.data.RecordResult;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.vertx.core.Future;
+import io.vertx.core.Handler;
+import io.vertx.core.buffer.Buffer;
+import io.vertx.core.http.HttpHeaders;
+import io.vertx.ext.web.RoutingContext;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiConsumer;
+
+/**
+ * Bounds the large bodies and replies that this agent holds, from their first byte to their last. Each router bounds
+ * only its own, and there may be hundreds. On its way to a server and back a body is copied about eight times, which is
+ * why the ceilings are so far below the heap.
+ */
+final class Payloads {
+    /** Smaller ones are left to {@link Admission}, so that a flood of large records does not shed them. */
+    private static final int SMALL_BYTES = 8 << 10;
+
+    private static final long BODY_CEILING_BYTES = 20 << 20;
+    private static final long READ_REPLY_CEILING_BYTES = 32 << 20;
+
+    /** The highest, because dropping a write's reply leaves its outcome unknown. */
+    private static final long WRITE_REPLY_CEILING_BYTES = 56 << 20;
+
+    /** Longer than a router waits for any call, so a connection that is this slow has nothing left to lose. */
+    private static final Duration TRANSFER_LIMIT = Duration.ofSeconds(10);
+
+    private static final Problem OVERLOADED =
+            Problem.of(503, "overloaded", "the agent has too many large records in flight; nothing was applied");
+
+    private final AtomicLong heldBytes = new AtomicLong();
+
+    Payloads(MeterRegistry metrics) {
+        Gauge.builder("switchback.agent.in.flight.bytes", heldBytes::get).register(metrics);
+    }
+
+    /** Goes before the handler that reads the body. A router always declares its length. */
+    Handler<RoutingContext> admitting(BiConsumer<RoutingContext, Problem> refuse) {
+        return context -> {
+            String declared = context.request().getHeader(HttpHeaders.CONTENT_LENGTH);
+            long bytes = declared == null ? 0 : Long.parseLong(declared);
+            if (bytes <= SMALL_BYTES) {
+                context.next();
+            } else if (take(bytes, BODY_CEILING_BYTES)) {
+                context.addEndHandler(_ -> heldBytes.addAndGet(-bytes));
+                closeIfStuck(context, context.request().end());
+                context.next();
+            } else {
+                context.request().handler(_ -> {}).endHandler(_ -> refuse.accept(context, OVERLOADED));
+            }
+        };
+    }
+
+    /** A large reply counts from the moment that the store gives it until the router has taken it. */
+    void reply(RoutingContext context, boolean write, CompletableFuture<DataReply> result) {
+        Future.fromCompletionStage(
+                        result.thenApply(reply -> keptIfRoom(reply, write)),
+                        context.vertx().getOrCreateContext())
+                .onFailure(context::fail)
+                .onSuccess(reply -> {
+                    Future<Void> sent = Future.succeededFuture(reply).compose(kept -> send(context, kept));
+                    long bytes = bytesOf(reply);
+                    if (bytes > SMALL_BYTES) {
+                        closeIfStuck(context, sent);
+                        sent.onComplete(_ -> heldBytes.addAndGet(-bytes));
+                    }
+                });
+    }
+
+    static Future<Void> send(RoutingContext context, DataReply reply) {
+        return context.response()
+                .putHeader(HttpHeaders.CONTENT_TYPE, "application/json")
+                .end(Buffer.buffer(Json.bytes(reply)));
+    }
+
+    private DataReply keptIfRoom(DataReply reply, boolean write) {
+        long bytes = bytesOf(reply);
+        if (bytes <= SMALL_BYTES || take(bytes, write ? WRITE_REPLY_CEILING_BYTES : READ_REPLY_CEILING_BYTES)) {
+            return reply;
+        }
+        return write
+                ? DataReply.failed(504, "outcome_unknown", "the agent had no room for the reply")
+                : new DataReply.Failed(OVERLOADED);
+    }
+
+    private boolean take(long bytes, long ceiling) {
+        if (heldBytes.addAndGet(bytes) > ceiling) {
+            heldBytes.addAndGet(-bytes);
+            return false;
+        }
+        return true;
+    }
+
+    /** Otherwise a router that is paused in the middle of a transfer would keep the room for good. */
+    private static void closeIfStuck(RoutingContext context, Future<Void> transfer) {
+        long timer = context.vertx().setTimer(TRANSFER_LIMIT.toMillis(), _ -> {
+            var _ = context.request().connection().close();
+        });
+        transfer.onComplete(_ -> context.vertx().cancelTimer(timer));
+    }
+
+    private static long bytesOf(DataReply reply) {
+        long bytes = 0;
+        if (reply instanceof DataReply.Served(List<RecordResult> results)) {
+            for (RecordResult result : results) {
+                String record = result.record();
+                bytes += record == null ? 0 : record.length();
+            }
+        }
+        return bytes;
+    }
+}

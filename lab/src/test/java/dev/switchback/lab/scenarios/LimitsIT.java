@@ -1,0 +1,161 @@
+package dev.switchback.lab.scenarios;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.switchback.protocol.Epoch;
+import dev.switchback.protocol.Json;
+import dev.switchback.protocol.LayoutId;
+import dev.switchback.protocol.Problem;
+import dev.switchback.protocol.data.DataReply;
+import dev.switchback.protocol.data.DataRequest;
+import dev.switchback.protocol.data.Operation;
+import java.io.IOException;
+import java.net.Socket;
+import java.net.URI;
+import java.net.http.HttpRequest;
+import java.nio.charset.StandardCharsets;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** The limits of docs/limits.md, on routers and agents with their real heaps. A node that runs out of memory exits. */
+class LimitsIT extends Scenario {
+    private static final int BODY_BYTES = 4 << 20;
+    private static final String AGENT_BYTES = "switchback_agent_in_flight_bytes";
+
+    /** The costliest kind: one letter makes a Java string twice as wide, and the quotes double at each escaping. */
+    private static final String LARGE = "{\"body\": \"ж" + "x\\\"".repeat(1_390_000) + "\"}";
+
+    private Records records;
+    private SqlSession shard;
+
+    @BeforeEach
+    void adopt() {
+        cluster.shards("other").execute("CREATE TABLE notes (id int PRIMARY KEY, body text, tree jsonb)");
+        operator.run(
+                "adopt",
+                cluster.file("notes.yaml", "{dataset: notes, store: other, tables: {notes: {record_key: id}}}"));
+        records = cluster.router(0, "notes");
+        shard = closedAtTheEnd(new SqlSession(cluster.shards("other"), 0));
+        await("the router serves it", () -> records.put(0, "{}").status() < 300);
+    }
+
+    @Test
+    void whatIsAtALimitIsServedAndOneMoreIsRefused() {
+        records.put(1, bodyOf(BODY_BYTES)).expect(201);
+        expectProblem(records.put(2, bodyOf(BODY_BYTES + 1)), 413, "4194304 bytes");
+        records.put(3, nested(200)).expect(201);
+        expectProblem(records.put(4, nested(201)), 400, "200");
+        records.batch(puts(5, 1000)).expect(200);
+        expectProblem(records.batch(puts(6, 1001)), 413, "1000");
+        assertThat(shard.text("SELECT string_agg(id::text, ' ' ORDER BY id) FROM notes"))
+                .isEqualTo("0 1 3 5");
+
+        shard.run("INSERT INTO notes VALUES (7, repeat('x', 9000000))");
+        assertThat(records.list()).hasSize(5);
+        shard.run("INSERT INTO notes VALUES (8, repeat('x', 10000000))");
+        records.get(7).expect(200);
+        expectProblem(records.get(8), 502, "reply_too_large");
+        expectProblem(records.patch(8, "{\"tree\": 1}"), 413, "nothing was changed");
+        assertThat(shard.text("SELECT count(tree) FROM notes WHERE id = 8")).isEqualTo("0");
+    }
+
+    @Test
+    void aRouterShedsAFloodAndAppliesNothingThatItShed() {
+        List<Records.Reply> replies = all(IntStream.rangeClosed(1, 60)
+                .mapToObj(id -> records.begin("PUT", "/records/" + id, LARGE))
+                .toList());
+
+        assertThat(replies).anyMatch(reply -> reply.status() == 503);
+        for (int id = 1; id <= replies.size(); id++) {
+            Records.Reply reply = replies.get(id - 1);
+            if (reply.status() != 504) {
+                assertThat(reply.status()).isIn(201, 503);
+                assertThat(shard.text("SELECT count(*) FROM notes WHERE id = " + id))
+                        .isEqualTo(reply.status() == 201 ? "1" : "0");
+            }
+        }
+        expectAllRoomIsBack();
+    }
+
+    /** Two routers cannot send an agent this much, so the test speaks for the many of a large fleet. */
+    @Test
+    void anAgentShedsTheFloodOfManyRouters() {
+        Epoch epoch = records.put(0, "{}").version().epoch();
+        byte[] write = Json.bytes(new DataRequest(
+                "notes",
+                0,
+                List.of(new Operation(Operation.Kind.PUT, List.of("1"), epoch, LARGE, null, null)),
+                LayoutId.addedAt(epoch)));
+        HttpRequest.Builder request = HttpRequest.newBuilder(URI.create(agent() + DataRequest.PATH))
+                .header("Authorization", "Bearer " + records.token())
+                .POST(HttpRequest.BodyPublishers.ofByteArray(write));
+
+        List<String> outcomes = all(IntStream.range(0, 120)
+                        .mapToObj(_ -> Records.send(request))
+                        .toList())
+                .stream()
+                .map(reply -> Json.read(reply.expect(200).body(), DataReply.class))
+                .map(reply -> switch (reply) {
+                    case DataReply.Served _ -> "served";
+                    case DataReply.Failed(Problem problem) -> problem.status() + " " + problem.code();
+                    case DataReply.Stale _ -> "stale";
+                })
+                .toList();
+
+        assertThat(outcomes)
+                .contains("served", "503 overloaded")
+                .isSubsetOf("served", "503 overloaded", "503 shard_busy");
+        expectAllRoomIsBack();
+    }
+
+    @Test
+    void aRouterThatStopsInTheMiddleOfABodyLosesItsRoom() throws IOException {
+        URI agent = URI.create(agent());
+        try (Socket paused = new Socket(agent.getHost(), agent.getPort())) {
+            String head = "POST %s HTTP/1.1\r\nHost: agent\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n\r\n{"
+                    .formatted(DataRequest.PATH, records.token(), 20 << 20);
+            paused.getOutputStream().write(head.getBytes(StandardCharsets.UTF_8));
+            await("it has all the room", () -> cluster.metric(List.of(agent.toString()), AGENT_BYTES) > 0);
+            records.put(1, "{\"body\": \"small\"}").expect(201);
+            expectAllRoomIsBack();
+        }
+    }
+
+    private String agent() {
+        String name = cluster.agentOf("other-0");
+        return cluster.fleet().agents().get(Integer.parseInt(name.substring("agent-".length())));
+    }
+
+    private void expectAllRoomIsBack() {
+        await(
+                "nothing is in flight",
+                () -> cluster.metric(cluster.fleet().agents(), AGENT_BYTES) == 0
+                        && cluster.metric(cluster.fleet().routers(), "switchback_router_in_flight_bytes") == 0);
+        records.put(0, LARGE).expect(200);
+    }
+
+    private static List<Records.Reply> all(List<CompletableFuture<Records.Reply>> begun) {
+        return begun.stream().map(CompletableFuture::join).toList();
+    }
+
+    private static String bodyOf(int bytes) {
+        return "{\"body\":\"" + "x".repeat(bytes - "{\"body\":\"\"}".length()) + "\"}";
+    }
+
+    private static String nested(int levels) {
+        return "{\"tree\": " + "[".repeat(levels - 1) + "]".repeat(levels - 1) + "}";
+    }
+
+    private static String[] puts(int key, int count) {
+        return Collections.nCopies(count, "{\"op\": \"put\", \"key\": " + key + ", \"record\": {}}")
+                .toArray(String[]::new);
+    }
+
+    private static void expectProblem(Records.Reply reply, int status, String cause) {
+        assertThat(reply.expect(status).body()).contains(cause);
+    }
+}
