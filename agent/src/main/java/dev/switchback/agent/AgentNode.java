@@ -7,6 +7,7 @@ import dev.switchback.protocol.data.DataRequest;
 import dev.switchback.protocol.data.ListRequest;
 import dev.switchback.protocol.data.Operation;
 import dev.switchback.protocol.data.SettleRequest;
+import dev.switchback.protocol.doctor.Checkup;
 import dev.switchback.protocol.operator.Misfits;
 import dev.switchback.protocol.operator.PlanDraft;
 import dev.switchback.protocol.orders.Inspection;
@@ -74,6 +75,9 @@ public final class AgentNode implements AutoCloseable {
         router.post(IndexInspection.PATH)
                 .handler(server.blocking(context ->
                         new IndexRehearsal(driver, search).run(NodeServer.body(context, IndexInspection.class))));
+        router.post(Checkup.OfStores.PATH)
+                .handler(server.blocking(context ->
+                        new StoreCheckup(driver, search).run(NodeServer.body(context, Checkup.OfStores.class))));
         router.post(Inspection.OfDataset.PATH)
                 .handler(server.blocking(
                         context -> driver.inspect(NodeServer.body(context, Inspection.OfDataset.class))));

@@ -3,6 +3,7 @@ package dev.switchback.cli;
 import dev.switchback.protocol.ApiClient;
 import dev.switchback.protocol.Problem;
 import dev.switchback.protocol.ProblemException;
+import dev.switchback.protocol.doctor.Checkup;
 import dev.switchback.protocol.operator.ClusterStatus;
 import dev.switchback.protocol.operator.Command;
 import dev.switchback.protocol.operator.CommandReply;
@@ -73,6 +74,11 @@ final class Controllers {
     Misfits misfits(String name) {
         Duration timeout = forInspection();
         return persist(false, () -> api.get(Misfits.PATH + segment(name), Misfits.class, timeout));
+    }
+
+    Checkup checkup(Checkup.OfCluster request) {
+        Duration timeout = forInspection();
+        return persist(false, () -> api.post(Checkup.OfCluster.PATH, request, Checkup.class, timeout));
     }
 
     ClusterStatus status() {

@@ -29,6 +29,7 @@ import picocli.CommandLine.Spec;
             FleetVerbs.Up.class,
             FleetVerbs.Down.class,
             DefiningVerbs.Store.class,
+            Doctor.class,
             DatasetVerbs.Adopt.class,
             DatasetVerbs.Release.class,
             DefiningVerbs.Service.class,

@@ -44,7 +44,7 @@ public final class ControllerNode implements AutoCloseable {
         Seat seat = open(config, dataDir, raftPeersByName, replica, entriesPerSnapshot);
         ControllerNode node = new ControllerNode(seat, new NodeServer(config, EVENT_LOOPS));
         try {
-            node.serve(config, replica, new Peers(config, raftPeersByName));
+            node.serve(config, dataDir, replica, new Peers(config, raftPeersByName));
         } catch (Throwable failure) {
             // Vert.x throws a checked exception, undeclared, when the port is taken.
             node.close();
@@ -69,7 +69,7 @@ public final class ControllerNode implements AutoCloseable {
         }
     }
 
-    private void serve(NodeConfig config, Replica replica, Peers peers) {
+    private void serve(NodeConfig config, Path dataDir, Replica replica, Peers peers) {
         Inbox inbox = new Inbox(System::nanoTime);
         Sequencer sequencer = new Sequencer(seat, replica, inbox, server.metrics());
         RouterCalls routerCalls = new RouterCalls(peers);
@@ -83,6 +83,7 @@ public final class ControllerNode implements AutoCloseable {
         server.listen(MAX_BODY_BYTES, seat::ready, new Access(server, replica, quorum), router -> {
             operators.mount(router);
             nodes.mount(router);
+            new DoctorApi(server, config, dataDir, quorum).mount(router);
             new PolicyApi(server, quorum).mount(router);
             new MembersApi(server, seat, peers).mount(router);
             new MemberCommands(server, seat, peers, membership, quorum).mount(router);

@@ -47,6 +47,11 @@ public final class ApiClient {
         return Json.read(call(path, Json.bytes(body), timeout), reply);
     }
 
+    /** Fails unless a node says that it is serving. */
+    public void requireReady(Duration timeout) {
+        call("/readyz", null, timeout);
+    }
+
     /** Fails with the node's own problem; with 503 if no node took the request; with 504 if one may have. */
     private byte[] call(String path, byte @Nullable [] body, Duration timeout) {
         Problem failure = Problem.of(503, "unreachable", "no answer from " + nodes);

@@ -1,5 +1,6 @@
 package dev.switchback.stores.api;
 
+import dev.switchback.protocol.doctor.Finding;
 import dev.switchback.protocol.operator.Misfits;
 import dev.switchback.protocol.operator.PlanDraft;
 import dev.switchback.protocol.operator.PlanPreview;
@@ -7,6 +8,8 @@ import dev.switchback.protocol.orders.DatasetOrders;
 import dev.switchback.protocol.orders.Inspection;
 import dev.switchback.protocol.search.IndexInspection;
 import dev.switchback.protocol.spec.Slicing;
+import dev.switchback.protocol.spec.StoreSpec;
+import java.util.List;
 
 /** One kind of store. */
 public interface StoreDriver extends AutoCloseable {
@@ -26,6 +29,9 @@ public interface StoreDriver extends AutoCloseable {
 
     /** Changes nothing. Fails with a {@code ProblemException} that names each change which cannot be carried. */
     Inspection.Amended inspect(Inspection.OfAmendment request);
+
+    /** Checks a shard's server, and our rights on it and on these tables. Changes nothing, and never fails. */
+    List<Finding> examine(StoreSpec store, int shard, List<String> tables);
 
     /** Connects only when first used. */
     Shard open(DatasetOrders dataset, int shard);

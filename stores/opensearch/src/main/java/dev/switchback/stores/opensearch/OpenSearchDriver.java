@@ -1,10 +1,12 @@
 package dev.switchback.stores.opensearch;
 
+import dev.switchback.protocol.doctor.Finding;
 import dev.switchback.protocol.search.SearchStoreSpec;
 import dev.switchback.stores.api.SearchDriver;
 import dev.switchback.stores.api.SearchStore;
 import java.net.http.HttpClient;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +26,11 @@ public final class OpenSearchDriver implements SearchDriver {
     @Override
     public SearchStore open(SearchStoreSpec store) {
         return new OpenSearchStore(new Cluster(store, this::http, credentials));
+    }
+
+    @Override
+    public List<Finding> examine(SearchStoreSpec store) {
+        return new ClusterDoctor(store.name(), new Cluster(store, this::http, credentials)).examine();
     }
 
     /** Made when first needed, because it has threads of its own, and most agents never need it. */

@@ -1,6 +1,7 @@
 package dev.switchback.stores.postgres;
 
 import dev.switchback.protocol.ProblemException;
+import dev.switchback.protocol.doctor.Finding;
 import dev.switchback.protocol.operator.Misfits;
 import dev.switchback.protocol.operator.PlanDraft;
 import dev.switchback.protocol.operator.PlanPreview;
@@ -102,6 +103,11 @@ public final class PostgresDriver implements StoreDriver {
     @Override
     public Misfits misfits(Misfits.Noted question) {
         return MisfitList.noted(inspector, question);
+    }
+
+    @Override
+    public List<Finding> examine(StoreSpec store, int shard, List<String> tables) {
+        return new ShardDoctor(store.shardName(shard), store.shards().get(shard)).examine(tables);
     }
 
     @Override

@@ -27,6 +27,7 @@ final class Server implements AutoCloseable {
     private static final String DEFAULT_PORT = "5432";
     private static final int FOREGROUND_CONNECTIONS = 12;
     private static final int BACKGROUND_CONNECTIONS = 16;
+    static final int MOST_CONNECTIONS = FOREGROUND_CONNECTIONS + BACKGROUND_CONNECTIONS;
     private static final int WAITS_FOR_A_CONNECTION = 12;
 
     // Two pools, so that traffic keeps the sessions that have its plans cached and never waits for the copy's.
