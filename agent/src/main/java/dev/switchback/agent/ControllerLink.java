@@ -8,11 +8,16 @@ import dev.switchback.protocol.orders.AgentCall;
 import dev.switchback.protocol.orders.AgentReport;
 import dev.switchback.protocol.orders.DatasetOrders;
 import dev.switchback.protocol.orders.Orders;
-import dev.switchback.protocol.orders.Trial;
 import java.net.URI;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -27,6 +32,9 @@ final class ControllerLink implements AutoCloseable {
     private final Signal news;
     private final Loops loops = new Loops();
     private final Trials trials;
+    private final Set<URI> listed = ConcurrentHashMap.newKeySet();
+    private final Map<URI, ApiClient> unlisted = new HashMap<>();
+    private volatile @Nullable URI leader;
     private long revision;
     private boolean connected = true;
 
@@ -57,8 +65,9 @@ final class ControllerLink implements AutoCloseable {
         for (URI controller : config.controllers()) {
             ApiClient client = config.client(List.of(controller));
             loops.start("watch " + controller, new Signal(), Duration.ZERO, () -> watch(client));
-            loops.start("report " + controller, news, AgentReport.INTERVAL, () -> report(client));
+            loops.start("report " + controller, news, AgentReport.INTERVAL, () -> reportToListed(client));
         }
+        loops.start("report to the leader", news, AgentReport.INTERVAL, this::reportToUnlistedLeader);
     }
 
     private void watch(ApiClient controller) throws InterruptedException {
@@ -89,17 +98,38 @@ final class ControllerLink implements AutoCloseable {
         connected = !refused;
     }
 
-    private void report(ApiClient controller) {
+    private void reportToListed(ApiClient controller) {
+        report(controller).ifPresent(reply -> {
+            if (reply.controller() != null) {
+                listed.add(reply.controller());
+            }
+            if (reply.leader() != null) {
+                leader = reply.leader();
+            }
+        });
+    }
+
+    /** Only the leader acts on reports, and one that has been replaced or added is not yet in this agent's flags. */
+    private void reportToUnlistedLeader() {
+        URI url = leader;
+        if (url != null && !listed.contains(url)) {
+            var _ = report(unlisted.computeIfAbsent(url, _ -> config.client(List.of(url))));
+        }
+    }
+
+    private Optional<AgentReport.Reply> report(ApiClient controller) {
         try {
-            Trial.Wanted wanted = controller.post(
+            AgentReport.Reply reply = controller.post(
                     AgentReport.PATH,
                     new AgentReport(
                             config.name(), shards.reports(), shards.indexes().reports(), trials.reached()),
-                    Trial.Wanted.class,
+                    AgentReport.Reply.class,
                     REPORT_TIMEOUT);
-            trials.want(wanted.trials());
+            trials.want(reply.trials());
+            return Optional.of(reply);
         } catch (ProblemException e) {
             LOG.debug("a report was not taken, and the next one replaces it", e);
+            return Optional.empty();
         }
     }
 

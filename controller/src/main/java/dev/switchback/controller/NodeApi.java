@@ -119,7 +119,7 @@ final class NodeApi {
         if (inbox.take(report)) {
             sequencer.wake();
         }
-        return inbox.trials().take(report, replica.state());
+        return new AgentReport.Reply(inbox.trials().take(report, replica.state()), quorum.ownUrl(), quorum.leaderUrl());
     }
 
     private Object isAdopting(AdoptionCheck check) {

@@ -6,6 +6,7 @@ import dev.switchback.core.state.State;
 import dev.switchback.protocol.ApiClient;
 import dev.switchback.protocol.Problem;
 import dev.switchback.protocol.ProblemException;
+import java.net.URI;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.locks.LockSupport;
@@ -47,6 +48,20 @@ final class Quorum {
     String leader() {
         String id = seat.leaderId();
         return id == null ? null : RaftIds.nameOf(id);
+    }
+
+    URI ownUrl() {
+        return membership.latest().self().url();
+    }
+
+    @Nullable
+    URI leaderUrl() {
+        String id = seat.leaderId();
+        return membership.latest().all().stream()
+                .filter(member -> member.id().equals(id))
+                .map(Presence::url)
+                .findAny()
+                .orElse(null);
     }
 
     /** Fails with the refusal if there is one; with 503 if nothing was committed; with 504 if something may have been. */

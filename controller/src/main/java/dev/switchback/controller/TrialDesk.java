@@ -22,7 +22,7 @@ final class TrialDesk implements Takeovers.Trials {
         this.wantedNanos = inbox.nanos();
     }
 
-    synchronized Trial.Wanted take(AgentReport report, State state) {
+    synchronized List<Trial> take(AgentReport report, State state) {
         long now = inbox.nanos();
         Map<Trial, Long> before = reachedSinceNanos.getOrDefault(report.agent(), Map.of());
         Map<Trial, Long> reached = new HashMap<>();
@@ -33,7 +33,7 @@ final class TrialDesk implements Takeovers.Trials {
             wanted = Takeovers.wanted(state, inbox);
             wantedNanos = now;
         }
-        return new Trial.Wanted(wanted.getOrDefault(report.agent(), List.of()));
+        return wanted.getOrDefault(report.agent(), List.of());
     }
 
     @Override

@@ -3,6 +3,8 @@ package dev.switchback.lab.scenarios;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.switchback.protocol.operator.MigrationStatus.Phase;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** What {@code status} says while a node or shard is unwell, and the way on for a contract that a shard cannot follow. */
@@ -40,6 +42,25 @@ class TroubleIT extends OperationsScenario {
 
         cluster.restartWhatIsDown();
         await("nothing is unwell", () -> cluster.status().troubles().isEmpty());
+    }
+
+    @Test
+    void anAgentWithNoPasswordAndNoLeaderInItsFlagsIsHeardAndLosesItsShard() throws Exception {
+        String agent = cluster.agentOf("main-0");
+        List<String> followers = new ArrayList<>(cluster.fleet().controllers());
+        followers.remove(List.of(CONTROLLERS).indexOf(cluster.status().leader()));
+
+        try (var _ = cluster.runInstead(agent, command -> {
+            command.environment().put("PGPASSFILE", cluster.file("no-passwords", ""));
+            command.command().set(command.command().indexOf("--controllers") + 1, String.join(",", followers));
+        })) {
+            assertThat(awaitTrouble("agent_cut_off", agent).message()).contains("main-0");
+            startAndCutOver();
+            putUntilAcknowledged(ANN, 1);
+        }
+
+        cluster.restartWhatIsDown();
+        await("it has its shard back", () -> cluster.agentOf("main-0").equals(agent));
     }
 
     @Test
