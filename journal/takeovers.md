@@ -15,6 +15,9 @@ Only the last was built.
 
 The 2 s are there because a deputy may be the first to see a server that comes back. An agent that lost a shard keeps trying it, and gets it back.
 
+The rules' own tests passed, and the first scenario with a real agent that had no password still failed: `start` was refused, because
+inspections went to the first live agent, whatever it could reach. They now go last to those that are cut off.
+
 ## Measured
 A local fleet of two shards, two agents and one router, with a verified split. Each shard had four writers, each pausing 20 ms between writes.
 The figure is the longest time without an acknowledged write on the hit shard. The machine's 32 cores were shared, at a load of 120 to 210.

@@ -13,6 +13,7 @@ import dev.switchback.protocol.search.IndexInspection;
 import dev.switchback.protocol.spec.Slicing;
 import java.net.URI;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 
@@ -80,7 +81,10 @@ final class Inspector {
     private <T> T ask(String path, Object question, Class<T> answer) {
         replica.await(state -> state.agents().values().stream().anyMatch(Agent::live), AGENT_WAIT);
         String reason = "no agent is live; start one";
-        for (Agent agent : replica.state().agents().values()) {
+        List<Agent> cutOffLast = replica.state().agents().values().stream()
+                .sorted(Comparator.comparingInt(agent -> agent.cutOff().size()))
+                .toList();
+        for (Agent agent : cutOffLast) {
             BooleanSupplier live = () ->
                     replica.state().agents().getOrDefault(agent.name(), agent).live();
             if (!live.getAsBoolean()) {
