@@ -26,10 +26,13 @@ public final class Trust {
     /** Fails with a 400 that names the file. */
     public static Trust in(Path file) {
         try {
+            // A node's key may share a file with its certificate.
+            String certificates =
+                    pem(file).replaceAll("(?s)-----BEGIN ([A-Z ]*PRIVATE KEY)-----.*?-----END \\1-----", "");
             KeyStore authorities = KeyStore.getInstance(KeyStore.getDefaultType());
             authorities.load(null, null);
             for (Certificate certificate : CertificateFactory.getInstance("X.509")
-                    .generateCertificates(new ByteArrayInputStream(pem(file).getBytes(StandardCharsets.UTF_8)))) {
+                    .generateCertificates(new ByteArrayInputStream(certificates.getBytes(StandardCharsets.UTF_8)))) {
                 authorities.setCertificateEntry("authority-" + authorities.size(), certificate);
             }
             if (authorities.size() == 0) {

@@ -27,12 +27,20 @@ final class Redaction {
         if (state.startsWith("23") || state.startsWith("54")) {
             return message;
         }
+        // Our own words name fields. A misfit's, from functions of an earlier release, pass the server's on.
+        if (isRaised(error) && !"switchback_misfit".equals(error.getConstraint())) {
+            return message;
+        }
         return BARE.matcher(QUOTED.matcher(message).replaceFirst("\"...\"")).replaceFirst(": ...");
     }
 
     /** Whether the message is that of a RAISE in the user's code, which may say anything. */
     static boolean isUsersOwn(ServerErrorMessage error) {
-        return String.valueOf(error.getRoutine()).matches("exec_stmt_(raise|assert)") && aroseInUsersFunction(error);
+        return isRaised(error) && aroseInUsersFunction(error);
+    }
+
+    private static boolean isRaised(ServerErrorMessage error) {
+        return String.valueOf(error.getRoutine()).matches("exec_stmt_(raise|assert)");
     }
 
     static boolean aroseInUsersFunction(ServerErrorMessage error) {

@@ -43,7 +43,8 @@ EXCEPTION WHEN ${dataErrors} THEN
     PERFORM ${code}.mirror_forward(_keys[_half + 1:], _records[_half + 1:]);
   ELSIF ${code}.misfits_refused(_keys[1]) THEN
     RAISE USING ERRCODE = SQLSTATE, CONSTRAINT = 'switchback_misfit',
-      MESSAGE = format('switchback: record %s does not fit the layout %s: %s', ${code}.label_of(_keys[1]), ${newName}, SQLERRM);
+      MESSAGE = format('switchback: record %s does not fit the layout %s: %s', ${code}.label_of(_keys[1]), ${newName},
+        ${reasonOfError});
   ELSE
     PERFORM ${code}.require_no_delete_action(${newTables});
     PERFORM ${code}.store_new(_keys, '{}');
@@ -68,7 +69,8 @@ BEGIN
   END IF;
 EXCEPTION WHEN ${dataErrors} THEN
   RAISE USING ERRCODE = SQLSTATE, CONSTRAINT = 'switchback_misfit',
-    MESSAGE = format('switchback: the write does not fit the layout %s, which is kept until contract: %s', ${oldName}, SQLERRM);
+    MESSAGE = format('switchback: the write does not fit the layout %s, which is kept until contract: %s', ${oldName},
+        ${reasonOfError});
 END $switchback$;
 
 -- A writer of the new tables already holds their rows when it gets here, which is the wrong order, so it yields
