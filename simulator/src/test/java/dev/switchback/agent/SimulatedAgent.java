@@ -9,6 +9,7 @@ import dev.switchback.protocol.orders.Trial;
 import dev.switchback.simulator.Agent;
 import dev.switchback.stores.api.StoreDriver;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** All of the production agent that lies behind its HTTP server. */
@@ -38,8 +39,8 @@ public final class SimulatedAgent implements Agent {
     }
 
     @Override
-    public void want(Trial.Wanted wanted) {
-        trials.want(wanted.trials());
+    public void want(List<Trial> wanted) {
+        trials.want(wanted);
     }
 
     @Override

@@ -23,7 +23,7 @@ public final class SimulatedLeader implements Leader {
     }
 
     @Override
-    public Trial.Wanted reply(AgentReport report, State state) {
+    public List<Trial> reply(AgentReport report, State state) {
         return inbox.trials().take(report, state);
     }
 

@@ -6,6 +6,7 @@ import dev.switchback.protocol.data.SettleRequest;
 import dev.switchback.protocol.orders.AgentReport;
 import dev.switchback.protocol.orders.Orders;
 import dev.switchback.protocol.orders.Trial;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** An agent, whose own classes have been rewritten and so cannot be named here. */
@@ -13,7 +14,7 @@ public interface Agent {
     void obey(Orders orders);
 
     /** The reply to a report. */
-    void want(Trial.Wanted wanted);
+    void want(List<Trial> wanted);
 
     /** Waits until one is due. */
     AgentReport nextReport() throws InterruptedException;

@@ -79,7 +79,7 @@ final class Control {
         sinceSnapshot.clear();
     }
 
-    Trial.Wanted hear(AgentReport report) {
+    List<Trial> hear(AgentReport report) {
         for (ShardReport shard : report.shards()) {
             if (shard.facts() != null && shard.facts().mirror() != null) {
                 for (Blocker fault : shard.facts().mirror().faults()) {
@@ -89,7 +89,7 @@ final class Control {
             }
         }
         if (!hasLeader()) {
-            return new Trial.Wanted(List.of());
+            return List.of();
         }
         Leader hearing = leader;
         news |= hearing.take(report);

@@ -114,8 +114,8 @@ final class Host {
             if (isPast(muteUntilNanos)) {
                 run.start(name, () -> {
                     run.travel();
-                    Trial.Wanted wanted = control.hear(report);
-                    if (!wanted.trials().isEmpty()) {
+                    List<Trial> wanted = control.hear(report);
+                    if (!wanted.isEmpty()) {
                         run.travel();
                         run.scheduler.start(own, () -> reporter.want(wanted));
                     }

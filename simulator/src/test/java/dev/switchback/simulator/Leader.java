@@ -12,7 +12,7 @@ public interface Leader {
     /** Returns whether it holds news for the log. */
     boolean take(AgentReport report);
 
-    Trial.Wanted reply(AgentReport report, State state);
+    List<Trial> reply(AgentReport report, State state);
 
     void awaitLooks(String dataset, int shards) throws InterruptedException;
 
