@@ -42,6 +42,7 @@ import picocli.CommandLine.Spec;
             CopyVerbs.SetThrottle.class,
             CopyVerbs.Verify.class,
             CopyVerbs.Repair.class,
+            CopyVerbs.Amend.class,
             Compare.class,
             HandoffVerbs.Cutover.class,
             HandoffVerbs.Rollback.class,

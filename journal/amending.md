@@ -1,0 +1,36 @@
+# Carrying an ALTER TABLE through a migration, and upgrading its functions
+
+## The problem
+A migration's functions were generated once. An altered table was noticed, but the only ways on were to undo the change or to start
+again, and a new release's fixes never reached a migration that was running.
+
+## The decision
+Both are one step, `Refit`: make the functions again, and swap them in under the writers' lock. A comment on their schema says which
+release and which amendment they are of, so the record comes and goes with them, a restored disk shows that it is behind, and a look can read it
+on a shard whose functions are the first release's.
+
+An amendment takes no epoch. The first sketch gave it one, like every other step. But a shard finishes its epochs in order, so an amendment
+that failed would have stood in front of a rollback. It rides on the verify round instead, and runs in the loop that copies and verifies.
+
+## Values written before the amendment
+Between the `ALTER` and the swap, the pinned functions ignore the new column, so its values are in one layout. These options were weighed on
+paper; only the last was built, and none was timed.
+
+| Option | Why not |
+|---|---|
+| Swap, then let a repair round mend the records | Until the round reaches a record, a write through the other layout overwrites the value with the default, and a rollback serves the default. |
+| Fill the column in chunks with a second set of functions, then swap | It has no long lock. But when the value goes back into a JSON column, the live functions read the record back differently, and fail its next write. |
+| Under the lock, carry each record with a value | Chosen. It costs a scan under the lock, except for a shared column. In a move, carrying is an outbox entry, which no handoff can overtake. |
+
+A store that is not the authority cannot post. Refusing there would deadlock with a handoff that is waiting for the same amendment, so it
+saves those rows and lets verification report them.
+
+## Two stores, two shapes
+A record travels as text, by position. A column more fails the cast, but a field more inside a child's JSON does not, and would have become
+a misfit or an undone write. So a parcel names its amendment after its stamps, and a store takes only its own. This is one more reason for a
+landing to be refused, which the model already allows at any time, so the model is unchanged.
+
+## What went wrong
+- The first run on a fleet ended in `verdict_void` every time. The worker began the new round from a look that it had made under the
+  orders before, which could not know of the amendment; the swap then changed the triggers under the round. It now waits for a look of that round.
+- Renames are refused. A move's design holds SQL, to be run at contract or at removal, that names columns, and clients know the record's fields by name.

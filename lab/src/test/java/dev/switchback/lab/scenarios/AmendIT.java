@@ -1,0 +1,126 @@
+package dev.switchback.lab.scenarios;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.switchback.lab.history.Snapshot.Layouts;
+import java.util.List;
+import org.junit.jupiter.api.Nested;
+import org.junit.jupiter.api.Test;
+
+/** Someone alters a migrating table under load, and {@code amend} carries that into both layouts. */
+class AmendIT {
+    @Nested
+    class Split extends QuillmarkScenario {
+        @Test
+        void aColumnOfTheKeptTableJoinsTheRecordBeforeAndAfterCutover() {
+            sql.run(insert(ANN, history(1)));
+            startLoad();
+            start("--wait");
+            cluster.shards()
+                    .execute("ALTER TABLE employees ADD added_email text; CREATE INDEX by_name ON employees (name)");
+            sql.run("UPDATE employees SET added_email = 'ann@example.org' WHERE id = " + ANN);
+            assertThat(refused("cutover").get("schema_changed").message()).contains("gained the column added_email");
+
+            run("amend");
+            run("cutover");
+            assertThat(field(records, ANN, "added_email")).isEqualTo("ann@example.org");
+
+            // On one shard only.
+            sql.run("ALTER TABLE employees ADD added_grade integer NOT NULL DEFAULT 3");
+            run("amend");
+            records.put(ANN + 1, "{\"name\": \"Cy\", \"added_grade\": 7}").expect(201);
+            run("rollback");
+            assertThat(field(records, ANN + 1, "added_grade")).isEqualTo("7");
+            assertThat(field(records, ANN, "added_grade")).isEqualTo("3");
+            run("cutover");
+            finish();
+
+            assertThat(field(records, ANN, "added_email")).isEqualTo("ann@example.org");
+            expectPromisesKept(Layouts.NEW);
+            expectNoRequestFailed();
+        }
+
+        @Test
+        void aColumnOfTheNewTableGoesBackToTheOldLayoutByAnAmendedPlan() {
+            sql.run(insert(ANN, history(1, 2)));
+            startLoad();
+            startAndCutOver();
+            sql.run("ALTER TABLE pay_periods ADD bonus numeric");
+            sql.run("UPDATE pay_periods SET bonus = 1.50 WHERE period = '2027-02' AND employee_id = " + ANN);
+            assertThat(refused("amend").get("no_round_trip").message()).contains("pay_periods.bonus");
+            String amended = plan().replace("gross numeric)", "gross numeric, bonus numeric)")
+                    .replace(
+                            "jsonb_build_object('period', period, 'gross', gross)",
+                            "jsonb_strip_nulls(jsonb_build_object('period', period, 'gross', gross, 'bonus', bonus))");
+            assertThat(refused(
+                                    "amend",
+                                    "--plan",
+                                    cluster.file("wrong.yaml", amended.replace("'gross', gross", "'gross', gross * 2")))
+                            .get("no_round_trip")
+                            .message())
+                    .contains("read differently");
+
+            run("amend", "--plan", cluster.file("amended.yaml", amended));
+            letWritesThrough();
+            run("rollback", "--all");
+
+            assertThat(sql.texts(
+                            "SELECT jsonb_array_elements(pay_history) ->> 'bonus' FROM employees WHERE id = " + ANN))
+                    .containsExactly(null, "1.50");
+            expectPromisesKept(Layouts.OLD);
+            expectNoRequestFailed();
+        }
+    }
+
+    @Nested
+    class Move extends MoveScenario {
+        @Test
+        void columnsAndRulesReachTheOtherStoreBeforeAndAfterCutover() {
+            sql.run(insert(ANN, history(1)));
+            startLoad();
+            start("--wait");
+            sql.run("ALTER TABLE employees ADD added_email text");
+            cluster.shards()
+                    .execute(
+                            "ALTER TABLE employees ADD CONSTRAINT named CHECK (name <> ''); CREATE INDEX by_name ON employees (name)");
+            wrapped(Side.OLD, Side.NEW)
+                    .inTransaction(
+                            ANN,
+                            "UPDATE employees SET added_email = 'ann@example.org' WHERE id = " + ANN + " RETURNING id");
+            assertThat(refused("cutover").codes()).contains("schema_changed");
+
+            run("amend");
+            SqlSession next = session(Side.NEW);
+            assertThat(
+                            next.texts(
+                                    "SELECT indexname FROM pg_indexes WHERE tablename = 'employees' UNION SELECT conname FROM pg_constraint"))
+                    .contains("by_name", "named");
+            run("cutover");
+            assertThat(field(records, ANN, "added_email")).isEqualTo("ann@example.org");
+
+            next.run("ALTER TABLE employees ADD added_grade integer NOT NULL DEFAULT 3");
+            wrapped(Side.OLD, Side.NEW)
+                    .inTransaction(ANN, "UPDATE employees SET added_grade = 9 WHERE id = " + ANN + " RETURNING id");
+            run("amend");
+            records.put(ANN + 1, "{\"name\": \"Cy\", \"added_grade\": 7}").expect(201);
+            run("rollback");
+            assertThat(List.of(field(records, ANN, "added_grade"), field(records, ANN + 1, "added_grade")))
+                    .containsExactly("9", "7");
+
+            // A store that is emptied and attached again is built as amended.
+            run("rollback", "--detach");
+            start("--wait");
+            run("cutover");
+            finish();
+            assertThat(session(Side.NEW)
+                            .texts("SELECT added_email || added_grade FROM employees WHERE id = " + ANN
+                                    + " UNION SELECT indexname FROM pg_indexes"))
+                    .contains("ann@example.org9", "by_name");
+            expectPromisesKept(Layouts.NEW);
+        }
+    }
+
+    private static String field(Records records, long id, String name) {
+        return records.get(id).expect(200).json().path(name).asString();
+    }
+}
