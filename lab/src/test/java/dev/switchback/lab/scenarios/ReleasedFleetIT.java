@@ -1,0 +1,184 @@
+package dev.switchback.lab.scenarios;
+
+import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.switchback.fleet.Fleet;
+import dev.switchback.fleet.FleetSpec;
+import dev.switchback.lab.data.Employees;
+import dev.switchback.lab.data.Shards;
+import dev.switchback.lab.job.Operator;
+import dev.switchback.lab.job.Rig;
+import dev.switchback.lab.load.Tokens;
+import dev.switchback.protocol.Json;
+import dev.switchback.protocol.operator.MigrationStatus.Phase;
+import java.io.IOException;
+import java.net.BindException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.FileSystem;
+import java.nio.file.FileSystems;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.cfg.JsonNodeFeature;
+
+/** Opens what a released fleet stored, which {@code released/make} describes, and carries its migrations to their ends. */
+class ReleasedFleetIT {
+    private static final Path STORED = Path.of("src/test/resources/released/17abcc6.zip");
+    private static final List<String> DATASETS = List.of("employees", "leave_requests", "notes");
+    private static final List<String> MIGRATIONS = List.of("split-pay-history", "extract-leave");
+
+    /** The stored log names the ports after this one. No other fleet takes any so low. */
+    private static final int GUARD_PORT = 9300;
+
+    @Test
+    void aSplitAndAMoveGoOnFromTheirWindows() throws Exception {
+        try (FileSystem stored = FileSystems.newFileSystem(STORED);
+                var _ = awaitThePorts();
+                Rig rig = Rig.withoutFleet(new Employees(1, 0), false)) {
+            open(stored, rig);
+            Operator operator = new Operator(rig.fleetFolder());
+            Records employees = records(rig, "employees");
+            Records leave = records(rig, "leave_requests");
+
+            Scenario.await(
+                    "the functions of three datasets on two shards, and of one in the new store, are upgraded",
+                    () -> upgraded(rig) == 7);
+            for (String migration : MIGRATIONS) {
+                Scenario.await(
+                        migration + " is at rest",
+                        () -> !operator.status(migration).busy());
+                assertThat(operator.status(migration).phase()).isEqualTo(Phase.WINDOW);
+            }
+            for (String dataset : DATASETS) {
+                assertThat(records(rig, dataset).list()).containsExactlyInAnyOrderElementsOf(listed(stored, dataset));
+            }
+            assertThat(operator.run("history", "extract-leave").output()).contains("start", "cutover");
+
+            employees
+                    .patch(3, "{\"pay_history\": [{\"period\": \"2027-01\", \"gross\": 3.30}]}")
+                    .expect(200);
+            leave.patch("3/3", "{\"note\": \"after the upgrade\"}").expect(200);
+            records(rig, "notes").patch(3, "{\"body\": \"later\"}").expect(200);
+            List<JsonNode> employeesBefore = employees.list();
+            List<JsonNode> leaveBefore = leave.list();
+
+            for (List<String> step : List.of(
+                    List.of("rollback"), List.of("verify", "cutover"), List.of("verify", "approve", "contract"))) {
+                for (String migration : MIGRATIONS) {
+                    step.forEach(verb -> take(operator, verb, migration));
+                }
+                assertThat(employees.list()).as("after %s", step).containsExactlyInAnyOrderElementsOf(employeesBefore);
+                assertThat(leave.list()).as("after %s", step).containsExactlyInAnyOrderElementsOf(leaveBefore);
+            }
+            assertThat(
+                            rig.shards()
+                                    .sum(
+                                            "SELECT count(*) FROM pg_attribute WHERE attname = 'pay_history' AND attrelid = 'employees'::regclass"))
+                    .isZero();
+            assertThat(rig.shards().sum("SELECT count(to_regclass('leave_requests'))"))
+                    .isZero();
+        }
+    }
+
+    private static void take(Operator operator, String verb, String migration) {
+        if (verb.equals("contract")) {
+            Scenario.await(
+                    "no gate refuses contract",
+                    () -> operator.status(migration).blockers().isEmpty());
+            operator.run(verb, migration, "--yes");
+        } else {
+            operator.run(verb, migration);
+        }
+    }
+
+    /** A new fleet gives the servers and the secrets. It is stopped, and started again with the stored ports and controllers. */
+    private static void open(FileSystem stored, Rig rig) throws IOException {
+        Path folder = rig.fleetFolder();
+        Fleet.up(folder, new FleetSpec(2, 1, 2, Map.of("leave", 1)));
+        for (Map.Entry<String, List<String>> store : Fleet.superuserUrls(folder).entrySet()) {
+            for (int shard = 0; shard < store.getValue().size(); shard++) {
+                try (SqlSession session = new SqlSession(new Shards(store.getValue()), shard)) {
+                    session.run(Files.readString(stored.getPath(store.getKey() + "-" + shard + ".sql")));
+                }
+            }
+        }
+        Fleet.down(folder);
+
+        Path file = folder.resolve("fleet.json");
+        AtomicInteger port = new AtomicInteger(GUARD_PORT);
+        Files.writeString(
+                file,
+                Pattern.compile("\"ports\".*")
+                        .matcher(Files.readString(file))
+                        .replaceAll(line -> Pattern.compile("\\d+")
+                                .matcher(line.group())
+                                .replaceAll(_ -> String.valueOf(port.incrementAndGet()))));
+        Files.delete(folder.resolve("pgpass"));
+        Files.delete(folder.resolve("superuser.json"));
+        for (String controller : Scenario.CONTROLLERS) {
+            replace(folder.resolve("data").resolve(controller), stored.getPath(controller));
+        }
+        Fleet.up(folder);
+    }
+
+    private static void replace(Path folder, Path with) throws IOException {
+        try (Stream<Path> present = Files.walk(folder);
+                Stream<Path> wanted = Files.walk(with)) {
+            for (Path path : present.sorted(Comparator.reverseOrder()).toList()) {
+                Files.delete(path);
+            }
+            for (Path path : wanted.toList()) {
+                Files.copy(path, folder.resolve(with.relativize(path).toString()), REPLACE_EXISTING);
+            }
+        }
+    }
+
+    /** The release left no comment on its functions' schemas. */
+    private static long upgraded(Rig rig) {
+        return Stream.of("main", "leave")
+                .mapToLong(
+                        store -> Shards.of(rig.fleet(), store)
+                                .sum(
+                                        "SELECT count(obj_description(oid, 'pg_namespace')) FROM pg_namespace WHERE nspname LIKE 'switchbackfn%'"))
+                .sum();
+    }
+
+    private static List<JsonNode> listed(FileSystem stored, String dataset) throws IOException {
+        return Json.MAPPER
+                .reader()
+                .with(JsonNodeFeature.USE_BIG_DECIMAL_FOR_FLOATS)
+                .readTree(Files.readString(stored.getPath(dataset + ".json")))
+                .get("records")
+                .valueStream()
+                .toList();
+    }
+
+    private static Records records(Rig rig, String dataset) {
+        return new Records(rig.fleet().routers().getFirst(), dataset, Tokens.of(rig.fleet()));
+    }
+
+    /** Two runs on one machine take turns. */
+    private static ServerSocket awaitThePorts() throws IOException, InterruptedException {
+        long deadline = System.nanoTime() + Scenario.PATIENCE.multipliedBy(2).toNanos();
+        while (true) {
+            try {
+                return new ServerSocket(GUARD_PORT, 1, InetAddress.getLoopbackAddress());
+            } catch (BindException taken) {
+                if (System.nanoTime() - deadline > 0) {
+                    throw taken;
+                }
+                Thread.sleep(Duration.ofSeconds(1));
+            }
+        }
+    }
+}
