@@ -39,6 +39,8 @@ final class LinkWork implements Workplace {
 
     private static final int ENTRIES_BETWEEN_COMPACTIONS = 4_000;
 
+    private static final Duration BETWEEN_THINNINGS = Duration.ofSeconds(5);
+
     private final String name;
     private final Ends ends;
     private final LinkMirror mirror;
@@ -46,6 +48,7 @@ final class LinkWork implements Workplace {
     private final boolean detached;
     private final IntFunction<Fences> oldFencesOfLink;
     private volatile boolean sequencesGathered;
+    private volatile long thinnedAtNanos = System.nanoTime();
 
     LinkWork(DatasetOrders orders, Ends ends, IntFunction<Fences> oldFencesOfLink) {
         this.oldFencesOfLink = oldFencesOfLink;
@@ -220,6 +223,7 @@ final class LinkWork implements Workplace {
             return;
         }
         ShardFacts facts = latest.map(Look::facts).orElse(null);
+        thinDuringOutage(facts == null || !facts.admitted() || trouble().isPresent());
         if (facts == null
                 || !facts.admitted()
                 || Objects.requireNonNull(facts.move()).alone()) {
@@ -236,6 +240,21 @@ final class LinkWork implements Workplace {
             }
         }
         misfits.tend(orders, latest);
+    }
+
+    /** Unwrapped SQL goes on writing the old store while the new one takes nothing. */
+    private void thinDuringOutage(boolean outage) {
+        if (!outage) {
+            thinnedAtNanos = System.nanoTime();
+        } else if (System.nanoTime() - thinnedAtNanos > BETWEEN_THINNINGS.toNanos()) {
+            try {
+                if (ends.old().fences().read().isPresent()) {
+                    ends.old().side().outbox().thin();
+                }
+            } finally {
+                thinnedAtNanos = System.nanoTime();
+            }
+        }
     }
 
     /**

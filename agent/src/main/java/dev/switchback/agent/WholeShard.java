@@ -14,6 +14,7 @@ import dev.switchback.stores.api.Remnant;
 import dev.switchback.stores.api.Shard;
 import dev.switchback.stores.api.StoreException;
 import java.time.Duration;
+import java.time.InstantSource;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BiFunction;
@@ -32,6 +33,7 @@ final class WholeShard implements Workplace {
     private final Predicate<DatasetOrders> stillAdopting;
     private final Supplier<Optional<Blocker>> refusedWrites;
     private final MisfitRetry misfits;
+    private final Sweep sweep;
     private volatile @Nullable Leftovers cleared;
 
     WholeShard(
@@ -46,6 +48,7 @@ final class WholeShard implements Workplace {
         this.name = orders.name() + "@" + orders.store().shardName(index);
         this.index = index;
         this.shard = shard;
+        this.sweep = new Sweep(shard::collectTombstones, InstantSource.system());
         this.misfits = new MisfitRetry(shard::misfitsAfter, keys -> keys.forEach(shard::retryMisfit));
         this.remnants = remnants;
     }
@@ -85,6 +88,11 @@ final class WholeShard implements Workplace {
     public void tend(DatasetOrders orders, Optional<Look> latest, Consumer<Optional<Blocker>> waiting)
             throws InterruptedException {
         misfits.tend(orders, latest);
+        if (orders.leftovers() == null
+                && (orders.migration() == null || !orders.migration().paused())) {
+            latest.filter(look -> !look.outdated())
+                    .ifPresent(look -> sweep.turn(look.facts().epoch()));
+        }
         Leftovers leftovers = orders.leftovers();
         // Dropping a large table can stall a disk, which must not happen while this shard commits under its tables'
         // lock.

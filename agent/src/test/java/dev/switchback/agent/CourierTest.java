@@ -178,6 +178,9 @@ class CourierTest {
         }
 
         @Override
+        public void thin() {}
+
+        @Override
         public void compact() {
             call("compact");
         }

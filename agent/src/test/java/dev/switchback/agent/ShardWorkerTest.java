@@ -184,6 +184,11 @@ class ShardWorkerTest {
         }
 
         @Override
+        public Optional<List<String>> collectTombstones(List<String> after) {
+            return Optional.empty();
+        }
+
+        @Override
         public void probe() {}
 
         @Override

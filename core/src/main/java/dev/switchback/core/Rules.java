@@ -26,6 +26,7 @@ public final class Rules {
                     Freezes.follow(draft);
                     Agents.mark(draft, observe.live());
                     Reports.take(draft, observe.reports());
+                    Renewals.advance(draft);
                     IndexSteps.advance(draft);
                 }
                 case Input.ObserveIndexes observe -> {

@@ -173,5 +173,8 @@ record MemoryOutbox(MemorySide side) implements Outbox {
     }
 
     @Override
+    public void thin() {}
+
+    @Override
     public void compact() {}
 }

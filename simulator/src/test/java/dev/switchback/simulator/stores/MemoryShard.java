@@ -198,6 +198,12 @@ record MemoryShard(MemoryServer server, int index) implements Shard {
     @Override
     public void retryMisfit(List<String> key) {}
 
+    /** The simulated stores keep every tombstone. */
+    @Override
+    public Optional<List<String>> collectTombstones(List<String> after) {
+        return Optional.empty();
+    }
+
     @Override
     public void probe() {}
 

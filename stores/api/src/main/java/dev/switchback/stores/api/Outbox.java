@@ -46,6 +46,9 @@ public interface Outbox {
     /** Why this SQL transaction's writes were undone, if they have been since the mark. */
     Optional<String> whyUndone(Taken settled, long mark, long transaction);
 
+    /** In the old store: keeps only each record's last entry, so that an outage costs one entry for each record, not each write. */
+    void thin();
+
     /** Reclaims the space of cleared entries, which would slow every take. */
     void compact();
 }

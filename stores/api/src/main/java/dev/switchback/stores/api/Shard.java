@@ -27,6 +27,12 @@ public interface Shard extends Sessions {
     /** Stores the record in the new layout if it fits by now, and else changes nothing. */
     void retryMisfit(List<String> key);
 
+    /**
+     * Forgets the deleted records of earlier epochs, among the next versions after this key, unless a copy or an index needs them.
+     * Gives the key to go on from, or nothing at the end. The first call has an empty key.
+     */
+    Optional<List<String>> collectTombstones(List<String> after);
+
     /** One small durable write, whose time stands in for that of traffic which the agent cannot see. */
     void probe();
 }

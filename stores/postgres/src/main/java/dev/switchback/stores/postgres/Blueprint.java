@@ -176,6 +176,16 @@ record Blueprint(
                 moving == null ? scope().render("fences#in_one_database") : moving.fences(),
                 layouts.functions(),
                 new RoutedCode(this, layouts).functions()));
+        if (moving == null) {
+            parts.add(scope().with(
+                            "versionsAfter",
+                            keys.between(
+                                    "t.*",
+                                    keys.names().state() + ".versions",
+                                    keys.parts(),
+                                    "ORDER BY " + Sql.columns("t.", keys.parts()) + " LIMIT _size"))
+                    .render("upkeep#collect_tombstones"));
+        }
         if (migration != null) {
             parts.add(new MirrorCode(this, layouts).functions());
         }

@@ -12,6 +12,9 @@ record MoveCode(Blueprint blueprint, Move move, LayoutCode layouts) {
     /** An agent holds a parcel for each stream, as text and several times over. */
     private static final int PARCEL_BYTES = 2 << 20;
 
+    /** A writer that asks after more than this many later undoings is told that its outcome is unknown. */
+    static final int UNDONE_KEPT = 10_000;
+
     /** The values that differ from an ordinary shard's, and those that only a move's templates use. */
     static Scope scope(Scope base, Keys keys, Move move) {
         String placement = "k.k" + (keys.slicing().column() + 1);
@@ -24,6 +27,7 @@ record MoveCode(Blueprint blueprint, Move move, LayoutCode layouts) {
                 .with("buckets", move.links().bucketsPerShard())
                 .with("linksPerShard", move.isOld() ? move.links().linksPerShard() : 1)
                 .with("parcelBytes", PARCEL_BYTES)
+                .with("undoneKept", UNDONE_KEPT)
                 .with("isOld", move.isOld())
                 .with("sequences", Sql.textArray(sequences))
                 .with("hasSequences", !sequences.isEmpty())

@@ -113,6 +113,17 @@ final class PostgresOutbox implements Outbox {
         }
     }
 
+    @Override
+    public void thin() {
+        try (Session session = site.server().background()) {
+            session.awaitRepliesFor(VACUUM_LIMIT);
+            session.execute(scope.with("link", link)
+                    .with("keyNames", String.join(", ", Keys.parts(site.slicing())))
+                    .render("upkeep#thin_outbox"));
+        }
+        compact();
+    }
+
     private Optional<String> reason(@Nullable Object... values) {
         return call(
                         scope.fill("SELECT ${code}.why_undone(?, ?, ?, ?::text[], ?, ?, ?)"),

@@ -15,6 +15,8 @@ import org.jspecify.annotations.Nullable;
 
 /** One dataset on one PostgreSQL server. */
 record PostgresShard(Site site) implements Shard {
+    private static final int VERSIONS_AT_ONCE = 2_000;
+
     @Override
     public Authority authority() {
         return new PostgresAuthority(site);
@@ -43,6 +45,17 @@ record PostgresShard(Site site) implements Shard {
     public void refit(DatasetOrders orders, LockAttempt attempt) {
         MigrationOrders migration = Objects.requireNonNull(orders.migration());
         new Refit(site, orders.layout(), migration.layout(), null, migration.amendment()).run(attempt);
+    }
+
+    @Override
+    public Optional<List<String>> collectTombstones(List<String> after) {
+        try (Session session = site.server().brief()) {
+            return session.query(
+                            site.names().scope().fill("SELECT ${code}.collect_tombstones(?::text[], ?)"),
+                            row -> Optional.ofNullable(Parcels.texts(row, 1)),
+                            Parcels.parameters(after, VERSIONS_AT_ONCE))
+                    .getFirst();
+        }
     }
 
     @Override

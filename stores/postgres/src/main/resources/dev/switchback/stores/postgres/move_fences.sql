@@ -212,7 +212,7 @@ BEGIN
     END IF;
     PERFORM pg_sleep(0.001);
   END LOOP;
-  IF EXISTS (SELECT FROM ${move}.undone WHERE id > _mark AND (${placementPart} = _value OR _value IS NULL)) THEN
+  IF EXISTS (SELECT FROM ${move}.undone WHERE id > _mark AND (${placementPart} = _value OR _value IS NULL OR id > _mark + ${undoneKept})) THEN
     RAISE serialization_failure USING MESSAGE = 'switchback: a write that it may have read has been undone', HINT = 'Retry the transaction.';
   END IF;
   RETURN true;

@@ -422,6 +422,7 @@ BEGIN
     DELETE FROM ${move}.outbox t USING (SELECT (key).*, epoch, counter, reason FROM unnest(_theirs, _reasons) h(key, epoch, counter, record, unit, unfit, reason)) k
     WHERE link = _link AND ${versionMatches} RETURNING t.*, k.reason, (t.epoch, t.counter) > (k.epoch, k.counter) AS lost)
   INSERT INTO ${move}.undone (link, ${keyNames}, epoch, counter, xid, reason) SELECT link, ${keyNames}, epoch, counter, xid, reason FROM entry WHERE lost;
+  DELETE FROM ${move}.undone WHERE id <= ${code}.undone_mark() - ${undoneKept};
   PERFORM ${code}.overwrite(_theirs);
 END $switchback$;
 
@@ -430,13 +431,18 @@ CREATE FUNCTION ${code}.why_undone(_link integer, _admitted_at bigint, _mark big
 RETURNS text LANGUAGE plpgsql STABLE ${pinned} AS $switchback$
 DECLARE
   k ${code}.key := (${code}.keys_of(_parts))[1];
+  _reason text;
 BEGIN
   PERFORM ${code}.require_valid(_link);
   IF (SELECT admitted_at FROM ${move}.links WHERE link = _link) <> _admitted_at THEN
     RAISE SQLSTATE 'SB503' USING MESSAGE = 'the server has restarted';
   END IF;
-  RETURN (SELECT min(reason) FROM ${move}.undone t
-          WHERE id > _mark AND link = _link AND (xid = _xid OR ${versionMatches} AND (epoch, counter) = (_epoch, _counter)));
+  SELECT min(reason) INTO _reason FROM ${move}.undone t
+  WHERE id > _mark AND link = _link AND (xid = _xid OR ${versionMatches} AND (epoch, counter) = (_epoch, _counter));
+  IF _reason IS NULL AND _mark < ${code}.undone_mark() - ${undoneKept} THEN
+    RAISE SQLSTATE 'SB503' USING MESSAGE = 'so many writes have been undone since, that this one may have been forgotten';
+  END IF;
+  RETURN _reason;
 END $switchback$;
 
 -- name: written

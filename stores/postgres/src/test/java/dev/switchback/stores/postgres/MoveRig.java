@@ -282,7 +282,7 @@ final class MoveRig implements AutoCloseable {
 
     /** The rows of all the new shards, once the outboxes are empty. */
     List<String> newRows(List<String> tables) throws SQLException {
-        await(_ -> isSettled(old) && next.stream().allMatch(MoveRig::isSettled));
+        await(_ -> entries(old) == 0 && next.stream().allMatch(shard -> entries(shard) == 0));
         List<String> rows = new ArrayList<>();
         for (Database shard : next) {
             rows.addAll(shard.rowsOf(tables));
@@ -290,10 +290,15 @@ final class MoveRig implements AutoCloseable {
         return rows;
     }
 
-    private static boolean isSettled(Database shard) {
+    /** Returns once the old store's outbox has this many. */
+    void awaitEntries(int entries) {
+        await(_ -> entries(old) == entries);
+    }
+
+    private static int entries(Database shard) {
         try {
-            return shard.texts("SELECT 1 FROM " + Names.of(Fixtures.DATASET).move() + ".outbox LIMIT 1")
-                    .isEmpty();
+            return shard.texts("SELECT 1 FROM " + Names.of(Fixtures.DATASET).move() + ".outbox")
+                    .size();
         } catch (SQLException e) {
             throw new IllegalStateException(e);
         }

@@ -1,0 +1,23 @@
+package dev.switchback.core;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.switchback.protocol.Epoch;
+import org.junit.jupiter.api.Test;
+
+class RenewalsTest {
+    @Test
+    void aQuietWindowGetsOneEpochADayAndKeepsItsApproval() {
+        Scenario scenario = Scenario.approved();
+        Epoch before = scenario.orders().shards().getFirst().epoch();
+
+        scenario.pass(Renewals.INTERVAL)
+                .report(0)
+                .pass(Renewals.INTERVAL)
+                .report(0)
+                .settle();
+
+        assertThat(scenario.orders().shards()).allMatch(shard -> shard.epoch().equals(before.next()));
+        assertThat(scenario.reply(Scenario.CONTRACT).changed()).isTrue();
+    }
+}
