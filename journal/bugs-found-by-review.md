@@ -29,7 +29,7 @@ These were first left open. Unlike those above, their tests were not all seen to
 | An agent reaches the controllers, but not its shard. | It kept the shard, so no step ran there, though other agents could. | [Other agents try it](takeovers.md). | `TakeoversTest`, `TroubleIT` |
 | An agent holds `ADOPTING` orders, and is paused until after a `release`. | It adopted again, because a release leaves nothing to fence it with. | It takes a lock, and then asks the leader. A release waits for that lock. | `LateAdoptionTest` |
 | A shard loses our schema for good after contract is committed. | The migration never ended, and `rollback` and `release` were both refused. | `release`, or in a move `contract --leave-old-store`, gives the shard up. | `TroubleIT`, for a split |
-| A shard is restored, after contract is committed, to a time when it had no verdict. | It declined its fences, and after a good `verify` still needed a new epoch. | It gets one once it has a verdict. | `TroubleIT` |
+| A shard is restored, after contract is committed, to a time when it had no verdict. | It declined its fences, and after a good `verify` still needed a new epoch. | It gets one once it has a verdict, and raises its fences before it drops anything. The first fix lacked that second half, and its scenario passed twice, then hung. | `TroubleIT`, `LateContractTest` |
 | A shard's host vanishes during a chunk, a validation or a step. | That loop waited until TCP noticed. | Looks that find silence, or another run, break the other connections. | `VanishedHostTest` |
 | A dataset is released and adopted again. | An `If-Match: "0.0"` from the first adoption matched a record that had changed since. | A later adoption has higher first versions. | `VersionsTest` |
 | A routed write fails for good with an error such as `42501` from a trigger. | The client got 503, though retrying could not help. | 422 `refused_by_store`. | `PermanentAnswersTest` |

@@ -259,6 +259,10 @@ final class Installer {
     }
 
     private void contract(Installed installed, Expansion expansion, Layout next) {
+        if (!isCutOverTo(next)) {
+            // A restore has undone the cutover. The fences decline again unless the shard has a verdict by now.
+            raiseFences(installed, "");
+        }
         List<String> locked = Handover.toLock(site, installed.tables(), expansion);
         site.step(locked, LockMode.EVERYONE, session -> {
             if (site.beginFrom(installed, session, READ_COMMITTED)) {
@@ -291,6 +295,12 @@ final class Installer {
                         + finish());
             }
         });
+    }
+
+    private boolean isCutOverTo(Layout next) {
+        try (Session session = site.server().brief()) {
+            return session.isTrue(scope.with("layout", next.id()).render("shard#cut_over"));
+        }
     }
 
     private void discard(Installed before, Expansion expansion, Layout old) {

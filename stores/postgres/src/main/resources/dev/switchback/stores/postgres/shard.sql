@@ -77,6 +77,9 @@ DELETE FROM ${state}.ranges;
 TRUNCATE ${state}.misfits, ${state}.differences;
 UPDATE ${state}.state SET expansion = NULL, layout = ${layout};
 
+-- name: cut_over
+SELECT bool_and(authority = ${layout}) FROM ${state}.fences
+
 -- name: require_verdict
 DO $switchback$ BEGIN
   IF NOT ${code}.verdict_stands() OR EXISTS (SELECT FROM ${state}.fences WHERE authority <> ${layout}) THEN
