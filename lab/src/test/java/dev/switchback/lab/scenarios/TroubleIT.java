@@ -71,9 +71,16 @@ class TroubleIT extends OperationsScenario {
         run("throttle", "--max-rate", "unlimited");
         awaitRestAt(Phase.VERIFIED);
         commitContractThatMainZeroCannotApply();
+        // So that the readmit comes before the verdict.
+        run("throttle", "--max-rate", "4");
 
         restore.run();
         cluster.restartWhatIsDown();
+        awaitStatus(
+                "it cannot contract yet",
+                status -> status.blockers().stream()
+                        .anyMatch(blocker -> blocker.message().contains("nothing was dropped")));
+        run("throttle", "--max-rate", "unlimited");
 
         awaitRestAt(Phase.CONTRACTED);
         assertThat(putUntilAcknowledged(ANN, 1).layout()).isEqualTo(migration);
