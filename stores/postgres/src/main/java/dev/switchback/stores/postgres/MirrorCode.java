@@ -133,7 +133,14 @@ record MirrorCode(Blueprint blueprint, LayoutCode layouts) {
                     case "json", "jsonb" -> column.notNull() ? null : "to_jsonb(" + value + ") = 'null'";
                     case "real", "double precision" -> value + "::text = '-0'";
                     case "real[]", "double precision[]" -> value + "::text ~ '^[[]|[{,]-0[,}]'";
-                    default -> column.baseType().endsWith("[]") ? value + "::text LIKE '[%'" : null;
+                    default ->
+                        column.equalsExactly() || column.baseType().equals("numeric")
+                                ? null
+                                : new Scope()
+                                        .with("value", value)
+                                        .with("isArray", column.baseType().endsWith("[]"))
+                                        .with("type", column.baseType())
+                                        .render("is_blurred");
                 });
     }
 

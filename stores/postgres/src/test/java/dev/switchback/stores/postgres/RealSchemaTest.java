@@ -127,8 +127,13 @@ class RealSchemaTest {
     void aValueThatARecordsArrayCannotShowIsAMisfit(Way way) throws SQLException {
         String schema = """
                 CREATE TABLE items (id integer PRIMARY KEY);
-                CREATE TABLE parts (item integer, n integer, ratio float8, steps integer[], PRIMARY KEY (item, n));
-                INSERT INTO items SELECT generate_series(1, 6);
+                CREATE TYPE size AS (width float8, steps integer[]);
+                CREATE TABLE parts (
+                  item integer, n integer, ratio float8, steps integer[], size size, sizes size[], span int4range, PRIMARY KEY (item, n));
+                INSERT INTO items SELECT generate_series(1, 9);
+                INSERT INTO parts (item, n, size, sizes, span) VALUES
+                  (5, 1, '(-0,)', NULL, NULL), (6, 1, NULL, ARRAY[NULL, ROW(1, '[0:0]={1}')::size], NULL),
+                  (7, 1, '(1.5,{1})', ARRAY['(,)'::size], '(,5)');
                 INSERT INTO parts VALUES (1, 1, '-0', NULL), (2, 1, 0, '[0:1]={1,2}'), (3, 1, 'NaN', '{{1},{2}}'), (4, 1, 1e-300, '{}')""";
         String plan = """
                 dataset: {items: [id], parts: [item]}
@@ -137,7 +142,7 @@ class RealSchemaTest {
                   tables: {goods: {record_key: [id]}}
                   record: TABLE goods""";
         try (Migrating run = way.start(schema, plan)) {
-            assertThat(run.fill().faultyKeys("misfits")).containsExactly("1", "2");
+            assertThat(run.fill().faultyKeys("misfits")).containsExactly("1", "2", "5", "6");
         }
     }
 
