@@ -77,7 +77,7 @@ public final class ControllerNode implements AutoCloseable {
         Quorum quorum = new Quorum(seat, replica, sequencer, peers, membership);
         Confirmations confirmations = new Confirmations(quorum);
         OperatorApi operators =
-                new OperatorApi(server, quorum, inbox, new Inspector(replica, config.token()), membership, routerCalls);
+                new OperatorApi(server, quorum, inbox, new Inspector(replica, config), membership, routerCalls);
         NodeApi nodes = new NodeApi(server, quorum, replica, confirmations, inbox, sequencer, routerCalls);
         Gauges.register(server.metrics(), seat, replica);
         server.listen(MAX_BODY_BYTES, seat::ready, new Access(server, replica, quorum), router -> {

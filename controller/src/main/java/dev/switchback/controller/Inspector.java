@@ -3,6 +3,7 @@ package dev.switchback.controller;
 import dev.switchback.core.Findings;
 import dev.switchback.core.Outcome;
 import dev.switchback.core.state.Agent;
+import dev.switchback.node.NodeConfig;
 import dev.switchback.protocol.ApiClient;
 import dev.switchback.protocol.ProblemException;
 import dev.switchback.protocol.operator.Misfits;
@@ -25,11 +26,11 @@ final class Inspector {
     private static final Duration AGENT_WAIT = Duration.ofSeconds(3);
 
     private final Replica replica;
-    private final String token;
+    private final NodeConfig config;
 
-    Inspector(Replica replica, String token) {
+    Inspector(Replica replica, NodeConfig config) {
         this.replica = replica;
-        this.token = token;
+        this.config = config;
     }
 
     Findings answer(Outcome.Question question) {
@@ -90,7 +91,7 @@ final class Inspector {
             if (!live.getAsBoolean()) {
                 continue;
             }
-            ApiClient client = new ApiClient(List.of(URI.create(agent.url())), token);
+            ApiClient client = config.client(List.of(URI.create(agent.url())));
             try {
                 return Calls.whileWorthIt(agent.name(), () -> client.post(path, question, answer, ANSWER_WAIT), live);
             } catch (ProblemException failure) {

@@ -1,5 +1,6 @@
 package dev.switchback.router;
 
+import dev.switchback.node.NodeConfig;
 import dev.switchback.node.NodeServer;
 import dev.switchback.protocol.Backoff;
 import dev.switchback.protocol.Problem;
@@ -86,22 +87,26 @@ final class Forwarder {
 
     private record ShardKey(String dataset, int shard) {}
 
-    Forwarder(NodeServer server, String token, Routes routes, Limits limits) {
+    Forwarder(NodeServer server, NodeConfig config, Routes routes, Limits limits) {
         this.vertx = server.vertx();
-        this.token = token;
+        this.token = config.token();
         this.routes = routes;
         this.limits = limits;
         this.allowance = new Allowance<>(limits.requestsPerShard());
         this.searchAllowance = new Allowance<>(limits.requestsPerShard());
         this.staleRejections = server.metrics().counter("switchback.router.stale.rejections");
         this.retries = server.metrics().counter("switchback.router.retries");
-        this.http = vertx.createHttpClient(new HttpClientOptions()
+        HttpClientOptions options = new HttpClientOptions()
                 .setProtocolVersion(HttpVersion.HTTP_2)
                 .setHttp2ClearTextUpgrade(false)
                 .setHttp2KeepAliveTimeout(0)
                 .setConnectTimeout(Math.toIntExact(limits.readTimeout().toMillis()))
                 .setHttp2ConnectionWindowSize(HTTP2_WINDOW_BYTES)
-                .setInitialSettings(new Http2Settings().setInitialWindowSize(HTTP2_WINDOW_BYTES)));
+                .setInitialSettings(new Http2Settings().setInitialWindowSize(HTTP2_WINDOW_BYTES));
+        if (config.tls() != null) {
+            config.tls().secure(options);
+        }
+        this.http = vertx.createHttpClient(options);
     }
 
     /** Fails with {@link Refused}, or with a {@link ProblemException}: 503 if not applied, 504 if it may have been. */

@@ -45,7 +45,7 @@ public final class RouterNode implements AutoCloseable {
         boolean listening = false;
         try {
             server.listenStreaming(Limits.BODY_BYTES, roll::isServing, guard, router -> {
-                Forwarder forwarder = new Forwarder(server, config.token(), routes, limits);
+                Forwarder forwarder = new Forwarder(server, config, routes, limits);
                 ServiceProxy services = new ServiceProxy(server, routes, limits);
                 router.route()
                         .handler(new RecordApi(roll, routes, budget, forwarder, services, limits, server.metrics()));

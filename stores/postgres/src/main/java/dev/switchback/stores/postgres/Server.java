@@ -120,8 +120,10 @@ final class Server implements AutoCloseable {
                     "bad_url", url + " is not a PostgreSQL URL", "write postgresql://USER@HOST:PORT/DATABASE");
         }
         HikariConfig config = new HikariConfig();
-        config.setJdbcUrl("jdbc:postgresql://" + parts.group(2) + Objects.requireNonNullElse(parts.group(3), "/")
-                + (parts.group(4) == null ? "" : "?" + parts.group(4)));
+        config.setJdbcUrl(TlsSettings.added(
+                "jdbc:postgresql://" + parts.group(2) + Objects.requireNonNullElse(parts.group(3), "/")
+                        + (parts.group(4) == null ? "" : "?" + parts.group(4)),
+                System.getenv()));
         if (parts.group(1) != null) {
             config.setUsername(URLDecoder.decode(parts.group(1).replace("+", "%2B"), StandardCharsets.UTF_8));
         }
