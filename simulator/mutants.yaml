@@ -153,6 +153,7 @@
   file: agent/LinkSteps.java
   text: '!areAt(from.courier().drain().epochs(), epochs)'
   replacement: 'false'
+  test: simulator FoundSchedulesTest#aHandoffCarriesOverAWriteThatCommitsJustBeforeTheClose
 - name: reconcile-new
   rule: A readmit brings the new store what it lost
   file: agent/LinkSteps.java
@@ -185,6 +186,7 @@
   file: core/Gates.java
   text: 'subject.slicesCutOver() < subject.slices()'
   replacement: 'false'
+  test: core GatesTest#contractListsEveryGateThatFails
 - name: gate-routers
   rule: Contract needs every router's confirmation
   file: core/Gates.java

@@ -20,7 +20,7 @@ import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** Schedules that random seeds found, written out, because any change to the agent changes what a seed means. */
+/** Schedules that seeds found or missed, written out, because any change to the agent changes what a seed means. */
 class FoundSchedulesTest {
     private static final int LAST_KEY = 34;
     private static final Duration PATIENCE = Duration.ofSeconds(30);
@@ -91,6 +91,18 @@ class FoundSchedulesTest {
 
             assertThat(run.reached).contains("land fails: " + StoreException.CANNOT_TAKE_BACK);
             assertThat(next.rows(Items.NEW)).containsEntry(LAST_KEY, Items.ONLY_NEW);
+        });
+    }
+
+    @Test
+    void aHandoffCarriesOverAWriteThatCommitsJustBeforeTheClose() {
+        play(() -> {
+            followAdviceUntil(MigrationStatus.Phase.VERIFIED);
+            world.network.before("close", () -> writeUnsettled(true, LAST_KEY, "late"));
+
+            followAdviceUntil(MigrationStatus.Phase.WINDOW);
+
+            assertThat(next.rows(Items.NEW)).containsEntry(LAST_KEY, "late");
         });
     }
 

@@ -6,6 +6,7 @@ import dev.switchback.protocol.Route;
 import dev.switchback.protocol.orders.DatasetOrders;
 import dev.switchback.protocol.orders.MigrationOrders;
 import dev.switchback.protocol.orders.MirrorFacts;
+import dev.switchback.protocol.orders.MoveFacts;
 import dev.switchback.protocol.orders.ShardFacts;
 import dev.switchback.protocol.orders.ShardOrders;
 import dev.switchback.stores.api.Authority;
@@ -57,7 +58,7 @@ record MemoryShard(MemoryServer server, int index) implements Shard {
                 List.copyOf(disk.fences),
                 new LayoutId(disk.layout),
                 mirror,
-                null);
+                disk.move == null ? null : new MoveFacts(false, false, List.of()));
         long copied = progress.records(Pass.COPY);
         return Optional.of(
                 new Look(number, facts, false, split != null && split.attached, copied, copied, 0, Duration.ZERO));
