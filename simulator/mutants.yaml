@@ -108,6 +108,12 @@
   text: 'takeBack(next.courier()::drain);'
   replacement: 'next.courier().drain();'
   test: simulator FoundSchedulesTest#contractEndsThoughBothStoresRestartOverAWriteThatTheOldOneRejects
+- name: late-contract
+  rule: A readmit is carried out where a late contract step overtook it
+  file: agent/LinkWork.java
+  text: 'alone && stage(orders) == MigrationOrders.Stage.CONTRACTING;'
+  replacement: 'false;'
+  test: simulator FoundSchedulesTest#contractEndsThoughItsStepArrivesAfterAReadmitWasOrdered
 - name: settled-writes
   rule: A write is settled before it is acknowledged
   file: agent/LinkConfirmer.java
@@ -224,7 +230,7 @@
   rule: Reads go through the log
   file: controller/Quorum.java
   text: 'return after(new Proposal(new Input.Read(), lookAt));'
-  replacement: 'return replica.state();'
+  replacement: 'return seat.leads() ? replica.state() : after(new Proposal(new Input.Read(), lookAt));'
   test: controller ControllerNodeTest#aLeaderWithoutAMajorityAnswersNoReadAndConfirmsNoCommand
 
 # Search

@@ -197,7 +197,10 @@ final class LinkWork implements Workplace {
                     && own.boot() != null
                     && ShardFacts.oldBootOf(own.boot()).equals(seen.oldBoot());
         }
-        boolean possible = own.readmit() ? facts.boot().equals(own.boot()) : facts.admitted() && !alone;
+        // A late step can leave the new store alone behind a readmit, and its facts then name no run of the old store.
+        boolean contractedEarly = alone && stage(orders) == MigrationOrders.Stage.CONTRACTING;
+        boolean possible =
+                own.readmit() ? contractedEarly || facts.boot().equals(own.boot()) : facts.admitted() && !alone;
         return possible && (!there || (stage(orders) == MigrationOrders.Stage.CONTRACTING && !alone));
     }
 

@@ -10,14 +10,18 @@ import dev.switchback.core.state.Event;
 import dev.switchback.core.state.State;
 import dev.switchback.protocol.Blocker;
 import dev.switchback.protocol.Json;
+import dev.switchback.protocol.LayoutId;
 import dev.switchback.protocol.operator.History;
 import dev.switchback.protocol.orders.AgentReport;
+import dev.switchback.protocol.orders.MigrationOrders;
 import dev.switchback.protocol.orders.ShardReport;
 import dev.switchback.protocol.orders.Trial;
 import dev.switchback.simulator.stores.Items;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 
 /** The controllers, as one log that loses nothing and one leader at a time. The rules are production's. */
 final class Control {
@@ -25,6 +29,7 @@ final class Control {
 
     private final Run run;
     private final List<Event> sinceSnapshot = new ArrayList<>();
+    private final Set<LayoutId> detached = new HashSet<>();
     private State snapshot = State.EMPTY;
     private State state = State.EMPTY;
     private Leader leader = newLeader();
@@ -84,7 +89,11 @@ final class Control {
             if (shard.facts() != null && shard.facts().mirror() != null) {
                 for (Blocker fault : shard.facts().mirror().faults()) {
                     run.reached.add("fault " + fault.code());
-                    Violation.unless(!fault.code().equals("differences"), "P1", "verification found " + fault);
+                    Violation.unless(
+                            !fault.code().equals("differences")
+                                    || wasDetached(shard.facts().mirror().layout()),
+                            "P1",
+                            "verification found " + fault);
                 }
             }
         }
@@ -110,6 +119,9 @@ final class Control {
         Decision decision = Rules.decide(state, input, run.now());
         state = state.apply(decision.events());
         sinceSnapshot.addAll(decision.events());
+        if (dataset() != null && dataset().isIn(MigrationOrders.Stage.DETACHED)) {
+            detached.add(dataset().running().layoutId());
+        }
         if (!state.audit().equals(before.audit())) {
             List<History.Entry> earlier = before.audit().history(null).entries();
             for (History.Entry entry : state.audit().history(null).entries()) {
@@ -125,6 +137,11 @@ final class Control {
                 "P5",
                 "a store holds an epoch that the log never gave it");
         return decision.outcome();
+    }
+
+    /** A round that a detach overtakes does find differences, in a layout that is never read again. */
+    private boolean wasDetached(LayoutId layout) {
+        return detached.contains(layout);
     }
 
     private void observe() {

@@ -106,6 +106,21 @@ class FoundSchedulesTest {
         });
     }
 
+    @Test
+    void contractEndsThoughItsStepArrivesAfterAReadmitWasOrdered() {
+        play(() -> {
+            followAdviceUntil(MigrationStatus.Phase.WINDOW);
+            world.network.before("contract", () -> {
+                old.restart();
+                await(() -> run.reached.contains("log readmit"));
+            });
+
+            followAdviceUntil(MigrationStatus.Phase.CONTRACTED);
+
+            assertThat(run.reached).contains("log readmit");
+        });
+    }
+
     /** A null value is a delete. */
     private void writeUnsettled(boolean inOld, int key, String value) {
         DatasetOrders orders = world.orders();

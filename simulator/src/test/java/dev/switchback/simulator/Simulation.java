@@ -127,7 +127,14 @@ final class Simulation {
                 return;
             }
         }
-        if (!eventually("contract", this::isContracted)) {
+        if (!eventually("contract", () -> {
+            // A write that its client gave up on can arrive even now, and be a misfit.
+            if (operator.status().blockers().stream()
+                    .anyMatch(blocker -> blocker.code().equals("misfits"))) {
+                Client.KEYS.forEach(key -> client.put(List.of(key)));
+            }
+            return isContracted();
+        })) {
             return;
         }
         Violation.unless(world.rows(Items.OLD).isEmpty(), "progress", "contract left the old table");
