@@ -22,6 +22,12 @@ record never reached the disk, so redo made the init fork again, and recovery th
 but a planning command should not be what exposes a user's server to it. The two unlogged tables are now created logged, and made unlogged in the
 round trip that commits them (`UnloggedTablesTest`). Sparing only rehearsals would have left the installs, which roll back at every lock timeout.
 
+**A clock that was set back closed a link for 25 minutes.** Seed 214: after the old store was restored, one of two links was never readmitted, and `status` blamed the
+restored server. The other server's log had one lock timeout and then nothing. Its clock had been 1,539 s ahead for two seconds, and the history had exactly one
+wrapped write to it that began in those seconds and was never answered. Before its commit such a write waits for unsettled records in a loop of `pg_sleep(0.001)`,
+holding the fence. `pg_sleep` and all of PostgreSQL's timeouts follow the wall clock, so no limit on the server can help. The client now cancels that statement after
+3 s (`UndoneReadIT`). And during a readmit, `status` names the transaction in its way before it names the refusals that follow from it.
+
 ## In the harness
 
 | Symptom | Cause | Change |

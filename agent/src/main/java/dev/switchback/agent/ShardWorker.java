@@ -105,6 +105,7 @@ final class ShardWorker implements AutoCloseable {
         }
         Optional<Look> look = seen.look();
         Blocker waiting = blind.or(() -> Optional.ofNullable(seen.waiting()))
+                .or(this::inTheWayOfReadmit)
                 .or(shard::trouble)
                 .or(() -> applying.under(asked()))
                 .or(() -> tending.under(asked()))
@@ -130,6 +131,13 @@ final class ShardWorker implements AutoCloseable {
                 seen.released(),
                 progress,
                 seen.oldBoot()));
+    }
+
+    /** Until the readmit ends the stores refuse each other's records, which would hide what holds it up. */
+    private Optional<Blocker> inTheWayOfReadmit() {
+        return applying.under(asked())
+                .filter(blocker ->
+                        orders.shards().get(index).readmit() && blocker.code().equals("held_up"));
     }
 
     private void look() {

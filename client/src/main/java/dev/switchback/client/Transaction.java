@@ -16,6 +16,10 @@ final class Transaction {
     // The undoing that it waits for may itself wait for a row that this transaction has locked.
     private static final Duration READS_WAIT = Duration.ofSeconds(1);
 
+    // The server gives up after 2 s, but by its wall clock. If that is set back, it sleeps on, and holds the fence.
+    private static final int READS_STAND_LIMIT_SECONDS = 3;
+    private static final String CANCELLED = "57014";
+
     private final Stores stores;
     private final Session session;
     private final @Nullable String placementValue;
@@ -102,9 +106,12 @@ final class Transaction {
                 session.connection().prepareStatement(SqlTicket.readsStandStatement(stores.dataset()))) {
             statement.setString(1, placementValue);
             statement.setLong(2, begun.mark());
+            statement.setQueryTimeout(READS_STAND_LIMIT_SECONDS);
             try (ResultSet row = statement.executeQuery()) {
                 return row.next() && row.getBoolean(1);
             }
+        } catch (SQLException failed) {
+            throw SqlFailures.is(failed, CANCELLED) ? readsUnsettled(failed) : failed;
         }
     }
 
@@ -120,11 +127,15 @@ final class Transaction {
                 },
                 Background.CALLS);
         if (!Background.await(failure, READS_WAIT)) {
-            throw SqlFailures.runAgain("what it may have read has not yet reached both stores", null);
+            throw readsUnsettled(null);
         }
         if (failure.join().isPresent()) {
             throw failure.join().orElseThrow();
         }
+    }
+
+    private static SQLException readsUnsettled(@Nullable SQLException cause) {
+        return SqlFailures.runAgain("what it may have read has not yet reached both stores", cause);
     }
 
     /** One round trip. Unlike a bare COMMIT, it fails in a transaction that an earlier error has aborted. */

@@ -28,6 +28,25 @@ class UndoneReadIT extends MoveScenario {
         records.get(ANNS_NEIGHBOUR).expect(404);
     }
 
+    /** A clock that is set back makes the server's short sleep a long one. */
+    @Test
+    void aWriterWhoseServerOversleepsIsToldToRunAgainAndLetsGoOfTheFence() {
+        records.put(ANN, employee(history(1))).expect(201);
+        startWithAuthority(Side.NEW);
+        try (SqlSession owner = new SqlSession(cluster.shards(Side.NEW.store), 0)) {
+            owner.run("""
+                    CREATE OR REPLACE FUNCTION switchbacksql_employees.reads_stand(_placement text, _mark bigint)
+                    RETURNS boolean LANGUAGE sql AS 'SELECT pg_sleep(1500) IS NULL'""");
+        }
+
+        try (SqlSession writer = wrapped(Side.values()).begin(ANN, Connection.TRANSACTION_READ_COMMITTED)) {
+            writer.run("DELETE FROM employees WHERE id = " + ANN);
+            assertThatThrownBy(writer::commit).hasMessageStartingWith(SqlSession.SERIALIZATION_FAILURE);
+            run("rollback");
+        }
+        expectPayInBothStores(ANN, "1");
+    }
+
     private void readWhatIsUndone(int isolation, Consumer<SqlSession> then) {
         records.put(ANN, employee(history(1))).expect(201);
         startWithAuthority(Side.NEW);
