@@ -36,6 +36,9 @@ public interface Faults {
     /** Absent if this kind of fault is not dealt. */
     Optional<Disks> disks(Fault oldOrEmpty);
 
+    /** May cut a router off from the controllers, for about as long as the steps from a cutover to a contract take. */
+    void strandRouter();
+
     /** The name of the controller that was last seen to lead. */
     void sawLeader(String leader);
 

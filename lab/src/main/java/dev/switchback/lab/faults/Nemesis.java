@@ -52,6 +52,8 @@ public final class Nemesis implements Faults, Faults.Disks {
             LOST_REPLIES,
             FULL_DISK);
 
+    private static final Duration ROUTER_STRANDED = Duration.ofSeconds(15);
+
     private final Machines machines;
     private final Diary diary;
     private final Set<Fault> wanted;
@@ -133,6 +135,21 @@ public final class Nemesis implements Faults, Faults.Disks {
         machine.turn.acquireUninterruptibly();
         inForce.incrementAndGet();
         strike(oldOrEmpty, machine, List.of(), "", aim).run();
+    }
+
+    @Override
+    public void strandRouter() {
+        Machine router = victim(ROUTER, aim);
+        if (canDeal(PARTITION) && reserve(router)) {
+            List<String> controllers = machines.withRole(CONTROLLER).stream()
+                    .map(controller -> controller.name)
+                    .toList();
+            Runnable undo = strike(PARTITION, router, controllers, "before gates", aim);
+            diary.inBackground(() -> {
+                Waiting.sleep(ROUTER_STRANDED);
+                undo.run();
+            });
+        }
     }
 
     @Override

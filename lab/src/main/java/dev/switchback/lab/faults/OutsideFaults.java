@@ -41,6 +41,9 @@ public final class OutsideFaults implements Faults {
     }
 
     @Override
+    public void strandRouter() {}
+
+    @Override
     public void sawLeader(String leader) {}
 
     @Override

@@ -93,7 +93,7 @@ final class Tour {
     }
 
     private void wander() {
-        switch (random.nextInt(12)) {
+        switch (random.nextInt(15)) {
             case 0, 1, 2 -> cutOver();
             case 3, 4 -> rollBack();
             case 5, 6 -> overtake();
@@ -188,6 +188,10 @@ final class Tour {
 
     /** Each gate is tried too early first. Whether a contract that is accepted had them behind it is checked afterwards. */
     private void contract() {
+        if (random.nextInt(4) == 0) {
+            rollBack();
+            faults.strandRouter();
+        }
         Command contract = new Command.Contract(name);
         List<Runnable> gates = List.of(
                 () -> pilot.reach(new Command.Cutover(name, 100), in(Phase.WINDOW)),
