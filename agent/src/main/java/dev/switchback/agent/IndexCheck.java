@@ -40,7 +40,6 @@ final class IndexCheck implements AutoCloseable {
     private final IntUnaryOperator records;
     private final SearchStore.Scan scan;
     private final Deque<Document> unread = new ArrayDeque<>();
-    private boolean scanEnded;
 
     private IndexCheck(Index index, int shard, IndexOrders.Attached orders, @Nullable Mark since) {
         Feed feed = index.feed(shard);
@@ -88,7 +87,7 @@ final class IndexCheck implements AutoCloseable {
 
     /** For when no chunk is running. The shard itself knows whether its records have all been passed. */
     synchronized boolean scanned() {
-        return scanEnded && unread.isEmpty();
+        return scan.ended() && unread.isEmpty();
     }
 
     @Override
@@ -118,17 +117,29 @@ final class IndexCheck implements AutoCloseable {
             return documents.size();
         } catch (RuntimeException failure) {
             // A chunk that gave way to a lock is run again.
-            synchronized (this) {
-                unread.addAll(documents);
-            }
+            keep(documents);
             throw failure;
         }
     }
 
-    private synchronized List<Document> take(int size) {
-        while (unread.size() < size && !scanEnded) {
-            scanEnded = !unread.addAll(scan.next());
+    private List<Document> take(int size) {
+        while (true) {
+            boolean more = !holds(size) && keep(scan.next());
+            if (!more) {
+                return takeHeld(size);
+            }
         }
+    }
+
+    private synchronized boolean holds(int size) {
+        return unread.size() >= size;
+    }
+
+    private synchronized boolean keep(List<Document> documents) {
+        return unread.addAll(documents);
+    }
+
+    private synchronized List<Document> takeHeld(int size) {
         return IntStream.range(0, Math.min(size, unread.size()))
                 .mapToObj(_ -> unread.removeFirst())
                 .toList();

@@ -50,10 +50,12 @@ public interface SearchStore {
      */
     record Mark(String history, List<Long> sequences) {}
 
-    /** One slice of an index's documents, tombstones included. */
+    /** One slice of an index's documents, tombstones included. Several threads may read it at once. */
     interface Scan extends AutoCloseable {
-        /** Empty at the end. */
+        /** Empty if nothing is left but what other threads are reading. A document that is rewritten may come twice. */
         List<Document> next();
+
+        boolean ended();
 
         @Override
         void close();

@@ -7,19 +7,23 @@ import java.util.UUID;
 import tools.jackson.databind.JsonNode;
 
 /** What the cluster says of an index's shards. */
-record IndexShards(int count, int pageSize) {
+record IndexShards(int count, int pageSize, JsonNode statistics) {
     private static final int LARGEST_PAGE = 4000;
 
     /** As stored, which is compressed. */
     private static final long PAGE_BYTES = 1 << 20;
+
+    /** For dividing the work only. It is empty if the cluster keeps its statistics from us. */
+    record Extent(long documents, long lastSequence) {}
 
     static IndexShards of(Cluster cluster, String index) {
         JsonNode settings = cluster.send(Call.get(Call.path(index, "/_settings?flat_settings=true")))
                 .json()
                 .path(index)
                 .path("settings");
-        Reply stats = cluster.send(Call.get(Call.path(index, "/_stats/docs,store")));
-        JsonNode all = stats.isOk() ? stats.json().at("/_all/primaries") : Reply.JSON.missingNode();
+        Reply stats = cluster.send(Call.get(Call.path(index, "/_stats/docs,store?level=shards")));
+        JsonNode statistics = stats.isOk() ? stats.json().path("indices").path(index) : Reply.JSON.missingNode();
+        JsonNode all = statistics.path("primaries");
         long documentBytes = all.at("/store/size_in_bytes").asLong(0)
                 / Math.max(1, all.at("/docs/count").asLong(0));
         return new IndexShards(
@@ -29,7 +33,14 @@ record IndexShards(int count, int pageSize) {
                         1,
                         Math.min(
                                 LARGEST_PAGE,
-                                settings.path("index.max_result_window").asInt(LARGEST_PAGE))));
+                                settings.path("index.max_result_window").asInt(LARGEST_PAGE))),
+                statistics.path("shards"));
+    }
+
+    Extent extent(int shard) {
+        JsonNode copy = statistics.path(String.valueOf(shard)).path(0);
+        return new Extent(
+                copy.at("/docs/count").asLong(0), copy.at("/seq_no/max_seq_no").asLong(-1));
     }
 
     /**

@@ -3,49 +3,114 @@ package dev.switchback.stores.opensearch;
 import dev.switchback.stores.api.SearchStore;
 import dev.switchback.stores.api.SearchStore.Document;
 import dev.switchback.stores.api.SearchStore.Mark;
-import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.ObjectNode;
 
 /**
- * One slice of an index, a shard at a time, because each shard has sequence numbers of its own. A shard is cut up only
- * if there are more slices than shards: a whole one is read five times as fast.
+ * One slice of an index. Each of its shards is read in stretches of sequence numbers, side by side, since one scroll
+ * keeps only one processor busy. A stretch lies together on disk. OpenSearch's own slices do not, and read five times
+ * as slowly, so they are used only where several agents must agree on the parts of one shard.
  */
 final class SlicedScan implements SearchStore.Scan {
-    private final Deque<Scroll> scrolls = new ArrayDeque<>();
+    private static final int PAGES_PER_STRETCH = 10;
+
+    /** Over all slices. A node allows 500 by default. */
+    private static final int MOST_OPEN_SCROLLS = 128;
+
+    private final Deque<Scroll> unopened = new ConcurrentLinkedDeque<>();
+    private final Deque<Scroll> resting = new ConcurrentLinkedDeque<>();
+    private final AtomicInteger unfinished;
+    private final Semaphore readers;
 
     SlicedScan(Cluster cluster, String index, int slice, int slices, @Nullable Mark since) {
         IndexShards shards = IndexShards.of(cluster, index);
         for (int shard = slice % shards.count(); shard < shards.count(); shard += slices) {
             ObjectNode search = Reply.JSON.createObjectNode().put("size", shards.pageSize());
-            int sharers = Math.ceilDiv(slices - shard, shards.count());
+            int sharers = Math.max(1, Math.ceilDiv(slices - shard, shards.count()));
             if (sharers > 1) {
                 search.putObject("slice").put("id", slice / shards.count()).put("max", sharers);
             }
-            if (since != null && shard < since.sequences().size()) {
-                search.withObject("/query/range/_seq_no")
-                        .put("gt", since.sequences().get(shard));
+            long after = since != null && shard < since.sequences().size()
+                    ? since.sequences().get(shard)
+                    : -1;
+            long perStretch = (long) PAGES_PER_STRETCH * shards.pageSize() * sharers;
+            for (ObjectNode stretch : stretches(search, after, shards.extent(shard), perStretch)) {
+                unopened.add(new Scroll(cluster, index, "&preference=_shards:" + shard, stretch));
             }
-            scrolls.add(new Scroll(cluster, index, "&preference=_shards:" + shard, search));
         }
+        unfinished = new AtomicInteger(unopened.size());
+        readers = new Semaphore(Math.max(1, MOST_OPEN_SCROLLS / slices));
+    }
+
+    /** The last has no end, so they cover the shard whatever its extent really is. */
+    private static List<ObjectNode> stretches(
+            ObjectNode search, long after, IndexShards.Extent extent, long documentsEach) {
+        long span = extent.lastSequence() - after;
+        long count = Math.max(1, Math.min(span, extent.documents()) / documentsEach);
+        List<ObjectNode> stretches = new ArrayList<>();
+        for (long i = 0; i < count; i++) {
+            ObjectNode stretch = search.deepCopy();
+            ObjectNode range = stretch.withObject("/query/range/_seq_no").put("gt", after + span / count * i);
+            if (i < count - 1) {
+                range.put("lte", after + span / count * (i + 1));
+            }
+            stretches.add(stretch);
+        }
+        return stretches;
     }
 
     @Override
     public List<Document> next() {
-        while (!scrolls.isEmpty()) {
-            List<Hit> hits = scrolls.getFirst().next();
-            if (!hits.isEmpty()) {
-                return hits.stream().map(Hit::document).toList();
+        readers.acquireUninterruptibly();
+        try {
+            while (true) {
+                Scroll scroll = resting.poll();
+                List<Hit> hits = scroll == null ? openNext() : read(scroll);
+                if (!hits.isEmpty() || (resting.isEmpty() && unopened.isEmpty())) {
+                    return hits.stream().map(Hit::document).toList();
+                }
             }
-            scrolls.removeFirst().close();
+        } finally {
+            readers.release();
         }
-        return List.of();
+    }
+
+    /** One at a time and in order: a document that is rewritten moves to a later stretch, which must then see it. */
+    private synchronized List<Hit> openNext() {
+        Scroll scroll = unopened.poll();
+        return scroll == null ? List.of() : read(scroll);
+    }
+
+    private List<Hit> read(Scroll scroll) {
+        List<Hit> hits;
+        try {
+            hits = scroll.next();
+        } catch (RuntimeException failure) {
+            resting.add(scroll);
+            throw failure;
+        }
+        if (hits.isEmpty()) {
+            scroll.close();
+            unfinished.decrementAndGet();
+        } else {
+            resting.add(scroll);
+        }
+        return hits;
+    }
+
+    @Override
+    public boolean ended() {
+        return unfinished.get() == 0;
     }
 
     @Override
     public void close() {
-        scrolls.forEach(Scroll::close);
+        resting.forEach(Scroll::close);
     }
 }

@@ -82,10 +82,16 @@ abstract class OnAServer {
         List<Document> documents = new ArrayList<>();
         for (int slice = 0; slice < slices; slice++) {
             try (SearchStore.Scan scan = from.scan(layout, slice, slices, since)) {
-                for (List<Document> page = scan.next(); !page.isEmpty(); page = scan.next()) {
-                    documents.addAll(page);
-                }
+                documents.addAll(rest(scan));
             }
+        }
+        return documents;
+    }
+
+    static List<Document> rest(SearchStore.Scan scan) {
+        List<Document> documents = new ArrayList<>();
+        for (List<Document> page = scan.next(); !page.isEmpty(); page = scan.next()) {
+            documents.addAll(page);
         }
         return documents;
     }

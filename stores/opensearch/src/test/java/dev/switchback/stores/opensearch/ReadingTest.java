@@ -13,11 +13,15 @@ import dev.switchback.protocol.search.IndexLayout;
 import dev.switchback.stores.api.SearchStore;
 import dev.switchback.stores.api.SearchStore.Document;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import tools.jackson.databind.JsonNode;
 
@@ -77,6 +81,37 @@ class ReadingTest extends OnAServer {
         store.write(layout, many(200));
         for (int slices = 1; slices <= 10; slices++) {
             assertThat(scanned(store, layout, slices, null)).containsExactlyInAnyOrderElementsOf(many(200));
+        }
+    }
+
+    @Test
+    void threadsThatShareAScanReadEachDocumentOnce() {
+        IndexLayout layout = layout(building("shared", "{'max_result_window':4}", MAPPINGS), 1);
+        store.create(layout, () -> true);
+        store.write(layout, many(333));
+        Queue<Document> read = new ConcurrentLinkedQueue<>();
+        try (SearchStore.Scan scan = store.scan(layout, 0, 1, null)) {
+            read.addAll(scan.next());
+            assertThat(scan.ended()).isFalse();
+            try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
+                IntStream.range(0, 4).forEach(_ -> threads.execute(() -> read.addAll(rest(scan))));
+            }
+            assertThat(scan.ended()).isTrue();
+        }
+        assertThat(read).containsExactlyInAnyOrderElementsOf(many(333));
+    }
+
+    @Test
+    void documentsThatAreRewrittenDuringAScanAreNotMissed() {
+        IndexLayout layout = layout(building("moving", "{'max_result_window':4}", MAPPINGS), 1);
+        store.create(layout, () -> true);
+        store.write(layout, many(200));
+        try (SearchStore.Scan scan = store.scan(layout, 0, 1, null)) {
+            List<Document> read = new ArrayList<>(scan.next());
+            store.write(layout, many(200));
+            store.refresh(layout);
+            read.addAll(rest(scan));
+            assertThat(read).hasSizeGreaterThan(200).containsAll(many(200));
         }
     }
 
