@@ -61,7 +61,7 @@ Reading found both bugs, and the runs hit neither. `IndexOutageTest` covers them
 2. **A retry could be answered ahead of the index.** A delete commits and its agent dies. The retry gets 404 at once, and a search still
    finds the record. A write's 404 or 412 now waits for the index, as a success does.
 
-Reading also found these, which have been neither reproduced nor fixed:
+Reading also found these. The second has since been reproduced and [mended](bugs-found-in-search.md#found-by-reading):
 
 - A write that is not yet acknowledged can show and then vanish within one layout, through a replica or a crash of the cluster. It is now
   among [the limits](../docs/search.md#limits).
