@@ -3,6 +3,7 @@ package dev.switchback.stores.opensearch;
 import dev.switchback.protocol.search.IndexLayout;
 import java.time.Duration;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -16,6 +17,12 @@ final class Indexes {
     private static final String OWN_PREFIX = "switchback-";
     // OpenSearch gives up on a change of the cluster's state after 30 s, and then says so.
     private static final Duration CHANGE_LIMIT = Duration.ofSeconds(40);
+
+    /**
+     * Writes and searches both wait for the index. By default a write that comes during a refresh is made to help with
+     * it, and a refresh waits for small segments to be merged.
+     */
+    private static final List<String> OFF_UNLESS_PLANNED = List.of("check_pending_flush", "merge_on_flush");
 
     private final Cluster cluster;
 
@@ -45,10 +52,19 @@ final class Indexes {
     /** The index comes with its alias or not at all. */
     Reply make(String name, JsonNode settings, ObjectNode mappings, String alias) {
         ObjectNode body = Reply.JSON.createObjectNode();
-        body.set("settings", settings);
+        body.set("settings", withDefaults(settings));
         body.set("mappings", Tombstones.mapped(mappings.deepCopy()));
         body.putObject("aliases").set(alias, hiding(Reply.JSON.createObjectNode()));
         return change("PUT", Call.path(name, ""), body.toString());
+    }
+
+    private static ObjectNode withDefaults(JsonNode planned) {
+        ObjectNode settings = planned.asObject().deepCopy();
+        // A setting may be spelled flat or nested, with its prefix or without.
+        OFF_UNLESS_PLANNED.stream()
+                .filter(feature -> !planned.toString().contains(feature))
+                .forEach(feature -> settings.put("index." + feature + ".enabled", false));
+        return settings;
     }
 
     void remove(String name) {

@@ -17,6 +17,17 @@ import org.junit.jupiter.api.Test;
 /** Making and dropping indexes, and moving their aliases. */
 class LayoutsTest extends OnAServer {
     @Test
+    void refreshesAreKeptShortUnlessThePlanSaysOtherwise() {
+        store.create(
+                layout(Fixtures.building("tuned", "{'index':{'merge_on_flush':{'enabled':true}}}", "{}"), 1),
+                () -> true);
+        assertThat(behind.call("GET", "/tuned-1/_settings?flat_settings=true", "")
+                        .toString())
+                .contains(Fixtures.json("'index.merge_on_flush.enabled':'true'"))
+                .contains(Fixtures.json("'index.check_pending_flush.enabled':'false'"));
+    }
+
+    @Test
     void theStableAliasMovesAndTakesNoWrites() {
         IndexLayout old = created("moving");
         IndexLayout rebuilt = layout("moving", 2);

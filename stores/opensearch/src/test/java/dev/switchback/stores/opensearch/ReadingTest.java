@@ -103,7 +103,7 @@ class ReadingTest extends OnAServer {
 
     @Test
     void documentsThatAreRewrittenDuringAScanAreNotMissed() {
-        IndexLayout layout = layout(building("moving", "{'max_result_window':4}", MAPPINGS), 1);
+        IndexLayout layout = layout(building("rewritten", "{'max_result_window':4}", MAPPINGS), 1);
         store.create(layout, () -> true);
         store.write(layout, many(200));
         try (SearchStore.Scan scan = store.scan(layout, 0, 1, null)) {
