@@ -13,6 +13,9 @@ interface Confirmer {
     /** Present while a write could not be acknowledged, and so should not be sent. */
     Optional<DataReply> refusalOfWrites();
 
+    /** Whether a committed write may yet be taken back, so that the next write to its record must wait for its reply. */
+    boolean mayUndo();
+
     /** The reply for each request, once it may be given. None of them fails. */
     List<CompletableFuture<DataReply>> confirm(List<Pending> group, Answers answers);
 

@@ -19,6 +19,12 @@ record IndexConfirmer(Supplier<List<IndexCourier>> couriers) implements Confirme
         return trouble().map(why -> DataReply.failed(503, LinkWork.MIRROR_UNAVAILABLE, why));
     }
 
+    /** A record that is written hundreds of times a second could not wait for the index between one write and the next. */
+    @Override
+    public boolean mayUndo() {
+        return false;
+    }
+
     @Override
     public List<CompletableFuture<DataReply>> confirm(List<Pending> group, Answers answers) {
         List<CompletableFuture<DataReply>> replies = IntStream.range(0, group.size())

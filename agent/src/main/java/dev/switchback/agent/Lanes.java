@@ -36,7 +36,7 @@ final class Lanes {
     private final Set<List<String>> busyKeys = new HashSet<>();
     private int running;
 
-    /** {@code run} must answer each request, but may do so after it returns. Until then its records stay taken. */
+    /** {@code run} must answer each request, but may do so after it returns. Its records stay taken until it is released. */
     Lanes(int width, Executor threads, Consumer<List<Pending>> run) {
         this.width = width;
         this.threads = threads;
@@ -92,12 +92,12 @@ final class Lanes {
     }
 
     private synchronized void release(List<Pending> group) {
-        List<Pending> unanswered =
-                group.stream().filter(pending -> !pending.reply().isDone()).toList();
+        List<Pending> held =
+                group.stream().filter(pending -> !pending.released().isDone()).toList();
         group.forEach(pending -> pending.keys().forEach(busyKeys::remove));
-        unanswered.forEach(pending -> busyKeys.addAll(pending.keys()));
-        for (Pending pending : unanswered) {
-            var _ = pending.reply().thenRun(() -> releaseLate(pending));
+        held.forEach(pending -> busyKeys.addAll(pending.keys()));
+        for (Pending pending : held) {
+            var _ = pending.released().thenRun(() -> releaseLate(pending));
         }
     }
 

@@ -45,6 +45,11 @@ final class LinkConfirmer implements Confirmer {
     }
 
     @Override
+    public boolean mayUndo() {
+        return true;
+    }
+
+    @Override
     public Optional<DataReply> refusalOfWrites() {
         return end.courier().trouble().map(LinkConfirmer::mirrorUnavailable);
     }

@@ -1,5 +1,6 @@
 package dev.switchback.agent;
 
+import dev.switchback.protocol.Done;
 import dev.switchback.protocol.data.DataReply;
 import dev.switchback.protocol.data.Operation;
 import java.time.Duration;
@@ -10,13 +11,15 @@ import java.util.concurrent.CompletableFuture;
  * A request that waits for its turn.
  *
  * @param keys the records that it writes; none for a read
+ * @param released completes when later writes to those records may be sent, which is at the reply if not sooner
  */
 record Pending(
         List<Operation> operations,
         List<List<String>> keys,
         int bytes,
         long arrivedNanos,
-        CompletableFuture<DataReply> reply) {
+        CompletableFuture<DataReply> reply,
+        CompletableFuture<Done> released) {
     /** Less than a router waits, so that its client hears "not applied" rather than "unknown". */
     static final Duration PATIENCE = Duration.ofSeconds(4);
 
@@ -29,7 +32,8 @@ record Pending(
         int bytes = operations.stream()
                 .mapToInt(each -> each.body() == null ? 0 : each.body().length())
                 .sum();
-        return new Pending(operations, keys, bytes, System.nanoTime(), new CompletableFuture<>());
+        return new Pending(
+                operations, keys, bytes, System.nanoTime(), new CompletableFuture<>(), new CompletableFuture<>());
     }
 
     boolean isWrite() {
@@ -46,5 +50,10 @@ record Pending(
 
     void answer(DataReply answer) {
         reply.complete(answer);
+        release();
+    }
+
+    void release() {
+        released.complete(new Done());
     }
 }

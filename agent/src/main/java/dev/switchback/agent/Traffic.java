@@ -243,11 +243,15 @@ final class Traffic {
     }
 
     private List<CompletableFuture<DataReply>> send(List<Pending> group, Duration rowWait) {
-        return confirmer.confirm(
+        List<CompletableFuture<DataReply>> replies = confirmer.confirm(
                 group,
                 group.getFirst().isBatch()
                         ? authority.writeAtomically(group.getFirst().operations(), rowWait)
                         : authority.write(operationsOf(group), rowWait));
+        if (!confirmer.mayUndo()) {
+            group.forEach(Pending::release);
+        }
+        return replies;
     }
 
     private void answer(List<Pending> group, List<CompletableFuture<DataReply>> replies) {

@@ -40,7 +40,8 @@ class IndexOutageTest {
         CompletableFuture<List<Feed.Entry>> outbox = new CompletableFuture<>();
         Index index = index(fake(Feed.class, Map.of("take", _ -> outbox.join())));
         DataReply refusal = DataReply.failed(status, "refused", "");
-        Pending retry = new Pending(List.of(), List.of(List.of("7")), 0, 0, new CompletableFuture<>());
+        Pending retry = new Pending(
+                List.of(), List.of(List.of("7")), 0, 0, new CompletableFuture<>(), new CompletableFuture<>());
 
         CompletableFuture<DataReply> reply = new IndexConfirmer(
                         () -> index.couriers(0).toList())

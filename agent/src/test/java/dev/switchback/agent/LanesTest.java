@@ -104,6 +104,7 @@ class LanesTest {
                 List.of(),
                 0,
                 System.nanoTime() - Duration.ofMinutes(1).toNanos(),
+                new CompletableFuture<>(),
                 new CompletableFuture<>());
         lanes.submit(old);
         lanes.expire();

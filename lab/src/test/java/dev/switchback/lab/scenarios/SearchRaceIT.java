@@ -15,6 +15,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -160,6 +161,24 @@ class SearchRaceIT extends SearchScenario {
             assertThat(write.calls()).isOne();
             assertThat(nameIn(migration, ANN)).containsExactly("Anna");
         }
+    }
+
+    @Test
+    void aRecordsNextWriteCommitsWhileTheLastOneWaitsForTheIndex() {
+        List<CompletableFuture<Records.Reply>> writes = new ArrayList<>();
+        try (Rule _ = relay.hold(call -> call.writes(INDEX + "-.*", ANN))) {
+            for (String name : List.of("Anna", "Anne")) {
+                writes.add(
+                        CompletableFuture.supplyAsync(() -> records.put(ANN, named(name)), Thread::startVirtualThread));
+                await(
+                        "it has committed",
+                        () -> sql.text("SELECT name FROM employees WHERE id = " + ANN)
+                                .equals(name));
+            }
+            assertThat(writes).noneMatch(CompletableFuture::isDone);
+        }
+        writes.forEach(write -> write.join().expect(200));
+        assertThat(nameFound(ANN)).containsExactly("Anne");
     }
 
     @Test
