@@ -13,6 +13,14 @@ less than an earlier one.
 The second fix crossed another change to the switch. Text merged cleanly, and for two minutes main did not compile. The repair that only
 made it compile compared the wrong one of the two epochs, so a stale agent could have reopened a later switch's fence.
 
+## Found by reading
+
+| Wrong answer | Fix | Test |
+|---|---|---|
+| An agent's late call made a layout's index again: empty in place of one that was deleted, or as an orphan after a drop. No fence can stop a call that makes an index. | It is made under a random alias, and gets ours only if no shard had fed the layout after it was made. Unfinished ones are swept. | `LayoutsTest`, `SearchRaceIT` |
+| A trigger that was disabled and enabled between two looks went unnoticed, and the verdict stood. | Altering a trigger rewrites its catalogue row but not its dependencies, so their `xmin`s differ afterwards. That voids the verdict. | `FeedTest` |
+| The wrapper's probe before a commit always passed, so during an outage every commit ended as unknown. | An agent refuses the probe while an index takes no writes. | `SearchLifecycleIT` |
+
 ## How the faults are dealt
 
 | Fault | Way |
