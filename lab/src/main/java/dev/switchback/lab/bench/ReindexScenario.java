@@ -138,8 +138,14 @@ final class ReindexScenario implements Callable<Integer> {
                     .put("bytes", Math.round(Report.median(bytes, Double::doubleValue)))
                     .gain("compared_documents_per_second", comparedPerSecond, Double::doubleValue)
                     .cost("seconds_to_recheck", rechecks, Double::doubleValue)
-                    .cost("window_write_p50_ms", ours, run -> run.handovers().writeP50())
-                    .cost("window_write_p99_ms", ours, run -> run.handovers().writeP99())
+                    .cost(
+                            "both_layouts_write_p50_ms",
+                            ours,
+                            run -> run.handovers().writeP50())
+                    .cost(
+                            "both_layouts_write_p99_ms",
+                            ours,
+                            run -> run.handovers().writeP99())
                     .cost("before_search_p99_ms", searches, run -> run.before().readP99())
                     .cost("search_p99_ms", searches, run -> run.migrating().readP99())
                     .put(
