@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,7 +19,7 @@ final class Courier {
     private final Outbox sender;
     private final Outbox receiver;
     private final Rounds<Outbox.Taken> rounds;
-    private final AtomicLong cleared = new AtomicLong();
+    private final Compaction compaction;
     private final boolean mayBeUndone;
     private volatile boolean backlog;
     private volatile @Nullable String notUndone;
@@ -33,6 +32,7 @@ final class Courier {
         this.mayBeUndone = mayBeUndone;
         this.sender = sender;
         this.receiver = receiver;
+        this.compaction = new Compaction(sender::compact);
         this.rounds = new Rounds<>(receiverName, threads, this::carry);
     }
 
@@ -56,12 +56,8 @@ final class Courier {
         return rounds.trouble().or(() -> Optional.ofNullable(notUndone));
     }
 
-    /** Reclaims the outbox's space once this many entries have passed through it. */
-    void compactAfter(long entries) {
-        if (cleared.get() >= entries) {
-            cleared.set(0);
-            sender.compact();
-        }
+    void compactIfDue() {
+        compaction.runIfDue();
     }
 
     void retire() {
@@ -88,7 +84,7 @@ final class Courier {
             round.answerEarly(taken);
         }
         boolean gone = parcel.size() == 0 || sender.clear(parcel);
-        cleared.addAndGet(parcel.size());
+        compaction.noteCleared(parcel.size());
         if (!taken.more() && gone) {
             round.answer(taken);
         }

@@ -14,20 +14,18 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 
 /** Carries one shard's writes to one layout of an index. */
 final class IndexCourier {
 
     private static final int DOCUMENTS_AT_ONCE = 1_000;
-    private static final int ENTRIES_BETWEEN_COMPACTIONS = 4_000;
 
     private final Feed feed;
     private final SearchStore store;
     private final IndexLayout layout;
     private final Rounds<Done> rounds;
-    private final AtomicLong cleared = new AtomicLong();
+    private final Compaction compaction;
     private volatile boolean detached;
     private volatile boolean backlog;
 
@@ -35,6 +33,7 @@ final class IndexCourier {
         this.feed = feed;
         this.store = store;
         this.layout = layout;
+        this.compaction = new Compaction(feed::compact);
         this.rounds = new Rounds<>("the index " + layout.concreteIndex(), threads, this::carry);
     }
 
@@ -53,10 +52,7 @@ final class IndexCourier {
     }
 
     void compactIfDue() {
-        if (cleared.get() >= ENTRIES_BETWEEN_COMPACTIONS) {
-            cleared.set(0);
-            feed.compact();
-        }
+        compaction.runIfDue();
     }
 
     /** The layout is no longer attached, so those who wait for it need not. */
@@ -130,7 +126,7 @@ final class IndexCourier {
         }
         if (!taken.isEmpty()) {
             feed.clear(layout.id(), taken);
-            cleared.addAndGet(taken.size());
+            compaction.noteCleared(taken.size());
         }
     }
 

@@ -37,8 +37,6 @@ final class LinkWork implements Workplace {
     /** How long an unwrapped SQL write may wait for the courier. */
     private static final Duration TEND_INTERVAL = Duration.ofMillis(25);
 
-    private static final int ENTRIES_BETWEEN_COMPACTIONS = 4_000;
-
     private static final Duration BETWEEN_THINNINGS = Duration.ofSeconds(5);
 
     private final String name;
@@ -239,7 +237,7 @@ final class LinkWork implements Workplace {
                 } catch (ExecutionException late) {
                     // The courier goes on by itself, and says below what stops it.
                 }
-                end.courier().compactAfter(ENTRIES_BETWEEN_COMPACTIONS);
+                end.courier().compactIfDue();
             }
         }
         misfits.tend(orders, latest);
