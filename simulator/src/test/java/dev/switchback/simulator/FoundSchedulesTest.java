@@ -114,6 +114,8 @@ class FoundSchedulesTest {
                 old.restart();
                 await(() -> run.reached.contains("log readmit"));
             });
+            // So that the agent's next step starts from a look which has found the new store alone.
+            world.network.trap("contract", (_, _) -> run.scheduler.sleep(Duration.ofSeconds(1)));
 
             followAdviceUntil(MigrationStatus.Phase.CONTRACTED);
 
