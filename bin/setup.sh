@@ -113,6 +113,10 @@ find_pgbouncer() { [[ -x /usr/sbin/pgbouncer ]] || command -v pgbouncer >/dev/nu
 install_pgbouncer() { install_debian pgbouncer; }
 need_pgbouncer() { provide pgbouncer "PgBouncer was not found; install it, and put pgbouncer on the PATH"; }
 
+find_openssl() { [[ $(openssl version 2>/dev/null) == 'OpenSSL '[3-9]* ]]; }
+install_openssl() { install_debian openssl; }
+need_openssl() { provide openssl "OpenSSL 3 was not found; install it, and put openssl on the PATH"; }
+
 find_compiler() { C_COMPILER=$(export PATH=$PATH:$CACHE/compiler/bin && { command -v gcc || command -v cc; }); }
 install_compiler() { { install_debian gcc && install_debian libc6-dev; } || install_conda compiler c-compiler; }
 

@@ -70,7 +70,7 @@ abstract class ChangingVerb extends Verb {
         return follow(receipt);
     }
 
-    final ExitCode print(Receipt receipt) {
+    ExitCode print(Receipt receipt) {
         output().result(() -> (dryRun ? "dry run, nothing changed: " : "") + receipt.message(), receipt);
         return ExitCode.DONE;
     }

@@ -58,8 +58,8 @@ final class Compare extends Verb {
         String old = index.layouts().getFirst().name();
         String rebuilt = index.layouts().getLast().name();
         List<Comparison> compared = new ArrayList<>();
-        try (Searches searches =
-                new Searches(controllers().status().routers(), root().cluster().token(), index.name())) {
+        try (Searches searches = new Searches(
+                controllers().status().routers(), root().cluster().token(), root().trust(), index.name())) {
             for (QueryFile.Query query : queries) {
                 output().progress("comparing", "comparing " + (compared.size() + 1) + " of " + queries.size());
                 String body = forRanks(query.body()).toString();

@@ -33,10 +33,10 @@ final class Controllers {
     private final List<URI> addresses;
     private final Surroundings.Patience patience;
 
-    Controllers(Switchback.Cluster cluster, Surroundings.Patience patience) {
-        this.api = new ApiClient(cluster.controllers(), cluster.token());
-        this.addresses = cluster.controllers();
-        this.patience = patience;
+    Controllers(Switchback root) {
+        this.addresses = root.cluster().controllers();
+        this.api = root.client(addresses);
+        this.patience = root.surroundings.patience();
     }
 
     /** Every try carries the same id, so the command takes effect at most once. */
@@ -131,7 +131,7 @@ final class Controllers {
             if (problem.status() != 503 && problem.status() != 504) {
                 throw explained(problem);
             }
-            reached |= !problem.code().equals("unreachable");
+            reached |= !problem.code().equals("unreachable") && !problem.code().equals(ApiClient.TLS_FAILED);
             mayHaveCommitted |= changes && problem.status() == 504;
             if (reached ? toElect.hasPassed() : toConnect.hasPassed()) {
                 throw givenUp(problem, reached, mayHaveCommitted);
@@ -156,6 +156,9 @@ final class Controllers {
         }
         if (reached) {
             return new ProblemException(503, "unavailable", "the cluster is unavailable: " + last.detail());
+        }
+        if (last.code().equals(ApiClient.TLS_FAILED)) {
+            return new ProblemException(503, last.code(), last.detail() + "; check --tls-ca and --controllers");
         }
         String list = addresses.stream().map(URI::toString).collect(Collectors.joining(", "));
         return new ProblemException(

@@ -41,7 +41,8 @@ final class Doctor extends Verb {
         DatasetFile dataset = file == null ? null : DatasetFile.read(file);
         Switchback.Cluster cluster = root().cluster();
         List<Finding> findings = new ArrayList<>(cluster.controllers().stream()
-                .gather(Gatherers.mapConcurrent(cluster.controllers().size(), url -> controller(url, cluster.token())))
+                .gather(Gatherers.mapConcurrent(
+                        cluster.controllers().size(), url -> controller(url, root().client(List.of(url)))))
                 .flatMap(List::stream)
                 .toList());
         findings.addAll(others(
@@ -59,8 +60,7 @@ final class Doctor extends Verb {
         return failures > 0 || (strict && warnings > 0) ? ExitCode.REFUSED : ExitCode.DONE;
     }
 
-    private static List<Finding> controller(URI url, String token) {
-        ApiClient client = new ApiClient(List.of(url), token);
+    private static List<Finding> controller(URI url, ApiClient client) {
         try {
             client.requireReady(CONTROLLER_WAIT);
             return client.get(Checkup.OF_CONTROLLER, Checkup.class, CONTROLLER_WAIT)

@@ -3,18 +3,18 @@ package dev.switchback.cli;
 import dev.switchback.agent.AgentNode;
 import dev.switchback.controller.ControllerNode;
 import dev.switchback.node.NodeConfig;
+import dev.switchback.node.NodeTls;
 import dev.switchback.protocol.ProblemException;
 import dev.switchback.router.RouterNode;
 import dev.switchback.stores.opensearch.OpenSearchDriver;
 import dev.switchback.stores.postgres.PostgresDriver;
-import java.net.InetAddress;
 import java.net.URI;
-import java.net.UnknownHostException;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -36,8 +36,17 @@ final class NodeVerbs {
         @Option(
                 names = "--listen",
                 paramLabel = "URL",
-                description = "http://host:port, which other nodes must be able to reach. The default is on loopback.")
+                description = "HOST:PORT, which other nodes must be able to reach. Beyond loopback it needs TLS.")
         private @Nullable String listen;
+
+        @Option(
+                names = "--second-token-file",
+                paramLabel = "FILE",
+                description = "A token to accept as the cluster's too, while that is being changed.")
+        private @Nullable Path secondToken;
+
+        @CommandLine.Mixin
+        private TlsOptions tlsOptions;
 
         NodeVerb(String role, int defaultPort) {
             this.role = role;
@@ -51,10 +60,18 @@ final class NodeVerbs {
             Logger log = LoggerFactory.getLogger(role);
             Switchback.Cluster cluster = root().cluster();
             URI url = root().nodeUrl(Objects.requireNonNullElse(listen, "127.0.0.1:" + defaultPort));
-            NodeConfig config = new NodeConfig(name, url, cluster.controllers(), cluster.token());
-            if (!isLoopback(url)) {
-                log.warn("{} is not on loopback, and its token and records travel unencrypted", config);
-            }
+            NodeTls tls = tlsOptions.read(
+                    this,
+                    Stream.concat(Stream.of(url), cluster.controllers().stream())
+                            .toList());
+            TlsOptions.requireFit(this, tls, "--listen", url);
+            NodeConfig config = new NodeConfig(
+                    name,
+                    url,
+                    cluster.controllers(),
+                    cluster.token(),
+                    secondToken == null ? null : Switchback.readToken(secondToken),
+                    tls);
             AutoCloseable node = started(config);
             Thread closer = new Thread(() -> close(node, log), "shutdown");
             Runtime.getRuntime().addShutdownHook(closer);
@@ -88,14 +105,6 @@ final class NodeVerbs {
                 log.error("{} did not stop cleanly", name, failure);
             }
         }
-
-        private boolean isLoopback(URI url) {
-            try {
-                return InetAddress.getByName(url.getHost()).isLoopbackAddress();
-            } catch (UnknownHostException _) {
-                throw misuse("--listen names an unknown host: " + url.getHost());
-            }
-        }
     }
 
     @CommandLine.Command(name = "controller", description = "Run one controller.")
@@ -120,6 +129,8 @@ final class NodeVerbs {
             if (!peers.containsKey(name)) {
                 throw misuse("--peers must include this controller, " + name);
             }
+            TlsOptions.requireFit(
+                    this, config.tls(), "--peers", root().nodeUrl(Objects.requireNonNull(peers.get(name))));
             Map<String, String> addresses = new LinkedHashMap<>();
             peers.forEach((peer, address) ->
                     addresses.put(peer, root().nodeUrl(address).getAuthority()));

@@ -13,8 +13,10 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import javax.net.ssl.SSLContext;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
 
@@ -24,15 +26,16 @@ final class Searches implements AutoCloseable {
     private static final Duration REPLY_TIMEOUT = Duration.ofSeconds(60);
     private static final int ROUTERS_TRIED = 5;
 
-    private final HttpClient http = HttpClient.newBuilder()
-            .version(HttpClient.Version.HTTP_1_1)
-            .connectTimeout(CONNECT_TIMEOUT)
-            .build();
+    private final HttpClient http;
     private final List<String> routers;
     private final String token;
     private final String index;
 
-    Searches(List<ClusterStatus.RouterStatus> roll, String token, String index) {
+    Searches(List<ClusterStatus.RouterStatus> roll, String token, Optional<SSLContext> trust, String index) {
+        HttpClient.Builder client =
+                HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).connectTimeout(CONNECT_TIMEOUT);
+        trust.ifPresent(client::sslContext);
+        this.http = client.build();
         this.routers = roll.stream()
                 .sorted(Comparator.comparing(router -> !router.current()))
                 .map(ClusterStatus.RouterStatus::url)
@@ -53,6 +56,9 @@ final class Searches implements AutoCloseable {
                 }
                 if (json.has("error") || reply.statusCode() == 400 || reply.statusCode() == 413) {
                     return Comparison.Answer.failed(reasonIn(json));
+                }
+                if (reply.statusCode() == 401) {
+                    throw new ProblemException(403, "forbidden", "routers take only a token with the role application");
                 }
                 reason = reasonIn(json);
             } catch (IOException | JacksonException failure) {

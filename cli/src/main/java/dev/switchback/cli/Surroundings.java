@@ -2,9 +2,11 @@ package dev.switchback.cli;
 
 import java.io.BufferedReader;
 import java.io.PrintWriter;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
  * All that one run takes from its process.
@@ -29,6 +31,11 @@ record Surroundings(
     record Patience(Duration unreachable, Duration election, Duration watching) {
         static final Patience DEFAULT =
                 new Patience(Duration.ofSeconds(3), Duration.ofSeconds(15), Duration.ofMinutes(2));
+    }
+
+    /** A flag's file, or else the variable's. */
+    Optional<Path> file(@Nullable Path flag, String variable) {
+        return Optional.ofNullable(flag).or(() -> variable(variable).map(Path::of));
     }
 
     Optional<String> variable(String name) {

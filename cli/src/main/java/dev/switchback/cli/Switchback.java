@@ -2,16 +2,20 @@ package dev.switchback.cli;
 
 import dev.switchback.fleet.Fleet;
 import dev.switchback.fleet.FleetInfo;
+import dev.switchback.protocol.ApiClient;
 import dev.switchback.protocol.ProblemException;
+import dev.switchback.protocol.Trust;
 import java.io.IOException;
 import java.net.URI;
 import java.net.URISyntaxException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
@@ -52,6 +56,8 @@ import picocli.CommandLine.Spec;
             Routers.class,
             ControllerVerbs.class,
             Readdress.class,
+            TokenVerbs.class,
+            FreezeVerbs.class,
             FileVerbs.Check.class,
             FileVerbs.Schema.class,
             NodeVerbs.Controller.class,
@@ -96,8 +102,15 @@ final class Switchback {
             names = "--token-file",
             paramLabel = "FILE",
             scope = ScopeType.INHERIT,
-            description = "The file with the cluster's token (SWITCHBACK_TOKEN_FILE).")
+            description = "The file with your token (SWITCHBACK_TOKEN_FILE).")
     private @Nullable Path tokenFile;
+
+    @Option(
+            names = "--tls-ca",
+            paramLabel = "FILE",
+            scope = ScopeType.INHERIT,
+            description = "The authority of the nodes' certificates, as PEM (SWITCHBACK_TLS_CA).")
+    private @Nullable Path authorities;
 
     /** Declared for the help and the check of its value. {@link #asksForJson} reads it. */
     @Option(
@@ -134,8 +147,23 @@ final class Switchback {
     }
 
     Optional<Path> dir() {
-        return Optional.ofNullable(dir)
-                .or(() -> surroundings.variable("SWITCHBACK_DIR").map(Path::of));
+        return surroundings.file(dir, "SWITCHBACK_DIR");
+    }
+
+    Optional<Path> authorities() {
+        return surroundings.file(authorities, "SWITCHBACK_TLS_CA");
+    }
+
+    /** Empty where the JVM's own authorities serve. */
+    Optional<SSLContext> trust() {
+        return authorities().map(file -> Trust.in(file).context());
+    }
+
+    ApiClient client(List<URI> nodes) {
+        return new ApiClient(
+                nodes,
+                cluster().token(),
+                trust().map(SSLContext::getSocketFactory).orElse(null));
     }
 
     /** A flag wins over any variable; at the same level, the controllers' addresses win over a folder. */
@@ -167,12 +195,14 @@ final class Switchback {
                         .orElseThrow(() -> misuse("--controllers needs --token-file"))));
     }
 
-    /** {@code host:port} is short for {@code http://host:port}. */
+    /** {@code host:port} is short for {@code https://host:port} if an authority is given, and else for http. */
     URI nodeUrl(String address) {
         try {
-            URI url = new URI(address.contains("://") ? address : "http://" + address).parseServerAuthority();
-            if ("http".equalsIgnoreCase(url.getScheme()) && url.getPort() > 0 && url.getPort() <= 0xFFFF) {
-                return new URI("http", null, url.getHost(), url.getPort(), null, null, null);
+            String usual = authorities().isPresent() ? "https://" : "http://";
+            URI url = new URI(address.contains("://") ? address : usual + address).parseServerAuthority();
+            String scheme = String.valueOf(url.getScheme()).toLowerCase(Locale.ROOT);
+            if (scheme.matches("https?") && url.getPort() > 0 && url.getPort() <= 0xFFFF) {
+                return new URI(scheme, null, url.getHost(), url.getPort(), null, null, null);
             }
             throw badAddress(address);
         } catch (URISyntaxException _) {
@@ -181,10 +211,10 @@ final class Switchback {
     }
 
     private ParameterException badAddress(String address) {
-        return misuse("'" + address + "' is not an address like http://host:port");
+        return misuse("'" + address + "' is not an address like http://host:port or https://host:port");
     }
 
-    private static String readToken(Path file) {
+    static String readToken(Path file) {
         try {
             String token = Files.readString(file).replace("\uFEFF", "").strip();
             if (!TOKEN.matcher(token).matches()) {

@@ -34,7 +34,7 @@ abstract class Verb implements Callable<Integer> {
 
     final Controllers controllers() {
         if (controllers == null) {
-            controllers = new Controllers(root().cluster(), root().surroundings.patience());
+            controllers = new Controllers(root());
         }
         return controllers;
     }

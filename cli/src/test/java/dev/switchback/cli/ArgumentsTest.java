@@ -76,7 +76,7 @@ class ArgumentsTest extends CliFixture {
             throttle split --max-rate 0 | 0 is ambiguous
             throttle split --max-rate -5 | is not a rate
             repair split --from both | --from
-            status --controllers https://127.0.0.1:1 | is not an address
+            status --controllers ftp://127.0.0.1:1   | is not an address
             down | --dir
             up --dir absent.yaml --shards 0 | the number of shards
             router | --name

@@ -1,0 +1,99 @@
+package dev.switchback.cli;
+
+import dev.switchback.protocol.access.Role;
+import dev.switchback.protocol.access.Token;
+import dev.switchback.protocol.access.TokenList;
+import dev.switchback.protocol.operator.Command;
+import java.time.Duration;
+import java.time.temporal.ChronoUnit;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import picocli.CommandLine;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** Named tokens. */
+@CommandLine.Command(
+        name = "tokens",
+        description = "List the named tokens, or add, rotate or revoke one.",
+        subcommands = {TokenVerbs.Add.class, TokenVerbs.Rotate.class, TokenVerbs.Revoke.class})
+final class TokenVerbs extends Verb {
+    @Override
+    ExitCode run() {
+        TokenList list = controllers().get(TokenList.PATH, TokenList.class);
+        output().result(() -> list.tokens().isEmpty() ? "no named tokens" : table(list), list);
+        return ExitCode.DONE;
+    }
+
+    private static String table(TokenList list) {
+        Table table = new Table("TOKEN", "ROLES", "OLD SECRET WORKS UNTIL");
+        for (TokenList.Entry token : list.tokens()) {
+            table.row(
+                    token.name(),
+                    token.roles().stream().map(Role::label).collect(Collectors.joining(",")),
+                    token.oldSecretUntil() == null
+                            ? "-"
+                            : token.oldSecretUntil()
+                                    .truncatedTo(ChronoUnit.SECONDS)
+                                    .toString());
+        }
+        return table.toString();
+    }
+
+    /** Makes the secret here and sends only its hash, so stdout is the one place that ever has it. */
+    abstract static class Issuing extends ChangingVerb {
+        final String secret = Token.newSecret();
+
+        @Parameters(paramLabel = "NAME", description = "The person or application that holds it.")
+        String name;
+
+        @Override
+        final ExitCode print(Receipt receipt) {
+            if (dryRun) {
+                return super.print(receipt);
+            }
+            output().note(receipt.message() + "; its secret is shown only this once");
+            output().result(() -> secret, receipt, Map.of("secret", secret));
+            return ExitCode.DONE;
+        }
+    }
+
+    @CommandLine.Command(name = "add", description = "Add a token, and print its secret.")
+    static final class Add extends Issuing {
+        @Option(
+                names = "--role",
+                required = true,
+                split = ",",
+                paramLabel = "ROLE",
+                description = "application, viewer, operator or approver; or several.")
+        private List<Role> roles;
+
+        @Override
+        Command command() {
+            return new Command.AddToken(name, roles, Token.hashOf(secret));
+        }
+    }
+
+    @CommandLine.Command(name = "rotate", description = "Give a token a new secret, and print it.")
+    static final class Rotate extends Issuing {
+        @Option(names = "--grace", paramLabel = "TIME", description = "How long the old secret works on. Default: 1h.")
+        private Duration grace = Duration.ofHours(1);
+
+        @Override
+        Command command() {
+            return new Command.RotateToken(name, Token.hashOf(secret), grace);
+        }
+    }
+
+    @CommandLine.Command(name = "revoke", description = "End a token, with all of its secrets.")
+    static final class Revoke extends ChangingVerb {
+        @Parameters(paramLabel = "NAME", description = "The token.")
+        private String name;
+
+        @Override
+        Command command() {
+            return new Command.RevokeToken(name);
+        }
+    }
+}
