@@ -107,6 +107,39 @@ class AmendTest {
     }
 
     @Test
+    void anAmendmentMayComeBeforeTheCopy() throws SQLException {
+        String change = "ALTER TABLE boxes ADD colour text; UPDATE boxes SET colour = 'red' WHERE id = 1";
+        try (Rig rig = new Rig(BOXES, Json.MAPPER.readTree(TABLES)).adopt()) {
+            rig.expand(rig.draft("ALTER TABLE boxes ALTER weight TYPE bigint"))
+                    .database
+                    .alter(change);
+            assertThat(rig.amend().copy().verify().cutOver().get("1").record()).contains("red");
+        }
+        try (MoveRig rig = new MoveRig(BOXES, Json.MAPPER.readTree(TABLES)).start()) {
+            rig.old.alter(change);
+            assertThat(rig.amend().cutOver().records().get(List.of("1"))).contains("red");
+        }
+    }
+
+    @Test
+    void aChangeThatCameAfterTheInspectionIsNotSealedIn() throws SQLException {
+        try (Rig rig = replacingBoxes()) {
+            rig.database.alter("ALTER TABLE boxes ADD colour text");
+            rig.inspectAmendment().database.alter("ALTER TABLE parts ADD width integer");
+            assertThatThrownBy(rig::refit).hasMessageContaining("altered again");
+            assertThat(rig.amend().verify().mirror().faults()).isEmpty();
+        }
+    }
+
+    @Test
+    void functionsOfALaterReleaseAreRefused() throws SQLException {
+        try (Rig rig = replacingBoxes()) {
+            rig.database.alter("COMMENT ON SCHEMA " + Names.of(Fixtures.DATASET).code() + " IS '{\"format\": 99}'");
+            assertThatThrownBy(rig::mirror).hasMessageContaining("has format 99, and this release knows only 1 to");
+        }
+    }
+
+    @Test
     void aMisfitOutlastsAnAmendment() throws SQLException {
         try (MoveRig rig = moving()) {
             rig.next.getFirst().alter("ALTER TABLE boxes ADD CHECK (weight < 9)");

@@ -162,10 +162,18 @@ final class Rig implements AutoCloseable {
     }
 
     Rig amend() {
+        return inspectAmendment().refit();
+    }
+
+    Rig inspectAmendment() {
         Inspection.Amended found =
                 driver.inspect(new Inspection.OfAmendment(store, slicing, layout, next, plan, false, null, amendment));
         next = found.layout();
         amendment = new Amendment(Stamp.numberOf(amendment) + 1, found.structures());
+        return this;
+    }
+
+    Rig refit() {
         new Refit(site(), layout, next, null, amendment).run(PATIENT);
         return this;
     }
