@@ -52,6 +52,16 @@ final class Settler {
         }
     }
 
+    /** For a transaction that waited in vain for others' writes to settle. Its server cannot know why they did not, but an agent may. */
+    SQLException withReason(SqlTicket ticket, SQLException unsettled) {
+        return ticket.parts().stream()
+                .findFirst()
+                .flatMap(part -> settleNow(request(ticket, part, 0, true)))
+                .filter(answer -> !isVerdict(answer))
+                .map(failure -> SqlFailures.runAgain(failure.getMessage(), unsettled))
+                .orElse(unsettled);
+    }
+
     /** For a transaction that has ended. {@code transaction} is 0 if it wrote nothing. */
     void settle(SqlTicket ticket, long transaction) throws SQLException {
         List<SqlTicket.Part> parts = ticket.parts();

@@ -25,6 +25,7 @@ final class Transaction {
     private final @Nullable String placementValue;
     private final @Nullable SqlTicket ticket;
     private final @Nullable Watch watch;
+    private boolean awaitingReads;
 
     Transaction(Stores stores, @Nullable String placementValue, Search.Found found) {
         SqlTicket given = found.ticket();
@@ -57,6 +58,11 @@ final class Transaction {
         try {
             checkBeforeCommit();
             id = commitOnServer();
+        } catch (SQLException failed) {
+            rollBack();
+            throw awaitingReads && ticket != null && SqlFailures.is(failed, "40001")
+                    ? stores.settler().withReason(ticket, failed)
+                    : failed;
         } finally {
             rollBack();
         }
@@ -92,9 +98,11 @@ final class Transaction {
             if (ticket != null && stores.settler().isFailing(ticket) && run(IDENTIFY) != 0) {
                 stores.settler().requireWorking(ticket);
             }
-            if (ticket != null && ticket.undoable() && !readsStand(ticket)) {
+            awaitingReads = ticket != null && ticket.undoable();
+            if (ticket != null && awaitingReads && !readsStand(ticket)) {
                 requireReadsSettled();
             }
+            awaitingReads = false;
         } catch (SQLException failed) {
             throw explain(failed);
         }
