@@ -69,6 +69,18 @@ class FeedTest {
     }
 
     @Test
+    void tombstonesAreKeptForTheIndex() throws SQLException {
+        attach(1);
+        rig.database.write("DELETE FROM orders WHERE id = 4");
+        String state = Names.of(Fixtures.DATASET).state();
+        rig.database.alter("UPDATE " + state + ".fences SET epoch = epoch + 1");
+
+        assertThat(new PostgresShard(rig.site()).collectTombstones(List.of())).isEmpty();
+
+        assertThat(rig.database.texts("SELECT k1 FROM " + state + ".versions")).containsExactly("4");
+    }
+
+    @Test
     void aWriterWithAnOlderSnapshotIsPostedToo() throws SQLException {
         try (Connection writer = rig.database.connectApplication()) {
             Database.execute(writer, "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1");
