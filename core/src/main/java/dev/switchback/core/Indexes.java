@@ -104,8 +104,7 @@ final class Indexes {
 
     /** The audit log tells a repeated command from a mistyped name. */
     static boolean wasReleased(State state, String name) {
-        return state.audit().history(name).entries().stream()
-                .anyMatch(entry -> entry.action().equals(IndexSteps.RELEASED));
+        return state.audit().has(name, IndexSteps.RELEASED);
     }
 
     static void refuseIfIndexed(State state, Dataset dataset, String because) {

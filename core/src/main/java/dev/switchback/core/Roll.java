@@ -37,9 +37,8 @@ final class Roll {
             return Commands.changed(router + " is retired", Epoch.NONE);
         }
         // The audit log tells a repeated command from a mistyped name.
-        if (draft.state().audit().history(router).entries().stream()
-                .noneMatch(entry ->
-                        entry.action().equals("retire_router") || entry.action().equals("router_left"))) {
+        if (!draft.state().audit().has(router, "retire_router")
+                && !draft.state().audit().has(router, "router_left")) {
             throw Checks.unknown("router", router);
         }
         return Commands.alreadySo(router + " is already off the roll", Epoch.NONE);

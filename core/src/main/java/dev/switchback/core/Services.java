@@ -67,8 +67,7 @@ final class Services {
                     askRoutersToConfirm(draft, draft.state().dataset(service.dataset())));
         }
         // The audit log tells a repeated command from a mistyped name.
-        if (draft.state().audit().history(name).entries().stream()
-                .noneMatch(entry -> entry.action().equals("remove_service"))) {
+        if (!draft.state().audit().has(name, "remove_service")) {
             throw Checks.unknown("service", name);
         }
         return Commands.alreadySo("service " + name + " is already removed", Epoch.NONE);
