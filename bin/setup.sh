@@ -3,6 +3,7 @@
 #
 #   need_java, need_maven, need_postgres    make that tool available, or exit with a message
 #   need_pgbouncer                          the same for PgBouncer, which only tests use
+#   need_browser, need_prometheus           the same for Chromium and its driver, and for Prometheus and promtool
 #   try_newest_postgres                     finds or installs the newest release that we test; sets NEWEST_PG_BIN, or fails
 #   need_spin                               the same for Spin and a C compiler; sets SPIN and C_COMPILER
 #   need_build                              builds if the sources changed, and sets BUILD
@@ -31,17 +32,14 @@ quietly() {
   "$@" </dev/null >"$CACHE/setup.log" 2>&1 || { tail -n 40 "$CACHE/setup.log" >&2; return 1; }
 }
 
+as_root() { if ((EUID == 0)); then "$@"; else sudo -n "$@"; fi; }
+update_debian() { command -v apt-get >/dev/null && as_root true 2>/dev/null && quietly as_root apt-get update; }
+
 install_debian() {
-  local as_root=()
-  command -v apt-get >/dev/null || return 1
-  if ((EUID != 0)); then
-    sudo -n true 2>/dev/null || return 1
-    as_root=(sudo -n)
-  fi
-  quietly "${as_root[@]}" apt-get update || return 1
+  update_debian || return 1
   apt-cache show "$1" >/dev/null 2>&1 || return 1
   say "installing the package $1"
-  quietly "${as_root[@]}" env DEBIAN_FRONTEND=noninteractive apt-get install -y --no-install-recommends "$1"
+  quietly as_root env DEBIAN_FRONTEND=noninteractive apt-get install -y --no-install-recommends "$1"
 }
 
 # install_conda FOLDER PACKAGE
@@ -116,6 +114,25 @@ need_pgbouncer() { provide pgbouncer "PgBouncer was not found; install it, and p
 find_openssl() { [[ $(openssl version 2>/dev/null) == 'OpenSSL '[3-9]* ]]; }
 install_openssl() { install_debian openssl; }
 need_openssl() { provide openssl "OpenSSL 3 was not found; install it, and put openssl on the PATH"; }
+
+find_browser() { command -v chromium >/dev/null && command -v chromedriver >/dev/null; }
+install_browser() { install_debian chromium-driver; }
+need_browser() { provide browser "Chromium was not found; install it, and put chromium and chromedriver on the PATH"; }
+
+find_prometheus() (
+  PATH=$PATH:$CACHE/prometheus/usr/bin
+  command -v prometheus >/dev/null && command -v promtool >/dev/null
+)
+# Unpacked and not installed, because installing would start a server. Later releases of Debian keep promtool apart.
+install_prometheus() {
+  local package
+  command -v apt-get >/dev/null && mkdir -p "$CACHE/prometheus" || return 1
+  update_debian || true
+  say "unpacking the package prometheus into $CACHE/prometheus"
+  (cd "$CACHE/prometheus" && quietly apt-get download $(apt-cache search --names-only '^prom(etheus|tool)$' | cut -d' ' -f1)) || return 1
+  for package in "$CACHE"/prometheus/*.deb; do dpkg -x "$package" "$CACHE/prometheus" && rm "$package"; done
+}
+need_prometheus() { provide prometheus "Prometheus was not found; install it, and put prometheus and promtool on the PATH"; }
 
 find_compiler() { C_COMPILER=$(export PATH=$PATH:$CACHE/compiler/bin && { command -v gcc || command -v cc; }); }
 install_compiler() { { install_debian gcc && install_debian libc6-dev; } || install_conda compiler c-compiler; }

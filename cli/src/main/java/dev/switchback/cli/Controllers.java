@@ -9,6 +9,7 @@ import dev.switchback.protocol.operator.Command;
 import dev.switchback.protocol.operator.CommandReply;
 import dev.switchback.protocol.operator.CommandRequest;
 import dev.switchback.protocol.operator.History;
+import dev.switchback.protocol.operator.MigrationDetail;
 import dev.switchback.protocol.operator.MigrationStatus;
 import dev.switchback.protocol.operator.Misfits;
 import dev.switchback.protocol.operator.PlanDraft;
@@ -87,6 +88,10 @@ final class Controllers {
 
     MigrationStatus status(String migration) {
         return get(ClusterStatus.PATH + segment(migration), MigrationStatus.class);
+    }
+
+    MigrationDetail detail(String migration) {
+        return get(ClusterStatus.PATH + segment(migration) + MigrationDetail.SUFFIX, MigrationDetail.class);
     }
 
     History history(@Nullable String subject) {

@@ -107,7 +107,8 @@ final class FleetVerbs {
             rows(table, "controller", fleet.controllers());
             rows(table, "agent", fleet.agents());
             rows(table, "router", fleet.routers());
-            return table + "\ntoken file: " + fleet.tokenFile() + "\nnext: switchback --dir " + dir() + " adopt FILE";
+            return table + "\nconsole: " + fleet.controllers().getFirst() + "/console/\ntoken file: "
+                    + fleet.tokenFile() + "\nnext: switchback --dir " + dir() + " adopt FILE";
         }
 
         private static void rows(Table table, String kind, List<String> addresses) {

@@ -2,13 +2,16 @@ package dev.switchback.cli;
 
 import dev.switchback.agent.AgentNode;
 import dev.switchback.controller.ControllerNode;
+import dev.switchback.controller.Webhook;
 import dev.switchback.node.NodeConfig;
 import dev.switchback.node.NodeTls;
 import dev.switchback.protocol.ProblemException;
 import dev.switchback.router.RouterNode;
 import dev.switchback.stores.opensearch.OpenSearchDriver;
 import dev.switchback.stores.postgres.PostgresDriver;
+import java.io.IOException;
 import java.net.URI;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -120,6 +123,12 @@ final class NodeVerbs {
                 description = "Every controller's Raft address, its own included.")
         private Map<String, String> peers;
 
+        @Option(
+                names = "--webhook-file",
+                paramLabel = "FILE",
+                description = "Holds a URL to tell of each step and blocker. Give it to every controller.")
+        private @Nullable Path webhookFile;
+
         Controller() {
             super("controller", 7400);
         }
@@ -134,7 +143,17 @@ final class NodeVerbs {
             Map<String, String> addresses = new LinkedHashMap<>();
             peers.forEach((peer, address) ->
                     addresses.put(peer, root().nodeUrl(address).getAuthority()));
-            return ControllerNode.start(config, data, addresses);
+            return ControllerNode.start(config, data, addresses, webhookFile == null ? null : webhook(webhookFile));
+        }
+
+        private Webhook webhook(Path file) {
+            try {
+                return Webhook.parse(Files.readString(file));
+            } catch (IOException _) {
+                throw misuse("--webhook-file " + file + " cannot be read as UTF-8 text");
+            } catch (IllegalArgumentException unfit) {
+                throw misuse("--webhook-file " + file + " " + unfit.getMessage());
+            }
         }
     }
 

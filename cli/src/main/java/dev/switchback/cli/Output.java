@@ -2,6 +2,7 @@ package dev.switchback.cli;
 
 import dev.switchback.protocol.Json;
 import dev.switchback.protocol.Problem;
+import dev.switchback.protocol.ProblemException;
 import java.io.PrintWriter;
 import java.time.Duration;
 import java.util.function.Supplier;
@@ -10,6 +11,7 @@ import tools.jackson.databind.node.ObjectNode;
 /** Results on stdout, as text or as one JSON document. Everything else goes to stderr. */
 final class Output {
     private static final String ERASE_LINE = "\r\033[K";
+    private static final String CLEAR_SCREEN = "\033[H\033[J";
     private static final String WRAP_OFF = "\033[?7l";
     private static final String WRAP_ON = "\033[?7h";
     private static final Duration BETWEEN_PROGRESS_LINES = Duration.ofSeconds(5);
@@ -34,6 +36,18 @@ final class Output {
         eraseProgress();
         out.println(json ? merged(parts).toPrettyString() : text.get().stripTrailing());
         out.flush();
+    }
+
+    /** One of a series of results. It replaces the last on a terminal, and in JSON it is one line. */
+    void frame(String text, Object... parts) {
+        if (json) {
+            out.println(merged(parts));
+        } else {
+            out.println(terminal ? CLEAR_SCREEN + text.stripTrailing() : text.stripTrailing() + "\n");
+        }
+        if (out.checkError()) {
+            throw new ProblemException(500, "output_closed", "nothing reads the output any more");
+        }
     }
 
     void failure(Problem problem, Object... further) {

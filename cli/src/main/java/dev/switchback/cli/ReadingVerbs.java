@@ -3,11 +3,7 @@ package dev.switchback.cli;
 import dev.switchback.cli.files.AnyPlanFile;
 import dev.switchback.cli.files.IndexPlanFile;
 import dev.switchback.cli.files.PlanFile;
-import dev.switchback.protocol.ProblemException;
-import dev.switchback.protocol.operator.ClusterStatus;
-import dev.switchback.protocol.operator.ClusterStatus.DatasetStatus;
 import dev.switchback.protocol.operator.History;
-import dev.switchback.protocol.operator.MigrationStatus;
 import dev.switchback.protocol.operator.Misfits;
 import dev.switchback.protocol.operator.PlanDraft;
 import dev.switchback.protocol.operator.PlanPreview;
@@ -15,7 +11,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
 import java.util.Map;
-import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Option;
@@ -99,42 +94,30 @@ final class ReadingVerbs {
         @Parameters(paramLabel = "NAME", arity = "0..1", description = "A migration, an index or a dataset.")
         private @Nullable String name;
 
+        @Option(names = "--why", description = "Say what is being waited for, by shard, router and gate.")
+        private boolean why;
+
+        @Option(
+                names = "--watch",
+                description = "Show it again whenever it changes, until Ctrl-C or the migration's end.")
+        private boolean watch;
+
         @Override
         ExitCode run() {
-            if (name == null) {
-                ClusterStatus cluster = controllers().status();
-                output().result(() -> StatusText.cluster(cluster), cluster);
+            if (watch) {
+                Watch.run(output(), this::read);
             } else {
-                showOne(name);
+                StatusView view = read();
+                output().result(view::text, view.parts().toArray());
             }
             return ExitCode.DONE;
         }
 
-        private void showOne(String wanted) {
-            MigrationStatus status;
-            try {
-                status = controllers().status(wanted);
-            } catch (ProblemException failure) {
-                if (failure.problem().status() != 404) {
-                    throw failure;
-                }
-                DatasetStatus dataset = dataset(wanted).orElseThrow(() -> failure);
-                output().result(() -> StatusText.dataset(dataset), dataset);
-                return;
+        private StatusView read() {
+            if (name == null) {
+                return why ? StatusView.whyOfCluster(controllers()) : StatusView.ofCluster(controllers());
             }
-            String text = StatusText.migration(status);
-            // An index often has its dataset's name, and must not hide the dataset.
-            Optional<DatasetStatus> namesake =
-                    status.index() != null && wanted.equals(status.dataset()) ? dataset(wanted) : Optional.empty();
-            namesake.ifPresentOrElse(
-                    dataset -> output().result(() -> "dataset " + StatusText.dataset(dataset) + text, dataset, status),
-                    () -> output().result(() -> text, status));
-        }
-
-        private Optional<DatasetStatus> dataset(String wanted) {
-            return controllers().status().datasets().stream()
-                    .filter(status -> status.name().equals(wanted))
-                    .findFirst();
+            return why ? StatusView.why(controllers(), name) : StatusView.of(controllers(), name);
         }
     }
 

@@ -197,13 +197,13 @@ final class StatusText {
         return body.isEmpty() ? "" : "\n" + heading + ":\n" + body.indent(2);
     }
 
-    private static String some(List<String> names) {
+    static String some(List<String> names) {
         int more = names.size() - NAMES_SHOWN;
         return names.stream().limit(NAMES_SHOWN).collect(Collectors.joining(", "))
                 + (more > 0 ? " and " + more + " more (see --output json)" : "");
     }
 
-    private static String word(Enum<?> value) {
+    static String word(Enum<?> value) {
         return value.name().toLowerCase(Locale.ROOT);
     }
 }

@@ -4,10 +4,12 @@ import dev.switchback.node.NodeConfig;
 import dev.switchback.node.NodeServer;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -34,17 +36,22 @@ public final class ControllerNode implements AutoCloseable {
      *
      * @param raftPeersByName the {@code host:port} of every controller's Raft port, this one's included
      */
-    public static ControllerNode start(NodeConfig config, Path dataDir, Map<String, String> raftPeersByName) {
-        return start(config, dataDir, raftPeersByName, ENTRIES_PER_SNAPSHOT);
+    public static ControllerNode start(
+            NodeConfig config, Path dataDir, Map<String, String> raftPeersByName, @Nullable Webhook webhook) {
+        return start(config, dataDir, raftPeersByName, webhook, ENTRIES_PER_SNAPSHOT);
     }
 
     static ControllerNode start(
-            NodeConfig config, Path dataDir, Map<String, String> raftPeersByName, int entriesPerSnapshot) {
+            NodeConfig config,
+            Path dataDir,
+            Map<String, String> raftPeersByName,
+            @Nullable Webhook webhook,
+            int entriesPerSnapshot) {
         Replica replica = new Replica();
         Seat seat = open(config, dataDir, raftPeersByName, replica, entriesPerSnapshot);
         ControllerNode node = new ControllerNode(seat, new NodeServer(config, EVENT_LOOPS));
         try {
-            node.serve(config, dataDir, replica, new Peers(config, raftPeersByName));
+            node.serve(config, dataDir, replica, new Peers(config, raftPeersByName), webhook);
         } catch (Throwable failure) {
             // Vert.x throws a checked exception, undeclared, when the port is taken.
             node.close();
@@ -69,20 +76,22 @@ public final class ControllerNode implements AutoCloseable {
         }
     }
 
-    private void serve(NodeConfig config, Path dataDir, Replica replica, Peers peers) {
+    private void serve(NodeConfig config, Path dataDir, Replica replica, Peers peers, @Nullable Webhook webhook) {
         Inbox inbox = new Inbox(System::nanoTime);
         Sequencer sequencer = new Sequencer(seat, replica, inbox, server.metrics());
         RouterCalls routerCalls = new RouterCalls(peers);
         Membership membership = new Membership(seat, peers, routerCalls::noteListeners);
         Quorum quorum = new Quorum(seat, replica, sequencer, peers, membership);
         Confirmations confirmations = new Confirmations(quorum);
-        OperatorApi operators =
-                new OperatorApi(server, quorum, inbox, new Inspector(replica, config), membership, routerCalls);
+        Observer observer = new Observer(replica, quorum, inbox, membership, routerCalls);
+        Timelines timelines = new Timelines();
+        OperatorApi operators = new OperatorApi(server, quorum, inbox, new Inspector(replica, config), observer);
         NodeApi nodes = new NodeApi(server, quorum, replica, confirmations, inbox, sequencer, routerCalls);
-        Gauges.register(server.metrics(), seat, replica);
-        server.listen(MAX_BODY_BYTES, seat::ready, new Access(server, replica, quorum), router -> {
+        Gauges.register(server.metrics(), seat, replica, quorum);
+        server.listen(MAX_BODY_BYTES, seat::ready, new ConsoleFiles(new Access(server, replica, quorum)), router -> {
             operators.mount(router);
             nodes.mount(router);
+            new OverviewApi(server, replica, quorum, membership, inbox, observer, timelines).mount(router);
             new DoctorApi(server, config, dataDir, quorum).mount(router);
             new PolicyApi(server, quorum).mount(router);
             new MembersApi(server, seat, peers).mount(router);
@@ -92,6 +101,11 @@ public final class ControllerNode implements AutoCloseable {
         tasks.execute(confirmations::run);
         tasks.execute(quorum::catchUp);
         tasks.execute(membership::run);
+        MigrationGauges gauges = new MigrationGauges(server.metrics());
+        tasks.execute(() -> observer.run(List.of(timelines::add, gauges::update)));
+        if (webhook != null) {
+            tasks.execute(new Announcer(webhook, seat, replica, quorum, observer, server.metrics())::run);
+        }
         seat.whenBroken(() -> {
             if (!closed.get()) {
                 LOG.error("Raft has stopped on an error, so {} exits", config.name());

@@ -10,10 +10,12 @@ import java.util.function.Supplier;
 final class Gauges {
     private Gauges() {}
 
-    static void register(MeterRegistry metrics, Seat seat, Replica replica) {
+    static void register(MeterRegistry metrics, Seat seat, Replica replica, Quorum quorum) {
         Map<String, Supplier<Number>> gauges = Map.of(
                 "leader",
                 () -> seat.leads() ? 1 : 0,
+                "in.touch",
+                () -> quorum.followsLeader() ? 1 : 0,
                 "revision",
                 () -> replica.state().revision(),
                 "routers",

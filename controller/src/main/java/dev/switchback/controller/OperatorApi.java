@@ -1,27 +1,25 @@
 package dev.switchback.controller;
 
+import dev.switchback.core.Details;
 import dev.switchback.core.Input;
 import dev.switchback.core.Outcome;
 import dev.switchback.core.Progress;
 import dev.switchback.core.Statuses;
-import dev.switchback.core.Troubles;
 import dev.switchback.core.state.Dataset;
 import dev.switchback.core.state.State;
 import dev.switchback.node.NodeServer;
-import dev.switchback.protocol.Blocker;
 import dev.switchback.protocol.ProblemException;
 import dev.switchback.protocol.operator.ClusterStatus;
 import dev.switchback.protocol.operator.Command;
 import dev.switchback.protocol.operator.CommandReply;
 import dev.switchback.protocol.operator.CommandRequest;
 import dev.switchback.protocol.operator.History;
+import dev.switchback.protocol.operator.MigrationDetail;
 import dev.switchback.protocol.operator.MigrationStatus;
 import dev.switchback.protocol.operator.PlanDraft;
 import dev.switchback.protocol.operator.PlanPreview;
 import io.vertx.ext.web.Router;
 import java.time.Instant;
-import java.util.ArrayList;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Commands, previews, status and history. Every answer has passed through the log. */
@@ -30,18 +28,10 @@ final class OperatorApi {
     private final Quorum quorum;
     private final Progress progress;
     private final Inspector inspector;
-    private final Membership membership;
-    private final RouterCalls routerCalls;
+    private final Observer observer;
 
-    OperatorApi(
-            NodeServer server,
-            Quorum quorum,
-            Progress progress,
-            Inspector inspector,
-            Membership membership,
-            RouterCalls routerCalls) {
-        this.membership = membership;
-        this.routerCalls = routerCalls;
+    OperatorApi(NodeServer server, Quorum quorum, Progress progress, Inspector inspector, Observer observer) {
+        this.observer = observer;
         this.server = server;
         this.quorum = quorum;
         this.progress = progress;
@@ -58,22 +48,15 @@ final class OperatorApi {
                 .handler(server.blocking(context -> preview(Bodies.read(context, PlanPreview.IndexRequest.class))));
         router.post(PlanDraft.PATH)
                 .handler(server.blocking(context -> draft(Bodies.read(context, PlanDraft.Request.class))));
-        router.get(ClusterStatus.PATH).handler(server.blocking(_ -> cluster()));
+        router.get(ClusterStatus.PATH).handler(server.blocking(_ -> observer.cluster(quorum.read(null))));
         router.get(ClusterStatus.PATH + "/:name")
                 .handler(server.blocking(context -> status(context.pathParam("name"))));
+        router.get(ClusterStatus.PATH + "/:name" + MigrationDetail.SUFFIX)
+                .handler(server.blocking(context -> detail(context.pathParam("name"))));
         router.get(History.PATH)
                 .handler(server.blocking(_ -> quorum.read(null).audit().history(null)));
         router.get(History.PATH + "/:name")
                 .handler(server.blocking(context -> quorum.read(null).audit().history(context.pathParam("name"))));
-    }
-
-    private ClusterStatus cluster() {
-        State state = quorum.read(null);
-        List<Blocker> troubles = new ArrayList<>(membership.troubles());
-        troubles.addAll(Troubles.of(state, progress, routerCalls.silent(membership.latest())));
-        return new Statuses(state, progress, Instant.now())
-                .cluster(quorum.leader())
-                .withTroubles(troubles);
     }
 
     private CommandReply command(CommandRequest request) {
@@ -121,6 +104,12 @@ final class OperatorApi {
     private MigrationStatus status(String migration) {
         MigrationStatus status = statuses(null).migration(migration);
         return status.busy() ? status : statuses(migration).migration(migration);
+    }
+
+    private MigrationDetail detail(String migration) {
+        State state = quorum.read(migration);
+        Instant now = Instant.now();
+        return new Details(state, progress, now).of(new Statuses(state, progress, now).migration(migration));
     }
 
     private Statuses statuses(@Nullable String lookAt) {

@@ -109,6 +109,7 @@ final class Trio implements AutoCloseable {
                         new NodeConfig(name(member), urls.get(member), List.copyOf(urls), TOKEN),
                         data(member),
                         Map.copyOf(peers),
+                        null,
                         ENTRIES_PER_SNAPSHOT));
     }
 

@@ -1,6 +1,7 @@
 package dev.switchback.core;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import dev.switchback.core.state.Announced;
 import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.LayoutId;
 import dev.switchback.protocol.operator.CommandRequest;
@@ -40,6 +41,9 @@ public sealed interface Input {
 
     /** Records an operator's act that changes nothing else in the state. */
     record Note(String actor, String action, String subject, String detail) implements Input {}
+
+    /** The webhook's receiver has acknowledged this much. */
+    record Announce(Announced announced) implements Input {}
 
     record EnrolAgent(String name, String url, List<String> near) implements Input {}
 

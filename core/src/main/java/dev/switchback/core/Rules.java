@@ -1,5 +1,6 @@
 package dev.switchback.core;
 
+import dev.switchback.core.state.Event;
 import dev.switchback.core.state.State;
 import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.ProblemException;
@@ -38,6 +39,7 @@ public final class Rules {
                     Checks.text("the actor", note.actor());
                     draft.audit(note.actor(), note.action(), note.subject(), Epoch.NONE, note.detail());
                 }
+                case Input.Announce announce -> draft.emit(new Event.AnnouncedSet(announce.announced()));
                 case Input.EnrolAgent enrol -> Agents.enrol(draft, enrol);
                 case Input.Join join -> Roll.join(draft, join);
                 case Input.Leave leave -> Roll.leave(draft, leave.router());

@@ -96,9 +96,16 @@ final class Work {
     }
 
     List<String> waiting() {
-        return ShardBlockers.of(dataset, _ -> true, this::delays).stream()
-                .map(Blocker::toString)
-                .toList();
+        return delays().stream().map(Blocker::toString).toList();
+    }
+
+    List<Blocker> delays() {
+        return ShardBlockers.of(dataset, _ -> true, this::delays);
+    }
+
+    /** Absent once the shard's reports have stopped. */
+    Optional<ShardProgress> figures(Shard shard) {
+        return ofMigration(shard).filter(Progress.Heard::recent).map(Progress.Heard::figures);
     }
 
     long sum(ToLongFunction<ShardProgress> figure) {
@@ -118,11 +125,7 @@ final class Work {
     Long etaSeconds() {
         return dataset.shards().stream()
                 // Each shard's figures are read once, because a report may replace them at any moment.
-                .flatMap(shard -> ofMigration(shard)
-                        .filter(Progress.Heard::recent)
-                        .map(Progress.Heard::figures)
-                        .filter(figures -> figures.recordsPerSecond() > 0)
-                        .stream()
+                .flatMap(shard -> figures(shard).filter(figures -> figures.recordsPerSecond() > 0).stream()
                         .map(figures -> {
                             long done = subject.mirror(shard).copied()
                                     ? figures.verifiedRecords()
@@ -161,13 +164,10 @@ final class Work {
     }
 
     private long rate(Shard shard) {
-        return ofMigration(shard)
-                .filter(Progress.Heard::recent)
-                .map(heard -> heard.figures().recordsPerSecond())
-                .orElse(0L);
+        return figures(shard).map(ShardProgress::recordsPerSecond).orElse(0L);
     }
 
-    private List<Blocker> delays(Shard shard) {
+    List<Blocker> delays(Shard shard) {
         Optional<ShardProgress> recent =
                 heard(shard).filter(Progress.Heard::recent).map(Progress.Heard::figures);
         if (recent.isEmpty()) {

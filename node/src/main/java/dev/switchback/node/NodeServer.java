@@ -5,8 +5,6 @@ import dev.switchback.protocol.Problem;
 import dev.switchback.protocol.ProblemException;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
-import io.micrometer.prometheusmetrics.PrometheusConfig;
-import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.netty.handler.codec.http.TooLongHttpHeaderException;
 import io.netty.handler.codec.http.TooLongHttpLineException;
 import io.vertx.core.DeploymentOptions;
@@ -49,7 +47,7 @@ public final class NodeServer implements AutoCloseable {
     private final int eventLoops;
     private final Vertx vertx;
     private final Door door;
-    private final PrometheusMeterRegistry metrics = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
+    private final NodeMetrics metrics = new NodeMetrics();
     private final ExecutorService blockingCalls = Executors.newVirtualThreadPerTaskExecutor();
 
     public NodeServer(NodeConfig config, int eventLoops) {
@@ -60,7 +58,7 @@ public final class NodeServer implements AutoCloseable {
         if (config.tls() != null) {
             long expires = config.tls().expires().getEpochSecond();
             Gauge.builder("switchback.tls.expiry.timestamp.seconds", () -> expires)
-                    .register(metrics);
+                    .register(metrics());
         }
     }
 
@@ -73,7 +71,7 @@ public final class NodeServer implements AutoCloseable {
     }
 
     public MeterRegistry metrics() {
-        return metrics;
+        return metrics.registry();
     }
 
     /** For a node that only other nodes call. */
@@ -93,6 +91,10 @@ public final class NodeServer implements AutoCloseable {
     /** Like {@link #listen}, for routes that read each body themselves and fail with 413 past the limit. */
     public void listenStreaming(
             long maxBodyBytes, BooleanSupplier ready, Handler<RoutingContext> guard, Consumer<Router> routes) {
+        Gauge.builder("switchback.node.ready", () -> ready.getAsBoolean() ? 1 : 0)
+                .description("1 while /readyz answers ok")
+                .tag("node", config.name())
+                .register(metrics());
         HttpServerOptions options = new HttpServerOptions()
                 .setHost(config.listen().getHost())
                 .setPort(config.listen().getPort())
@@ -172,9 +174,13 @@ public final class NodeServer implements AutoCloseable {
             context.end("ok\n");
         });
         router.get("/metrics")
-                .handler(context -> context.response()
-                        .putHeader(HttpHeaders.CONTENT_TYPE, "text/plain; version=0.0.4")
-                        .end(metrics.scrape()));
+                .handler(context -> Future.fromCompletionStage(
+                                CompletableFuture.supplyAsync(metrics::scrape, blockingCalls),
+                                context.vertx().getOrCreateContext())
+                        .onSuccess(text -> context.response()
+                                .putHeader(HttpHeaders.CONTENT_TYPE, "text/plain; version=0.0.4; charset=utf-8")
+                                .end(text))
+                        .onFailure(context::fail));
         router.route().handler(guard);
         routes.accept(router);
         Handler<RoutingContext> explain = context -> send(context.response(), problemOf(context, maxBodyBytes));

@@ -78,6 +78,8 @@ public sealed interface Event {
 
     record PolicySet(Policy policy) implements Event {}
 
+    record AnnouncedSet(Announced announced) implements Event {}
+
     record Audited(History.Entry entry, boolean routine) implements Event {}
 
     record Answered(Receipt receipt) implements Event {}

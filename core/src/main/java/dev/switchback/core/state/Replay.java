@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** A state's fields, open for one event to change. */
 final class Replay {
@@ -29,6 +30,7 @@ final class Replay {
     private Search search;
     private List<String> recovering;
     private Policy policy;
+    private @Nullable Announced announced;
 
     Replay(State state) {
         revisions = state.revisions();
@@ -45,6 +47,7 @@ final class Replay {
         search = state.search();
         recovering = state.recovering();
         policy = state.policy();
+        announced = state.announced();
     }
 
     State apply(Event event) {
@@ -126,6 +129,7 @@ final class Replay {
                 datasets.values().forEach(dataset -> put(dataset.readdressed(moved.store())));
             }
             case Event.PolicySet set -> policy = set.policy();
+            case Event.AnnouncedSet set -> announced = set.announced();
             case Event.Audited audited -> audit = audit.with(audited.entry(), audited.routine());
             case Event.Answered answered -> receipts = append(receipts, answered.receipt(), RECEIPTS_KEPT);
         }
@@ -143,7 +147,8 @@ final class Replay {
                 services,
                 search,
                 recovering,
-                policy);
+                policy,
+                announced);
     }
 
     /** The list with one more item, less its oldest if it is full. */

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Everything that the controllers agree on.
@@ -16,6 +17,7 @@ import java.util.Optional;
  * @param releasedEpochs where the counter of each released dataset stopped
  * @param receipts the answers to the latest commands, oldest first
  * @param recovering the datasets whose stores may have been through steps that this state lacks
+ * @param announced absent until a controller has had a webhook
  */
 public record State(
         Revisions revisions,
@@ -31,7 +33,8 @@ public record State(
         Map<String, ServiceSpec> services,
         Search search,
         List<String> recovering,
-        Policy policy) {
+        Policy policy,
+        @Nullable Announced announced) {
 
     /** Format 1 has no services, format 2 no search, and format 3 no recovery or policy. */
     public State {
@@ -55,7 +58,8 @@ public record State(
             Map.of(),
             Search.EMPTY,
             List.of(),
-            Policy.EMPTY);
+            Policy.EMPTY,
+            null);
 
     /**
      * Counts of changes.

@@ -1,0 +1,49 @@
+package dev.switchback.controller;
+
+import dev.switchback.protocol.operator.MigrationDetail;
+import dev.switchback.protocol.operator.Overview.Sample;
+import dev.switchback.protocol.orders.ShardProgress;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+
+/** Each migration's rate and p99 over the last half hour, in memory, so that a console opened now shows how it came to this. */
+final class Timelines {
+    private static final int SAMPLES_KEPT = 1800;
+
+    private Map<String, Deque<Sample>> byName = Map.of();
+
+    synchronized void add(Observer.Picture picture) {
+        Map<String, Deque<Sample>> next = new HashMap<>();
+        for (MigrationDetail detail : picture.details()) {
+            Deque<Sample> samples = byName.getOrDefault(detail.status().name(), new ArrayDeque<>());
+            samples.addLast(sample(picture.at().getEpochSecond(), detail));
+            if (samples.size() > SAMPLES_KEPT) {
+                samples.removeFirst();
+            }
+            next.put(detail.status().name(), samples);
+        }
+        byName = next;
+    }
+
+    synchronized List<Sample> of(String name) {
+        return List.copyOf(byName.getOrDefault(name, new ArrayDeque<>()));
+    }
+
+    private static Sample sample(long epochSecond, MigrationDetail detail) {
+        double[] p99s = detail.shards().stream()
+                .flatMap(shard -> Stream.ofNullable(shard.figures()))
+                .mapToDouble(ShardProgress::writeP99Millis)
+                .filter(millis -> millis > 0)
+                .sorted()
+                .toArray();
+        return new Sample(
+                epochSecond,
+                detail.status().recordsPerSecond(),
+                p99s.length == 0 ? 0 : p99s[(p99s.length - 1) / 2],
+                p99s.length == 0 ? 0 : p99s[p99s.length - 1]);
+    }
+}

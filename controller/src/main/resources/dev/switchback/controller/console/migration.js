@@ -1,0 +1,128 @@
+// One migration or index. It answers two questions first: whether to go on, and how to go back.
+
+import { blockerList } from './blockers.js';
+import { chart } from './chart.js';
+import { byId, h, panel, pill } from './dom.js';
+import { drawMap } from './map.js';
+import { gateOf, hasEnded, headline, tone } from './standing.js';
+import { compact, count, counted, moment, span, words } from './words.js';
+
+const STEPS = ['Expand', 'Backfill', 'Verify', 'Cutover', 'Window', 'Approve', 'Contract'];
+const STEP_OF_PHASE = { expand: 0, backfill: 1, verify: 2, verified: 3, cutover: 3, canary: 3, rollback: 3, contract: 6, contracted: 7 };
+const VERDICTS = { open: ['good', 'open'], blocked: ['idle', 'not yet'], already_so: ['idle', 'nothing to do'] };
+
+export function drawMigration(seen) {
+  const { detail } = seen;
+  const { status } = detail;
+  const attention = seen.attention[status.name] ?? [];
+  const secondsLeft = status.window_ends_at && (Date.parse(status.window_ends_at) - Date.parse(seen.at)) / 1000;
+  panel('title', [status.name, tone(status, attention), headline(status), status.dataset, status.epoch], title);
+  panel('steps', stepStates(detail, secondsLeft), (states) => states.map((state, at) =>
+    h('li', { class: state, 'aria-current': state === 'now' && 'step' }, STEPS[at])));
+  panel('answers', [goOn(detail, attention, secondsLeft), goBack(detail)], (both) => both.map(answer));
+  panel('figures', hasEnded(status) ? [] : figures(status, secondsLeft), (all) => all.map(([label, value, note]) =>
+    h('div', {}, h('dt', {}, label), h('dd', {}, value, h('small', {}, note)))));
+
+  byId('working').hidden = detail.shards.length === 0;
+  drawMap(detail);
+  panel('chart', [seen.timeline, status.throttle.target_p99_millis, byId('chart').clientWidth], chart);
+  panel('gates', [detail.gates, attention.map((blocker) => blocker.code)], gates);
+  panel('faults', [status.name, status.blockers.filter((blocker) => ['misfits', 'differences'].includes(blocker.code))], faults);
+  panel('routers', [status.routers, status.epoch, detail.lagging_routers], routers);
+}
+
+const title = ([name, colour, line, dataset, epoch]) => [
+  h('h1', {}, name, pill(colour, line)),
+  h('p', { class: 'muted' }, `dataset ${dataset} · epoch ${epoch}`),
+];
+
+/** The window runs while verification and approval go on, so each of the last steps has a state of its own. */
+function stepStates(detail, secondsLeft) {
+  const { phase } = detail.status;
+  if (phase === 'window') {
+    const approved = gateOf(detail, 'approve')?.verdict === 'already_so';
+    const run = secondsLeft !== null && secondsLeft <= 0;
+    return ['done', 'done', 'done', 'done', run ? 'done' : 'now', approved ? 'done' : run ? 'now' : '', approved && run ? 'now' : ''];
+  }
+  const now = STEP_OF_PHASE[phase];
+  const isIndexItself = detail.status.index?.name === detail.status.name;
+  return now === undefined || isIndexItself ? [] : STEPS.map((_, at) => (at < now ? 'done' : at === now ? 'now' : ''));
+}
+
+function goOn({ status, attention: fresh, gates: all }, attention, secondsLeft) {
+  const reply = (colour, text, more) => ({ question: 'Safe to go on?', colour, text, ...more });
+  if (attention.length > 0) return reply('bad', 'No. This needs you:', { blockers: attention, command: status.next });
+  if (hasEnded(status)) return reply('idle', 'It has ended.');
+  if (status.busy) return reply('busy', 'Work is under way, and needs no command.', { notes: status.waiting });
+  if (fresh.length > 0) return reply('warn', 'Not now.', { blockers: fresh });
+  if (!status.next) return reply('good', 'There is nothing to do.');
+  const gate = all.find((each) => status.next.startsWith(`switchback ${each.command} `));
+  if (gate?.verdict !== 'blocked') return reply('good', 'Yes. It is waiting for you.', { command: status.next });
+  return secondsLeft > 0
+    ? reply('busy', 'Contract waits for the end of the window.')
+    : reply('warn', 'Not yet.', { blockers: gate.blockers });
+}
+
+function goBack(detail) {
+  const { status } = detail;
+  const reply = (colour, text, more) => ({ question: 'The way back', colour, text, notes: status.notes, ...more });
+  const gate = gateOf(detail, 'rollback');
+  if (status.phase.startsWith('contract')) return reply('idle', 'None: contract cannot be undone.');
+  if (!gate) return reply('idle', 'No migration is running, so there is nothing to undo.');
+  if (gate.verdict === 'blocked') return reply('bad', 'Rollback would be refused:', { blockers: gate.blockers });
+  if (gate.verdict === 'open') {
+    return reply('good', 'Roll back hands all traffic to the old layout. Both stay written.', { command: `switchback rollback ${status.name}` });
+  }
+  if (status.phase === 'rollback') return reply('busy', 'It is being rolled back.');
+  return reply('good', 'Nothing is cut over. To remove all that it added:', { command: `switchback rollback --all ${status.name}` });
+}
+
+const answer = ({ question, colour, text, blockers, notes, command }) =>
+  h('div', { class: `answer ${colour}` },
+    h('h2', {}, question),
+    h('p', {}, text),
+    blockers && blockerList(blockers),
+    command && h('code', {}, command),
+    notes?.map((note) => h('div', { class: 'note' }, note)));
+
+function figures(status, secondsLeft) {
+  const { target_p99_millis: target, max_records_per_second: cap } = status.throttle;
+  const total = `of ${count(status.total_records)}`;
+  return [
+    ['Copied', count(status.copied_records), total],
+    ['Verified', count(status.verified_records), total],
+    ['Rate', `${compact(status.records_per_second)}/s`, status.busy && status.eta_seconds !== null ? `ETA ${span(status.eta_seconds)}` : ''],
+    ['Throttle', target ? `p99 ${target} ms` : 'p99 off', cap ? `at most ${compact(cap)}/s` : 'no cap on the rate'],
+    ['Cut over', count(status.slices_cut_over), `of ${counted(status.slices, 'slice')}`],
+    secondsLeft === null
+      ? ['Window', '–', 'starts at cutover']
+      : ['Window', secondsLeft > 0 ? `${span(secondsLeft)} left` : 'has run', `${secondsLeft > 0 ? 'until' : 'at'} ${moment(status.window_ends_at)}`],
+  ];
+}
+
+/** Each gate holds most of the one before it, so a blocker is spelt out once and named after that. */
+function gates([all, urgent]) {
+  const explained = new Set();
+  return all.length === 0 ? h('p', { class: 'muted' }, 'No migration is running.') : all.map((gate) => {
+    const codes = [...new Set(gate.blockers.map((blocker) => blocker.code))];
+    const repeated = codes.filter((code) => explained.has(code));
+    const own = gate.blockers.filter((blocker) => !explained.has(blocker.code));
+    codes.forEach((code) => explained.add(code));
+    const verdict = codes.some((code) => urgent.includes(code)) ? ['bad', 'blocked'] : VERDICTS[gate.verdict];
+    return h('div', { class: 'gate', 'data-gate': gate.command },
+      h('h3', {}, gate.command, pill(...verdict)),
+      blockerList(own),
+      repeated.length > 0 && h('p', { class: 'muted' }, `As above: ${repeated.map(words).join(', ')}`));
+  });
+}
+
+const faults = ([name, found]) =>
+  found.length === 0 ? h('p', { class: 'muted' }, 'None found.') : [
+    blockerList(found),
+    found.some((fault) => fault.code === 'misfits') && h('p', { class: 'muted' }, 'To list them all: ', h('code', {}, `switchback misfits ${name}`)),
+  ];
+
+const routers = ([all, epoch, lagging]) => [
+  h('p', { class: lagging.length > 0 ? 'warn' : 'muted' }, `${count(all - lagging.length)} of ${count(all)} have confirmed epoch ${epoch}.`),
+  h('div', { class: 'keys scroll' }, lagging.map((router) => h('code', {}, `${router.name} at ${router.confirmed}`))),
+];

@@ -1,0 +1,171 @@
+package dev.switchback.core;
+
+import dev.switchback.core.state.Agent;
+import dev.switchback.core.state.Dataset;
+import dev.switchback.core.state.Shard;
+import dev.switchback.core.state.State;
+import dev.switchback.protocol.Blocker;
+import dev.switchback.protocol.LayoutId;
+import dev.switchback.protocol.Problem;
+import dev.switchback.protocol.Route;
+import dev.switchback.protocol.operator.Command;
+import dev.switchback.protocol.operator.CommandReply;
+import dev.switchback.protocol.operator.CommandRequest;
+import dev.switchback.protocol.operator.MigrationDetail;
+import dev.switchback.protocol.operator.MigrationDetail.Authority;
+import dev.switchback.protocol.operator.MigrationDetail.Gate;
+import dev.switchback.protocol.operator.MigrationDetail.ShardDetail;
+import dev.switchback.protocol.operator.MigrationDetail.Verdict;
+import dev.switchback.protocol.operator.MigrationStatus;
+import dev.switchback.protocol.operator.MigrationStatus.Phase;
+import dev.switchback.protocol.orders.MirrorFacts;
+import java.time.Instant;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** A status taken apart by gate, shard and router. */
+public final class Details {
+    /** What every healthy migration waits for at some time. A code that is not listed calls for an operator. */
+    private static final Set<String> ORDINARY = Set.of(
+            "not_copied",
+            "not_built",
+            "not_verified",
+            "not_cut_over",
+            "not_verified_since_cutover",
+            "not_approved",
+            "intent_unreported",
+            "window_open",
+            "slowed");
+
+    private static final Set<Phase> TAKING_A_LAYOUT_AWAY = Set.of(Phase.ROLLBACK, Phase.DETACHED, Phase.CONTRACT);
+
+    private final State state;
+    private final Progress progress;
+    private final Instant now;
+
+    public Details(State state, Progress progress, Instant now) {
+        this.state = state;
+        this.progress = progress;
+        this.now = now;
+    }
+
+    /** {@code status} must come from the same state. */
+    public MigrationDetail of(MigrationStatus status) {
+        String name = status.name();
+        Optional<Subject> migration = state.migrating(name)
+                .map(Subject::of)
+                .or(() -> state.search().migrating(name).map(index -> Subject.of(state, index)));
+        Optional<Subject> subject = migration.or(() -> state.search()
+                .named(name)
+                .map(index -> new IndexStatuses(state, index).ofIndex(now).subject()));
+        List<Blocker> delays =
+                subject.map(each -> new Work(each, progress).delays()).orElse(List.of());
+        return new MigrationDetail(
+                status,
+                attention(Stream.concat(status.blockers().stream(), delays.stream())),
+                migration.isPresent() ? gates(name) : List.of(),
+                subject.map(each -> shards(each, status.phase())).orElse(List.of()),
+                subject.map(each -> lagging(each.dataset())).orElse(List.of()));
+    }
+
+    /** One for each code. */
+    private static List<Blocker> attention(Stream<Blocker> blockers) {
+        Map<String, Blocker> byCode = new LinkedHashMap<>();
+        blockers.filter(blocker -> !ORDINARY.contains(blocker.code()))
+                .forEach(blocker -> byCode.putIfAbsent(blocker.code(), blocker));
+        return List.copyOf(byCode.values());
+    }
+
+    private List<Gate> gates(String name) {
+        return List.of(
+                gate("cutover", new Command.Cutover(name, 100)),
+                gate("rollback", new Command.Rollback(name, false, false, false, false, false)),
+                gate("approve", new Command.Approve(name)),
+                gate("contract", new Command.Contract(name)));
+    }
+
+    /** A dry run, so that what is shown cannot differ from what the command does. */
+    private Gate gate(String verb, Command command) {
+        CommandRequest request = new CommandRequest(verb, Draft.CONTROLLER, true, command);
+        return switch (Rules.decide(state, new Input.Operate(request, null), now)
+                .outcome()) {
+            case Outcome.Accepted(CommandReply reply) ->
+                new Gate(verb, reply.changed() ? Verdict.OPEN : Verdict.ALREADY_SO, reply.message(), List.of());
+            case Outcome.Refused(Problem problem) ->
+                new Gate(
+                        verb,
+                        Verdict.BLOCKED,
+                        "",
+                        problem.blockers().isEmpty()
+                                ? List.of(Blocker.of(problem.code(), problem.detail(), ""))
+                                : problem.blockers());
+            default -> throw new IllegalStateException(verb + " needs no inspection");
+        };
+    }
+
+    private List<ShardDetail> shards(Subject subject, Phase whole) {
+        Dataset dataset = subject.dataset();
+        Work work = new Work(subject, progress);
+        return dataset.shards().stream()
+                .map(shard -> new ShardDetail(
+                        dataset.nameOf(shard),
+                        Agents.ranked(state, dataset, shard).stream()
+                                .findFirst()
+                                .map(Agent::name)
+                                .orElse(null),
+                        phase(subject, shard, whole),
+                        slices(subject, shard),
+                        work.figures(shard).orElse(null),
+                        work.delays(shard),
+                        subject.mirror(shard).faults()))
+                .toList();
+    }
+
+    private static Phase phase(Subject subject, Shard shard, Phase whole) {
+        MirrorFacts mirror = subject.held(shard).orElse(null);
+        if (mirror == null) {
+            return TAKING_A_LAYOUT_AWAY.contains(whole) ? whole : Phase.EXPAND;
+        }
+        if (!mirror.copied() || !mirror.built()) {
+            return Phase.BACKFILL;
+        }
+        return mirror.verifiedRound() >= 1 && mirror.faults().isEmpty() ? Phase.VERIFIED : Phase.VERIFY;
+    }
+
+    private static List<Authority> slices(Subject subject, Shard shard) {
+        LayoutId added = subject.layoutId();
+        return switch (subject) {
+            case Subject.OfIndex of ->
+                List.of(authority(added, of.index().served(), of.index().serving()));
+            case Subject.Tables _ -> {
+                List<Route> seen = shard.seen().routes();
+                List<Route> intended = shard.intent().routes();
+                yield IntStream.range(0, intended.size())
+                        .mapToObj(at -> authority(added, at < seen.size() ? seen.get(at) : null, intended.get(at)))
+                        .toList();
+            }
+        };
+    }
+
+    private static Authority authority(LayoutId added, @Nullable Route seen, @Nullable Route intended) {
+        boolean isNew = seen != null && seen.authority().equals(added);
+        if (intended != null && intended.authority().equals(added)) {
+            return isNew ? Authority.NEW : Authority.TO_NEW;
+        }
+        return isNew ? Authority.TO_OLD : Authority.OLD;
+    }
+
+    private List<MigrationDetail.LaggingRouter> lagging(Dataset dataset) {
+        return state.routers().entrySet().stream()
+                .filter(router -> !Roll.isCurrent(router.getValue(), dataset))
+                .map(router -> new MigrationDetail.LaggingRouter(
+                        router.getKey(), router.getValue().confirmedOf(dataset.name())))
+                .toList();
+    }
+}
