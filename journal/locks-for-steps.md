@@ -20,6 +20,19 @@ Expand, attaching the foreign keys and contract need table locks, and every writ
 Doing all of it in one server-side script would be shorter still, but the checks that refuse a bad plan would then come after the commit.
 The locked time still grows with the size of the catalog, which is read once under the lock.
 
+## Making the tables with no lock
+The throttle's log showed writers still stalled for 40 to 90 ms at this step on a slower machine, which is most of what a p99 allows in
+10 s. I had blamed the catalog queries. With every statement logged, they were 10 ms of a 53 ms lock, and the plan's own `CREATE TABLE` was
+29: the server flushes each new index's file, and the disk was busy.
+
+| Option | |
+|---|---|
+| One server-side script | Saves the round trips, not the flushes. Not built. |
+| Create in a scratch schema, then `SET SCHEMA` | Loses the real schema's default privileges, and each kind of object moves differently. Not built. |
+| Point each `REFERENCES` at an empty copy of the parent | The keys are set aside at once anyway, and are stored with the real parent's name. Built: `StandIns`. |
+
+If the SQL locks an old table all the same, or a key stays on a copy, the attempt is rolled back and the locked way above runs.
+
 ## Chosen by reasoning
 - **Autovacuum** gives way only to a request that has waited a second, which a 25 ms try never has. So each step first takes SHARE UPDATE
   EXCLUSIVE, which holds up no reader or writer, with a long timeout.

@@ -15,7 +15,7 @@ cores. The p99 is the client's, from `start` to verified. Other changes landed b
 | 4 | p99 under 17 ms, and the median at most 2 ms over idle | 7.6, 7.6 | 19 (21, 22) |
 | 5 | 15 ms and 0.8 ms, growing by the nearer of the two | 10.6, 11.5, 11.6 | 13 to 18 (13 to 19) |
 | 6 | 16 ms and 1 ms, growing by the median alone | 7.8, 8.3, 8.5 | 13 to 16 (14 to 17) |
-| 7 | The same, with 9 ms chunks. **Chosen.** | 6.7, 7.2 | 16 (17) |
+| 7 | The same, with 9 ms chunks. **The first release.** | 6.7, 7.2 | 16 (17) |
 
 ## What the timelines showed
 - **The p99 of an interval mostly ignored the copy's pace.** Each shard had a spike of about 10 ms several times a second, at two streams
@@ -79,6 +79,41 @@ is 1% of a window by itself, and a further run with every log on had none.
 held. The two were not timed alternately, so the host may be the cause. So may the 2 MB files: I had measured 4 MB as good and took 2 untried,
 and in one noisy pair of runs the copy took 8.2 s with 2 MB and 6.9 s with 16. Time 2, 4 and 16 MB alternately first.
 
+## A budget of slow writes
+Rule 7 missed the target in about two runs of three. The figures below are single runs of `split`, from `start` to verified, on a 32-core
+machine about half as fast as the first, with noisy neighbours. There, rule 7 took 30.0 s at a p99 of 24.5 ms, and sat at 0.7 streams.
+
+**Fixed shares first,** to see what any rule could get:
+
+| Streams a shard | Seconds | p99 |
+|---|---|---|
+| 2 | 17.3 | 50 |
+| 3 | 11.0 | 43 |
+| 5 | 10.4 | 194 |
+| 2, with 1 MB WAL files | 15.4 | 23 |
+| 2, with 16 MB files | 15.7 | 33 |
+| 3, with 16 MB files and old ones to recycle | 12.3 | 39 |
+
+On the first machine 2 MB files gave 9.8 s at 16.0 ms and 16 MB files 14.1 s at 58.9, so the small files were not the cause of the
+slower runs. Three things followed.
+
+1. **The agent was blind.** In one run clients saw 696 ms while it saw 21, and reads were as slow as writes: the time went outside it. A
+   router now sends, with each call, how much longer its last one took than the agent had it. The agent adds twice that, once for the client's hop.
+2. **An interval's p99 is the wrong signal.** Of 100 writes it is the slowest one. The p90 is steady and moves with queueing, so the share follows that.
+3. **A p99 is a budget.** It holds while under 1% of a window's writes are slow, however slow. The stalls for new WAL files come in
+   proportion to what is copied, at any share, so the only defence is to spread them. Slow writes run up a debt that caps the share.
+
+| Rule | Seconds | p99, fleet (worst shard) |
+|---|---|---|
+| p90 under 35%, 45% or 60% of the target; 0.4% of writes may be slow | 13.7, 19.4; 14.3, 52.7; 15.1, 18.3 | 23 (27), 33 (40); 20 (21), 20 (21); 22 (23), 24 (27) |
+| 45% and 0.4%, with [no lock while tables are made](locks-for-steps.md#making-the-tables-with-no-lock) | 16.6, 17.0, 123.5 | 22 (24), 28 (32), 18 (20) |
+| 45% and 0.2%, likewise. **Chosen.** | 17.6, 21.4, 24.8 | 19.3 (21.2), 19.2 (20.1), 18.7 (21.0) |
+
+The runs of 52.7 and 123.5 s were each the first on a new virtual disk, whose first writes to a block are slow. The throttle held there, at that price.
+
+My guess had been that the aim for the p90 was the knob to tune. It hardly mattered. A log of every interval showed the debt nearly
+full before the first chunk ran: expand's own two stalls had spent it.
+
 ## What is left
-The constants were fitted on one machine and one workload. Routers could send the latency that they see along with their requests, which
-would replace the margin with a measurement.
+Turning mirroring on still stalls writers for 15 ms on the first machine and 50 on the second, half of it to drop the old functions. They
+cannot be dropped later, because a call that waited for the lock must fail and not run the old code. The constants come from one workload.

@@ -7,8 +7,8 @@ package dev.switchback.agent;
 final class SlowWrites {
     private static final double WINDOW_SECONDS = 10;
 
-    /** With a full debt on top, a window still has under 1%. */
-    private static final double ALLOWED = 0.004;
+    /** With a full debt on top, a window still has under 1%, though clients meet some stalls that the agent does not. */
+    private static final double ALLOWED = 0.002;
 
     private static final double FULL_DEBT = 0.005;
 

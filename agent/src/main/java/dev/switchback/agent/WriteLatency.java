@@ -29,10 +29,6 @@ final class WriteLatency implements AutoCloseable {
         }
     }
 
-    WriteLatency() {
-        this(new Hops());
-    }
-
     WriteLatency(Hops hops) {
         this(hops, null);
     }

@@ -75,7 +75,7 @@ class ShardWorkerTest {
                 orders,
                 0,
                 new WholeShard(orders, 0, shard, null, _ -> true, Optional::empty),
-                new WriteLatency(),
+                new WriteLatency(new Hops()),
                 new Signal());
     }
 

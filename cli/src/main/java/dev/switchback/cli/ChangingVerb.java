@@ -16,7 +16,7 @@ import picocli.CommandLine.Option;
 /** A verb that sends a command, and may then watch until the stores have followed. */
 abstract class ChangingVerb extends Verb {
     private static final Duration FIRST_POLL = Duration.ofMillis(10);
-    private static final Duration SLOWEST_POLL = Duration.ofMillis(200);
+    private static final Duration SLOWEST_POLL = Duration.ofMillis(100);
 
     @Option(names = "--dry-run", description = "Check the command against the gates, and change nothing.")
     boolean dryRun;
