@@ -28,6 +28,10 @@ wrapped write to it that began in those seconds and was never answered. Before i
 holding the fence. `pg_sleep` and all of PostgreSQL's timeouts follow the wall clock, so no limit on the server can help. The client now cancels that statement after
 3 s (`UndoneReadIT`). And during a readmit, `status` names the transaction in its way before it names the refusals that follow from it.
 
+**An agent that lost power left its sessions behind.** No check saw this: we counted sessions after the first run on separate machines. One agent's machine
+had lost power three times, and three servers had 27 to 34 sessions from it, against 10 to 13 from the other. PostgreSQL asks after a silent client only after two hours, so a
+machine that keeps crashing could use up `max_connections`, for the application too. Our sessions now set `tcp_keepalives_idle` to a minute (`ServerTest`).
+
 ## In the harness
 
 | Symptom | Cause | Change |
@@ -36,4 +40,5 @@ holding the fence. `pg_sleep` and all of PostgreSQL's timeouts follow the wall c
 | 4,057 violations of P1 after the stalled contract above | A round that stuck after its contract was checked against the old layout. | It is checked against the new one. |
 | The check of searches took minutes | For each search and each write in doubt it read all of a hot key's versions. | That is worked out once for each write. |
 | The harness ran out of open files on 32 cores | Behind a paused router the loads opened 256 connections for every four cores, each through a relay. | It uses at most 8 cores' worth. |
+| On separate machines, OpenSearch never came back from a power loss | It writes its keystore without a sync, and our script had put its settings on the disk that loses unsynced writes. | The script keeps them elsewhere. |
 | The leave service's clients were never served again | The example's monolith had been ended, with no trace and no fault in force, on a machine that others shared. Not explained. | The timeline now names an application that has ended, with its exit code. |

@@ -13,6 +13,8 @@ FROM pg_settings JOIN (VALUES
   ('synchronous_commit', (SELECT CASE reset_val WHEN 'off' THEN 'on' END FROM pg_settings WHERE name = 'synchronous_commit')),
   -- Our small tables are never analyzed, so their estimates would have each look compiled, for 0.3 s.
   ('jit', 'off'),
+  -- A machine that loses power closes no connection, and by default its sessions would take up the server's for two hours.
+  ('tcp_keepalives_idle', '60'),
   -- How our SQL is read, and how names and values are printed.
   ('standard_conforming_strings', 'on'), ('array_nulls', 'on'), ('transform_null_equals', 'off'),
   ('quote_all_identifiers', 'off'), ('check_function_bodies', 'on'), ('xmloption', 'content'),

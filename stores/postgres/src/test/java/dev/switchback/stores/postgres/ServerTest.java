@@ -12,6 +12,15 @@ class ServerTest {
             "CREATE FUNCTION answer() RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN 42; END'";
     private static final String QUERY = "SELECT answer(), (SELECT count(*) FROM held)";
 
+    @Test
+    void theServerAsksAfterAnAgentThatHasBeenSilentForAMinute() throws Exception {
+        try (Database database = new Database("");
+                Server server = new Server(database.url());
+                Session session = server.foreground()) {
+            assertThat(session.texts("SHOW tcp_keepalives_idle")).containsExactly("60");
+        }
+    }
+
     /** PostgreSQL keeps such a statement, with the id of the dropped function, for as long as the session lasts. */
     @Test
     void aStatementPreparedWhileItsFunctionWasReplacedFailsOnlyOnce() throws Exception {
