@@ -1,6 +1,6 @@
 # Bugs found by torture
 
-`bin/torture` ran on 4 cores a seed, with the machines saturated. One model wrote the harness, and another ran it and made these fixes.
+`bin/torture` ran on saturated machines, most seeds on 4 cores each. One model wrote the harness, and another ran it and made these fixes.
 
 ## In the product
 
@@ -22,7 +22,7 @@ record never reached the disk, so redo made the init fork again, and recovery th
 but a planning command should not be what exposes a user's server to it. The two unlogged tables are now created logged, and made unlogged in the
 round trip that commits them (`UnloggedTablesTest`). Sparing only rehearsals would have left the installs, which roll back at every lock timeout.
 
-**A clock that was set back closed a link for 25 minutes.** Seed 214: after the old store was restored, one of two links was never readmitted, and `status` blamed the
+**A clock that was set back kept a link closed.** Seed 214: after the old store was restored, one of two links was never readmitted, and `status` blamed the
 restored server. The other server's log had one lock timeout and then nothing. Its clock had been 1,539 s ahead for two seconds, and the history had exactly one
 wrapped write to it that began in those seconds and was never answered. Before its commit such a write waits for unsettled records in a loop of `pg_sleep(0.001)`,
 holding the fence. `pg_sleep` and all of PostgreSQL's timeouts follow the wall clock, so no limit on the server can help. The client now cancels that statement after
@@ -31,12 +31,20 @@ holding the fence. `pg_sleep` and all of PostgreSQL's timeouts follow the wall c
 **An agent that lost power left its sessions behind.** No check saw this: we counted sessions after the first run on separate machines. One agent's machine
 had lost power three times, and three servers had 27 to 34 sessions from it, against 10 to 13 from the other. PostgreSQL asks after a silent client only after two hours, so a
 machine that keeps crashing could use up `max_connections`, for the application too. Our sessions now set `tcp_keepalives_idle` to a minute (`ServerTest`).
+After the same faults, no server then had more than 14 from it.
+
+## Open
+
+**A move's constraints were never built.** Seed 327 stayed in `BACKFILL` with "the new tables' constraints are not yet in place" and nothing under `waiting`, on both links to one
+server. Its timeline and logs were lost, so the cause is a guess from the code. `PostgresSide.asOnlyBuilder` holds the build lock in a transaction with no idle limit. An agent
+that is paused or crashes silently there keeps every other from building. A real network would end a dead agent's session by keepalive, which our relays answer; a paused agent's would stay.
+The fix to try: keep the 3 s limit, and have the builder touch that session every second.
 
 ## In the harness
 
 | Symptom | Cause | Change |
 |---|---|---|
-| "Two authorities for one epoch", `5` and `split-0`, in 3 of 16 seeds | A router that knows a layout only from a store gives its number, as the manual says. | The checker looks the number up among the epochs at which the run's own `start` commands were accepted. Any other number is still a violation. |
+| "Two authorities for one epoch", `5` and `split-0`, in seeds 4, 116 and 117 | A router that knows a layout only from a store gives its number, as the manual says. | The checker looks the number up among the epochs at which the run's own `start` commands were accepted. Any other number is still a violation. |
 | 4,057 violations of P1 after the stalled contract above | A round that stuck after its contract was checked against the old layout. | It is checked against the new one. |
 | The check of searches took minutes | For each search and each write in doubt it read all of a hot key's versions. | That is worked out once for each write. |
 | The harness ran out of open files on 32 cores | Behind a paused router the loads opened 256 connections for every four cores, each through a relay. | It uses at most 8 cores' worth. |

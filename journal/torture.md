@@ -1,0 +1,45 @@
+# Dealing faults to a real fleet
+
+**The problem.** The promises must hold when machines fail in the middle of a step. A step lasts milliseconds, so random faults rarely meet one. The product may
+ship no hook, and the run must need no root.
+
+| Need | Chosen | Why |
+|---|---|---|
+| Partitions, clocks and full disks on one machine | A preloaded library turns each process's connections to relays of its own, shifts its clock and fails its writes | Namespaces and mounts need root |
+| Aim at a step | The relays read the wire for the step's SQL or command, and hold that message while the fault lands | No hook. The price is a fleet without TLS, and a list of words that must follow the SQL; `faults_by_step` shows when one no longer matches |
+| Tell a stall from a hang | After 25 s the faults stop | Otherwise a later restart cures it. The session that stalled a contract for good would have gone at the next restart of its agent or server |
+
+**What it found** is in [bugs-found-by-torture.md](bugs-found-by-torture.md). The five bugs that were fixed cost progress. None lost a write or gave a wrong answer.
+Each lay in how PostgreSQL, Ratis or TCP really behave.
+
+**Cost.** On 4 cores a seed the machines were saturated at 300 requests a second as at 700, so for a count of operations the higher rate is cheaper.
+
+## Can it fail?
+
+We applied ten entries of `simulator/mutants.yaml` to the built jars, one at a time, and ran seed 1 for 90 s at 300 requests a second.
+
+| Rule removed | Violations | Of |
+|---|---|---|
+| `write-fence` | 103 | P1, P2, P4 |
+| `split-copy` | 1 | P1 |
+| `move-copy` | 56 | P2 |
+| `settled-writes` | 29 | P1, P2 |
+| `reconcile-new` | 987 | P1, P2 |
+| `search-refresh` | 4,899 | P2 |
+| `log-reads` | 31 | P5 |
+| `reconcile-old` | **0** | |
+| `gate-routers` | **0**, also with seed 2 for 150 s | |
+| `handoff-drain` | **0**, also with seed 2 for 150 s | |
+
+The misses changed the harness. The router gate matters only if one router stays behind from a cutover until its contract, so a router is now stranded before one contract
+in four. A store's disk is now lost in 5 of 15 random steps, where it was 2 of 12. With that, seed 1 for 150 s found 2 violations of P4 without the router gate. Without
+`reconcile-old` it again found none, so torture has not been shown to catch that rule's loss.
+
+The drain after a handoff's close carries only writes that nobody has been told of yet, and their own courier usually wins the race. We leave that rule to the simulator.
+
+## Runs on commit 30d27ea
+
+| Run | Result |
+|---|---|
+| Seeds 300 to 329, `--duration 120s --rate 700`, 4 cores each | 27 passed. Seed 327 [stalled](bugs-found-by-torture.md#open). Two were stopped by us while still contracting, on a slow machine. The 28 that ended had 3.1 million operations and 717 faults, and no violation of P1 to P5. |
+| 15 virtual machines, TLS between nodes, seed 1 for 330 s at 300 requests a second | No violation in 103,792 operations, 114 cutovers, 96 rollbacks and 29 contracts. The 40 faults were 19 power losses that dropped unsynced writes (5 of all controllers at once), 13 partitions, 3 pauses and 5 spells of delay and loss. |
