@@ -28,7 +28,7 @@ A fiber keeps the baton until it waits. So the simulator does not see a race bet
 | A repair deleted good records | With the fix taken out, its scenario fails. | A repair from the new store read a chunk after that store was restored to before its copy, and took the missing records as deleted. | A repair checks that no readmit has begun since its range was read. |
 | Verification went ahead of the copy | See the mutant `verify-copied`. | A restore took the copy back under a round, which then compared ranges that had not been copied again. | A range is verified only once it is copied. |
 
-The first four are scenarios in `FoundSchedulesTest`.
+The first four, and the contract on stale facts below, are scenarios in `FoundSchedulesTest`.
 
 ## Where the simulator was wrong
 
@@ -38,7 +38,8 @@ The first four are scenarios in `FoundSchedulesTest`.
 - **It asked for progress past a stated limit.** A new store that is restored to before the end of its copy stays closed after contract.
   The check now allows that, but only when the store itself says that its copy is unfinished. In the seed that showed it, the restore came
   1.6 s *before* contract, while every agent was silent, so the gate passed on the last facts that it had. No record was lost, since the old
-  store is not dropped. Refusing contract without a fresh look at every shard would narrow that window; it is not built.
+  store is not dropped. The leader had waited for fresh looks, but went on without them. A move's contract is now refused unless every link has been
+  looked at since the command came. No gate can see a restore that comes after it, and `status` then asks for a later disk; it used to advise a rollback, which contract forbids.
 - **It took two harmless things for faults.** A misfit from a write that its client had given up on arrived after the last rewrite; the
   client now rewrites whenever `status` lists misfits. And a round that a detach overtook found differences, in a layout that is never read again.
 - **The stores in memory had drifted.** They did not say that a shard still holds a move. The twin stores showed it.

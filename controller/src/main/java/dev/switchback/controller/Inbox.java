@@ -1,8 +1,12 @@
 package dev.switchback.controller;
 
+import dev.switchback.core.Input;
 import dev.switchback.core.Progress;
+import dev.switchback.core.state.Dataset;
 import dev.switchback.protocol.Blocker;
+import dev.switchback.protocol.operator.Command;
 import dev.switchback.protocol.orders.AgentReport;
+import dev.switchback.protocol.orders.MigrationOrders;
 import dev.switchback.protocol.orders.ShardReport;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -12,9 +16,11 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +31,10 @@ final class Inbox implements Progress {
     static final Duration RECENT = Duration.ofSeconds(2);
     /** The first look to arrive after a request may have ended before it; the second was still to end. */
     static final int FRESH_LOOKS = 2;
+
+    static final Duration LOOK_WAIT = Duration.ofSeconds(2);
+    /** Longer, because a look that comes later is too late. */
+    private static final Duration CONTRACT_LOOK_WAIT = Duration.ofSeconds(5);
 
     private final LongSupplier clockNanos;
     private final IndexInbox indexes;
@@ -132,21 +142,40 @@ final class Inbox implements Progress {
         return looks;
     }
 
+    /** Waits for fresh looks at the dataset, and gives the input to decide. Only a move's contract cannot do without them. */
+    synchronized Input afterLooks(Dataset dataset, Input input) throws InterruptedException {
+        int shards = dataset.shards().size();
+        if (input instanceof Input.Operate operate
+                && operate.request().command() instanceof Command.Contract
+                && dataset.moving()
+                && dataset.isIn(MigrationOrders.Stage.MIRRORING)) {
+            List<Integer> unseen = await(dataset.name(), IntStream.range(0, shards), CONTRACT_LOOK_WAIT);
+            return unseen.isEmpty() ? input : new Input.OperateUnseen(operate, unseen);
+        }
+        awaitLooks(dataset.name(), shards, LOOK_WAIT);
+        return input;
+    }
+
     /** Waits until each shard has been looked at since this call, but not for a shard whose store has gone quiet. */
     synchronized void awaitLooks(String dataset, int shards, Duration limit) throws InterruptedException {
+        IntStream answering = IntStream.range(0, shards).filter(shard -> {
+            Slot slot = slots.get(new Key(dataset, shard));
+            return slot == null || isRecent(slot.lookNanos());
+        });
+        await(dataset, answering, limit);
+    }
+
+    /** Returns the shards that it waited for in vain. */
+    private synchronized List<Integer> await(String dataset, IntStream shards, Duration limit)
+            throws InterruptedException {
         long deadline = nanos() + limit.toNanos();
-        Map<Key, Long> wanted = new HashMap<>();
-        for (int shard = 0; shard < shards; shard++) {
-            Key key = new Key(dataset, shard);
-            Slot slot = slots.get(key);
-            if (slot == null || isRecent(slot.lookNanos())) {
-                wanted.put(key, looksAt(key) + FRESH_LOOKS);
-            }
-        }
-        while (wanted.entrySet().stream().anyMatch(entry -> looksAt(entry.getKey()) < entry.getValue())
-                && deadline - nanos() > 0) {
+        Map<Integer, Long> wanted = new TreeMap<>();
+        shards.forEach(shard -> wanted.put(shard, looksAt(new Key(dataset, shard)) + FRESH_LOOKS));
+        while (!wanted.isEmpty() && deadline - nanos() > 0) {
             TimeUnit.NANOSECONDS.timedWait(this, deadline - nanos());
+            wanted.entrySet().removeIf(entry -> looksAt(new Key(dataset, entry.getKey())) >= entry.getValue());
         }
+        return List.copyOf(wanted.keySet());
     }
 
     synchronized boolean heardWithin(String agent, Duration span) {

@@ -35,7 +35,6 @@ import org.slf4j.LoggerFactory;
 final class Sequencer {
     private static final Logger LOG = LoggerFactory.getLogger(Sequencer.class);
     private static final Duration TICK = Duration.ofMillis(100);
-    private static final Duration LOOK_WAIT = Duration.ofSeconds(2);
     private static final int MAX_WAITING = 8192;
     private static final int MAX_BATCH = 256;
 
@@ -69,16 +68,14 @@ final class Sequencer {
         }
         try {
             Optional<Dataset> dataset = Optional.ofNullable(proposal.lookAt()).flatMap(replica.state()::migrating);
-            if (dataset.isPresent()) {
-                inbox.awaitLooks(dataset.get().name(), dataset.get().shards().size(), LOOK_WAIT);
-            }
+            Input input = dataset.isPresent() ? inbox.afterLooks(dataset.get(), proposal.input()) : proposal.input();
             Optional<Index> index = Optional.ofNullable(proposal.lookAt())
                     .flatMap(replica.state().search()::named);
             if (index.isPresent()) {
                 inbox.indexes()
-                        .awaitLooks(index.get().name(), index.get().seen().size(), LOOK_WAIT);
+                        .awaitLooks(index.get().name(), index.get().seen().size(), Inbox.LOOK_WAIT);
             }
-            Pending pending = new Pending(proposal.input(), new CompletableFuture<>());
+            Pending pending = new Pending(input, new CompletableFuture<>());
             if (!waiting.offer(pending)) {
                 throw new ProblemException(503, "overloaded", "the leader has " + MAX_WAITING + " requests waiting");
             }

@@ -29,7 +29,7 @@ final class Commands {
 
     private record Label(String action, String subject) {}
 
-    static Decision decide(State state, Input.Operate operate, Instant now) {
+    static Decision decide(State state, Input.Operate operate, List<Integer> unseen, Instant now) {
         CommandRequest request = operate.request();
         Label label = label(request.command());
         Checks.text("a command's id", request.id());
@@ -49,7 +49,7 @@ final class Commands {
             if (request.command() instanceof Command.Approve) {
                 Authors.refuseOwnApproval(state, label.subject(), request.actor());
             }
-            outcome = run(draft, request.command(), operate.findings());
+            outcome = run(draft, request.command(), operate.findings(), unseen);
         } catch (ProblemException refusal) {
             draft = new Draft(state, now);
             outcome = new Outcome.Refused(refusal.problem());
@@ -95,7 +95,7 @@ final class Commands {
         return proceed.apply(findings);
     }
 
-    private static Outcome run(Draft draft, Command command, @Nullable Findings findings) {
+    private static Outcome run(Draft draft, Command command, @Nullable Findings findings, List<Integer> unseen) {
         boolean ofSearch = Names.isOfSearch(draft.state(), label(command).subject());
         return switch (command) {
             case Command.StartIndex start -> IndexStarts.start(draft, start, findings);
@@ -125,7 +125,7 @@ final class Commands {
             case Command.Cutover cutover -> Handoffs.cutover(draft, cutover);
             case Command.Rollback rollback -> Handoffs.rollback(draft, rollback);
             case Command.Approve approve -> Migrations.approve(draft, approve.migration());
-            case Command.Contract contract -> Migrations.contract(draft, contract.migration());
+            case Command.Contract contract -> Migrations.contract(draft, contract.migration(), unseen);
             case Command.Readdress readdress -> Addresses.change(draft, readdress);
             case Command.AddToken add -> Tokens.add(draft, add);
             case Command.RotateToken rotate -> Tokens.rotate(draft, rotate);

@@ -151,6 +151,17 @@ final class Gates {
         return blockers;
     }
 
+    /** A store may have been restored since its last look, and after contract nothing could make up for that. */
+    static List<Blocker> unseen(Dataset dataset, List<Integer> shards) {
+        return ShardBlockers.where(
+                dataset,
+                shard -> shards.contains(shard.number()),
+                Blocker.of(
+                        "not_seen",
+                        "no agent has looked at both stores since this command came",
+                        "bring up an agent and both stores, then run it again"));
+    }
+
     static List<Blocker> faults(Subject subject, Predicate<Shard> shards) {
         return ShardBlockers.of(
                 subject.dataset(), shards, shard -> subject.mirror(shard).faults());

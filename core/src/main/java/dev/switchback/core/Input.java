@@ -21,6 +21,9 @@ public sealed interface Input {
     /** An operator's command, with an agent's findings if an earlier outcome asked for them. */
     record Operate(CommandRequest request, @Nullable Findings findings) implements Input {}
 
+    /** A command since whose arrival these shards of its dataset have not been looked at. Only the leader makes one. */
+    record OperateUnseen(Operate operate, List<Integer> shards) implements Input {}
+
     /** Asks what must be inspected to preview this plan. */
     record Preview(Plan plan, @Nullable StoreSpec store) implements Input {}
 

@@ -18,7 +18,10 @@ public final class Rules {
         try {
             switch (input) {
                 case Input.Operate operate -> {
-                    return Commands.decide(state, operate, now);
+                    return Commands.decide(state, operate, List.of(), now);
+                }
+                case Input.OperateUnseen unseen -> {
+                    return Commands.decide(state, unseen.operate(), unseen.shards(), now);
                 }
                 case Input.Preview preview -> outcome = Migrations.preview(new Draft(state, now), preview);
                 case Input.PreviewIndex preview -> outcome = IndexStarts.preview(new Draft(state, now), preview);

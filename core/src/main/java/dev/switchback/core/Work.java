@@ -48,9 +48,19 @@ final class Work {
                                 heard.recent() && !subject.intent(shard).isAfter(heard.ordersEpoch()))
                         .map(heard -> heard.figures().waiting())
                         .filter(blocker -> blocker.code().equals(STEP_FAILED))
+                        .map(this::withoutRollbackAfterContract)
                         .stream()
                         .toList()));
         return halts;
+    }
+
+    private Blocker withoutRollbackAfterContract(Blocker failed) {
+        return dataset.isIn(MigrationOrders.Stage.CONTRACTING)
+                ? Blocker.of(
+                        failed.code(),
+                        failed.message(),
+                        "remove the cause, and the step is tried again; a store that has lost records needs a later disk")
+                : failed;
     }
 
     /** A committed detach that some old server will not apply, because it has restarted. */

@@ -4,11 +4,11 @@ import dev.switchback.core.Detaches;
 import dev.switchback.core.Input;
 import dev.switchback.core.Progress;
 import dev.switchback.core.Takeovers;
+import dev.switchback.core.state.Dataset;
 import dev.switchback.core.state.State;
 import dev.switchback.protocol.orders.AgentReport;
 import dev.switchback.protocol.orders.Trial;
 import dev.switchback.simulator.Leader;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -28,8 +28,8 @@ public final class SimulatedLeader implements Leader {
     }
 
     @Override
-    public void awaitLooks(String dataset, int shards) throws InterruptedException {
-        inbox.awaitLooks(dataset, shards, Duration.ofSeconds(2));
+    public Input afterLooks(Dataset dataset, Input input) throws InterruptedException {
+        return inbox.afterLooks(dataset, input);
     }
 
     @Override

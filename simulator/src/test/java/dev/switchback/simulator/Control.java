@@ -106,12 +106,11 @@ final class Control {
     }
 
     /** What a leader does before it decides a command. */
-    void lookAfresh() throws InterruptedException {
-        if (state.migrating(Items.MIGRATION).isPresent()) {
-            leader.awaitLooks(Items.DATASET, dataset().shards().size());
-        }
+    Input lookAfresh(Input input) throws InterruptedException {
+        Input looked = state.migrating(Items.MIGRATION).isPresent() ? leader.afterLooks(dataset(), input) : input;
         awaitLeader();
         observe();
+        return looked;
     }
 
     Outcome decide(Input input) {

@@ -123,6 +123,53 @@ class FoundSchedulesTest {
         });
     }
 
+    @Test
+    void contractIsRefusedWhileNoAgentCouldTellOfARestore() {
+        play(() -> {
+            reachContractWithAnEarlyBackup();
+            world.hosts.forEach(host -> host.pauseUntil(run.nanosAfter(Duration.ofSeconds(10))));
+            run.scheduler.sleep(Duration.ofSeconds(1));
+            restore.run();
+
+            operator.give(new Command.Contract(Items.MIGRATION));
+
+            assertThat(operator.hasContracted()).isFalse();
+            assertThat(run.reached).contains("refused not_seen");
+            Map<Integer, String> before = old.rows(Items.OLD);
+            await(() -> run.reached.contains("log readmit"));
+            followAdviceUntil(MigrationStatus.Phase.CONTRACTED);
+            assertThat(next.rows(Items.NEW)).isEqualTo(before);
+        });
+    }
+
+    @Test
+    void aRestoreAfterContractIsMendedByTheLaterDiskThatStatusAsksFor() {
+        play(() -> {
+            reachContractWithAnEarlyBackup();
+            Map<Integer, String> before = old.rows(Items.OLD);
+            Runnable later = next.backup();
+            world.network.before("close", restore);
+
+            operator.give(new Command.Contract(Items.MIGRATION));
+
+            await(() -> operator.status().toString().contains("no longer holds every record"));
+            assertThat(operator.status().toString()).contains("a later disk").doesNotContain("rollback --all");
+            later.run();
+            followAdviceUntil(MigrationStatus.Phase.CONTRACTED);
+            assertThat(next.rows(Items.NEW)).isEqualTo(before);
+        });
+    }
+
+    private void reachContractWithAnEarlyBackup() throws InterruptedException {
+        world.network.trap("divide", (_, _) -> restore = next.backup());
+        followAdviceUntil(MigrationStatus.Phase.WINDOW);
+        while (!String.valueOf(operator.status().next()).contains("switchback contract")) {
+            operator.followAdvice();
+            run.sleep(200, 400);
+        }
+        run.scheduler.sleep(Items.WINDOW);
+    }
+
     /** A null value is a delete. */
     private void writeUnsettled(boolean inOld, int key, String value) {
         DatasetOrders orders = world.orders();

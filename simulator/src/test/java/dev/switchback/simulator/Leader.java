@@ -2,6 +2,7 @@ package dev.switchback.simulator;
 
 import dev.switchback.core.Input;
 import dev.switchback.core.Progress;
+import dev.switchback.core.state.Dataset;
 import dev.switchback.core.state.State;
 import dev.switchback.protocol.orders.AgentReport;
 import dev.switchback.protocol.orders.Trial;
@@ -14,7 +15,7 @@ public interface Leader {
 
     List<Trial> reply(AgentReport report, State state);
 
-    void awaitLooks(String dataset, int shards) throws InterruptedException;
+    Input afterLooks(Dataset dataset, Input input) throws InterruptedException;
 
     List<Input> observations(State state);
 

@@ -33,6 +33,7 @@ final class Operator {
     private final Run run;
     private final Control control;
     private final List<Map.Entry<CommandRequest, Outcome>> answered = new ArrayList<>();
+    private int commands;
     private Instant cutOverAt;
     private boolean verifiedSince;
     private boolean approved;
@@ -137,13 +138,13 @@ final class Operator {
 
     void give(Command command) throws InterruptedException {
         run.travel();
-        control.lookAfresh();
+        CommandRequest request = new CommandRequest("id-" + commands++, "operator", false, command);
+        Input input = control.lookAfresh(new Input.Operate(request, null));
         if (command.equals(VOUCH) && !isHonest()) {
             return;
         }
         Dataset before = control.dataset();
-        CommandRequest request = new CommandRequest("id-" + answered.size(), "operator", false, command);
-        Outcome outcome = control.decide(new Input.Operate(request, null));
+        Outcome outcome = control.decide(input);
         if (outcome instanceof Outcome.Question question) {
             outcome = control.decide(new Input.Operate(request, inspect(question)));
         }
