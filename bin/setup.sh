@@ -1,9 +1,11 @@
 # Shared by the scripts beside it, which source it: finds or installs the tools, and builds the checkout.
 # Everything that it prints goes to stderr, and everything that it makes, but Debian packages, is in .cache/.
+# It also runs in a release's archive, which has its own Java in runtime/, and the build and OpenSearch in lib/.
 #
 #   need_java, need_maven, need_postgres    make that tool available, or exit with a message
 #   need_pgbouncer                          the same for PgBouncer, which only tests use
 #   need_browser, need_prometheus           the same for Chromium and its driver, and for Prometheus and promtool
+#   need_tutorial_tools                     the same for jq and curl
 #   try_newest_postgres                     finds or installs the newest release that we test; sets NEWEST_PG_BIN, or fails
 #   need_spin                               the same for Spin and a C compiler; sets SPIN and C_COMPILER
 #   need_build                              builds if the sources changed, and sets BUILD
@@ -115,6 +117,15 @@ find_openssl() { [[ $(openssl version 2>/dev/null) == 'OpenSSL '[3-9]* ]]; }
 install_openssl() { install_debian openssl; }
 need_openssl() { provide openssl "OpenSSL 3 was not found; install it, and put openssl on the PATH"; }
 
+find_jq() { command -v jq >/dev/null; }
+install_jq() { install_debian jq; }
+find_curl() { command -v curl >/dev/null; }
+install_curl() { install_debian curl; }
+need_tutorial_tools() {
+  provide jq "jq was not found; install it"
+  provide curl "curl was not found; install it"
+}
+
 find_browser() { command -v chromium >/dev/null && command -v chromedriver >/dev/null; }
 install_browser() { install_debian chromium-driver; }
 need_browser() { provide browser "Chromium was not found; install it, and put chromium and chromedriver on the PATH"; }
@@ -158,15 +169,21 @@ copy_jars() {
   mkdir -p "$2" && cp "$ROOT/$1/target/switchback-$1.jar" "${jars[@]}" "$2"
 }
 
+# copy_build FOLDER: the command's jars in cli/, and those that only the lab needs in lab/.
+copy_build() {
+  local jar
+  copy_jars cli "$1/cli" && copy_jars lab "$1/lab" || return 1
+  for jar in "$1"/cli/*; do rm -f "$1/lab/${jar##*/}"; done
+}
+
 # Each build gets its own copy of the jars, because Maven overwrites them under the nodes that are still running.
 build() {
-  local jar old partial=$CACHE/builds/.partial
+  local old partial=$CACHE/builds/.partial
   [[ -d $BUILD ]] && return
   say "building"
   quietly "$MAVEN" -B -q -T 1C -f "$ROOT/pom.xml" -Dmaven.test.skip=true package || return 1
   rm -rf "$partial"
-  copy_jars cli "$partial/cli" && copy_jars lab "$partial/lab" || return 1
-  for jar in "$partial"/cli/*; do rm -f "$partial/lab/${jar##*/}"; done
+  copy_build "$partial" || return 1
   for old in "$CACHE"/builds/*; do
     grep -qsFf <(echo "$old/") /proc/[0-9]*/cmdline || rm -rf "$old"
   done
@@ -194,9 +211,18 @@ make_aot_cache() {
   [[ -f $BUILD/partial.aot ]] && mv "$BUILD/partial.aot" "$BUILD/classes.aot"
 }
 
+use_release() {
+  export JAVA_HOME=$ROOT/runtime SWITCHBACK_OPENSEARCH_HOME=${SWITCHBACK_OPENSEARCH_HOME:-$ROOT/lib/opensearch}
+  BUILD=$ROOT/lib
+}
+
 need_build() {
-  need_java
-  BUILD=$CACHE/builds/$(source_digest)
+  if [[ -d $ROOT/runtime ]]; then
+    use_release
+  else
+    need_java
+    BUILD=$CACHE/builds/$(source_digest)
+  fi
   CLI_CLASSPATH="$BUILD/cli/*"
   LAB_CLASSPATH="$BUILD/cli/*:$BUILD/lab/*"
   if [[ -d $BUILD ]]; then
@@ -230,5 +256,5 @@ exec_cli() {
 exec_lab() {
   need_postgres
   need_build
-  exec "$JAVA_HOME/bin/java" "${JAVA_FLAGS[@]}" -cp "$LAB_CLASSPATH" "$@"
+  exec "$JAVA_HOME/bin/java" "${JAVA_FLAGS[@]}" -Dstdout.encoding=UTF-8 -cp "$LAB_CLASSPATH" "$@"
 }

@@ -67,6 +67,10 @@
         <directory>src/main/resources</directory>
       </resource>
       <resource>
+        <directory>src/main/filtered</directory>
+        <filtering>true</filtering>
+      </resource>
+      <resource>
         <directory>../examples</directory>
         <includes>
           <include>switchback.schema.json</include>

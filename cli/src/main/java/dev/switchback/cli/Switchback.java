@@ -27,7 +27,8 @@ import picocli.CommandLine.Spec;
 /** The root command: the list of verbs, and the options that all of them take. */
 @Command(
         name = "switchback",
-        description = "Live migrations that can be undone.",
+        description = "Live migrations that can be undone. 'switchback demo' shows three of them, under load.",
+        versionProvider = ReleaseVersion.class,
         synopsisSubcommandLabel = "COMMAND",
         subcommands = {
             FleetVerbs.Up.class,
@@ -60,6 +61,7 @@ import picocli.CommandLine.Spec;
             FreezeVerbs.class,
             FileVerbs.Check.class,
             FileVerbs.Schema.class,
+            Completion.class,
             NodeVerbs.Controller.class,
             NodeVerbs.Router.class,
             NodeVerbs.Agent.class
@@ -127,6 +129,9 @@ final class Switchback {
             scope = ScopeType.INHERIT,
             description = "Show this help.")
     boolean help;
+
+    @Option(names = "--version", versionHelp = true, description = "Show the release.")
+    boolean version;
 
     Switchback(Surroundings surroundings, Output output) {
         this.surroundings = surroundings;

@@ -24,6 +24,11 @@ record OpenSearchInstall(Path home, Path java) {
         return new OpenSearchInstall(distribution(), jdk().resolve("bin/java"));
     }
 
+    /** Prints the distribution's folder, for {@code bin/package}. */
+    static void main() throws IOException, InterruptedException {
+        System.out.println(distribution());
+    }
+
     private static Path distribution() throws IOException, InterruptedException {
         String chosen = System.getenv().getOrDefault(VARIABLE, "");
         if (chosen.isEmpty()) {
@@ -33,16 +38,20 @@ record OpenSearchInstall(Path home, Path java) {
         if (Files.notExists(home.resolve("lib/" + RELEASE + ".jar"))) {
             throw missing(VARIABLE + " names " + chosen + ", which does not hold OpenSearch " + VERSION);
         }
-        return home;
+        return reachable(home, RELEASE + "-" + Integer.toHexString(home.hashCode()));
     }
 
-    /** Root's own JDK may be under its home, where the server's user cannot go. */
     private static Path jdk() throws IOException, InterruptedException {
-        Path own = Path.of(System.getProperty("java.home")).toRealPath();
+        return reachable(Path.of(System.getProperty("java.home")), "jdk-" + Runtime.version());
+    }
+
+    /** Root's programs may be under its home, where the server's user cannot go. Those are copied to the cache. */
+    private static Path reachable(Path programs, String nameInCache) throws IOException, InterruptedException {
+        Path own = programs.toRealPath();
         if (!Programs.ROOT || Folder.nearestOpenToAll(own).equals(own)) {
             return own;
         }
-        return cached("jdk-" + Runtime.version(), into -> Programs.run("cp", "-RL", own.toString(), into.toString()));
+        return cached(nameInCache, into -> Programs.run("cp", "-RL", own.toString(), into.toString()));
     }
 
     /** Through Maven, so that the user's mirrors and proxies apply. */
