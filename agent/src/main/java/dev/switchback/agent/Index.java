@@ -77,14 +77,7 @@ final class Index {
 
     IndexCourier courier(int shard, IndexLayout layout) {
         return couriers.computeIfAbsent(
-                new CourierId(shard, layout.id()),
-                _ -> new IndexCourier(feed(shard), store, layout, () -> drainOlder(shard, layout), threads));
-    }
-
-    private void drainOlder(int shard, IndexLayout layout) {
-        layouts()
-                .filter(older -> older.id().value() < layout.id().value())
-                .forEach(older -> drain(older, IntStream.of(shard), Pending.PATIENCE));
+                new CourierId(shard, layout.id()), _ -> new IndexCourier(feed(shard), store, layout, threads));
     }
 
     /** One for each attached layout. */

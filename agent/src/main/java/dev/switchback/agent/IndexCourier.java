@@ -24,14 +24,12 @@ final class IndexCourier {
     private final Feed feed;
     private final SearchStore store;
     private final IndexLayout layout;
-    private final Runnable drainOlder;
     private final Rounds<Done> rounds;
     private final Compaction compaction;
     private volatile boolean detached;
     private volatile boolean backlog;
 
-    IndexCourier(Feed feed, SearchStore store, IndexLayout layout, Runnable drainOlder, Executor threads) {
-        this.drainOlder = drainOlder;
+    IndexCourier(Feed feed, SearchStore store, IndexLayout layout, Executor threads) {
         this.feed = feed;
         this.store = store;
         this.layout = layout;
@@ -69,8 +67,6 @@ final class IndexCourier {
      * @return false if some met an outsider's version, and have been posted again above it
      */
     boolean send(List<Feed.Entry> entries) {
-        // Each entry has been committed, so an older layout has it already, or has it in its outbox.
-        drainOlder.run();
         Map<Integer, SearchStore.Refusal> refusals = store.write(
                 layout,
                 entries.stream().map(entry -> Documents.of(layout, entry)).toList());

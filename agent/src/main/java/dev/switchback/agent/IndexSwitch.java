@@ -7,14 +7,24 @@ import dev.switchback.protocol.search.IndexOrders;
 import dev.switchback.stores.api.Feed;
 import java.time.Duration;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The part of an index's orders that concerns no one shard: which layout searches use, and which are dropped. */
 final class IndexSwitch {
+
+    private static final Duration PATIENCE = Duration.ofSeconds(10);
+    private static final Duration FIRST_HOLD = Duration.ofMillis(300);
+    private static final Duration LONGEST_HOLD = Duration.ofMillis(2_400);
 
     /** A slow agent's late move of the alias, or making of an index, is no fence's concern, so it is put right now and then. */
     private static final Duration ALIAS_INTERVAL = Duration.ofSeconds(10);
@@ -23,6 +33,7 @@ final class IndexSwitch {
     private final Feed fence;
     private final Set<LayoutId> removed = ConcurrentHashMap.newKeySet();
     private volatile @Nullable Route serving;
+    private Duration hold = FIRST_HOLD;
     private long aliasDueNanos;
 
     IndexSwitch(Index index) {
@@ -52,12 +63,13 @@ final class IndexSwitch {
         Feed.Fence found = fence.fence();
         if (!isOpenAt(found, wanted)) {
             reopen(found, wanted);
-            handOver(wanted);
+            handOver(wanted, target);
         }
         if (isOpenAt(fence.fence(), wanted) && (!wanted.equals(serving) || System.nanoTime() - aliasDueNanos > 0)) {
             index.store().pointAlias(target);
             serving = wanted;
             aliasDueNanos = System.nanoTime() + ALIAS_INTERVAL.toNanos();
+            hold = FIRST_HOLD;
             dropUnfinished();
         }
     }
@@ -87,12 +99,35 @@ final class IndexSwitch {
         }
     }
 
-    /** The older layout always has all that the newer has, so nothing is held. The fence only names the route. */
-    private void handOver(Route wanted) {
+    /** The target first gets all that the other layout could have shown, acknowledged or not, while nobody searches. */
+    private void handOver(Route wanted, IndexLayout target) throws InterruptedException {
+        // Before the close too, which shortens the hold, and closes nothing if the target is down.
+        catchUp(target);
         Feed.Fence before = fence.fence();
-        if (!isOpenAt(before, wanted)) {
-            fence.close(before, wanted.epoch()).ifPresent(turn -> fence.open(turn, wanted));
+        OptionalLong turn = isOpenAt(before, wanted) ? OptionalLong.empty() : fence.close(before, wanted.epoch());
+        if (turn.isEmpty()) {
+            return;
         }
+        CompletableFuture<Void> caughtUp =
+                CompletableFuture.runAsync(() -> catchUp(target), Thread::startVirtualThread);
+        LayoutId previous = before.serving();
+        try {
+            caughtUp.get(
+                    (previous == null || hold.compareTo(LONGEST_HOLD) > 0 ? PATIENCE : hold).toMillis(),
+                    TimeUnit.MILLISECONDS);
+            fence.open(turn.getAsLong(), wanted);
+        } catch (ExecutionException | TimeoutException e) {
+            hold = hold.compareTo(LONGEST_HOLD) > 0 ? hold : hold.multipliedBy(2);
+            if (previous != null) {
+                // At its own epoch, because the next try will open the target at the wanted one.
+                fence.open(turn.getAsLong(), new Route(before.epoch(), previous));
+            }
+        }
+    }
+
+    private void catchUp(IndexLayout target) {
+        index.drain(target, IntStream.range(0, index.slicing().shards()), PATIENCE);
+        index.store().refresh(target);
     }
 
     private void remove(List<IndexLayout> layouts, Consumer<IndexLayout> how) {

@@ -20,8 +20,9 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
 
-/** One index's searches. Each waits for a refresh that began after it came. */
+/** One index's searches. Each waits for a refresh that began after it came, and counts only if the fence stood still. */
 final class Searches {
 
     /** Just less than a router waits. A search may have to sit out the refresh under way, and then its own. */
@@ -40,6 +41,7 @@ final class Searches {
     private final Rounds<Feed.Fence> checks;
     private final Map<LayoutId, Rounds<Done>> refreshes = new ConcurrentHashMap<>();
     private final Semaphore turns = new Semaphore(AT_ONCE, true);
+    private volatile Feed.@Nullable Fence known;
 
     Searches(Index index, Executor threads) {
         this.index = index;
@@ -51,7 +53,8 @@ final class Searches {
     /** It blocks, and fails with a {@link ProblemException}. */
     SearchReply search(SearchRequest request) throws InterruptedException {
         long deadline = System.nanoTime() + PATIENCE.toNanos();
-        Feed.Fence fence = check(deadline);
+        Feed.Fence seen = known;
+        Feed.Fence fence = seen != null && seen.open() ? seen : check(deadline);
         while (true) {
             if (request.layout() == null && !fence.open()) {
                 if (fence.turn() == 0 || index.orders().serving() == null) {
@@ -70,10 +73,11 @@ final class Searches {
                 }
                 reply = Optional.empty();
             }
-            if (reply.isPresent()) {
+            Feed.Fence after = check(deadline);
+            if (reply.isPresent() && (request.layout() != null || after.equals(fence))) {
                 return reply.get();
             }
-            fence = check(deadline);
+            fence = after;
         }
     }
 
@@ -143,7 +147,9 @@ final class Searches {
 
     private Feed.Fence check(long deadline) throws InterruptedException {
         try {
-            return checks.next(left(deadline)).get();
+            Feed.Fence fence = checks.next(left(deadline)).get();
+            known = fence;
+            return fence;
         } catch (ExecutionException late) {
             throw unavailable(
                     "search_unavailable", "the search fence on the dataset's first shard is closed, or out of reach");
