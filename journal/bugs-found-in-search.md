@@ -37,10 +37,14 @@ From 147 to 359 searches, and up to 128 requests for records, got a 503 or a 504
 likely cause is a newly started OpenSearch that took longer than the 4 s which an agent waits, but that was not shown: the one run that
 recorded each search's time passed. Both scenarios passed unchanged in the next whole run, which ended at a load average of 198.
 
-**It is open, and it shows on two cores.** Pinned to two cores of that shared machine, the scenario that finds and repairs differences
+**It showed on two cores.** Pinned to two cores of that shared machine, the scenario that finds and repairs differences
 failed in both runs. In the second, at a load average that fell from 49 to 21, 972 searches got a 503 and no other request failed. The
 one reply that was recorded, in the first, said that the index "does not answer", which is a refresh that outlasted the agent's wait.
 
-Three changes have not made that test pass on two cores. With 7 s of patience for a search, and only the quick compiler for the small
+Three changes did not make that test pass on two cores. With 7 s of patience for a search, and only the quick compiler for the small
 server, 50 searches failed on two cores that nothing else used. With a rest between refreshes as long as each took, writes failed too, in
-one run. Profile it before the next guess.
+one run.
+
+A profile found the cause: the nodes' optimising compilers took a third of the two cores, and left OpenSearch a sixth. A fleet on under
+five cores now runs without them, and all 36 scenarios of search then passed on two cores, in one run of 11 minutes. On shared cores at a
+load average of 140, that one scenario still had failed requests.
