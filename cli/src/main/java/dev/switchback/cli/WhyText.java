@@ -47,7 +47,8 @@ final class WhyText {
                             .toList())
                     + "\n");
         }
-        Set<String> explained = new HashSet<>();
+        Set<String> toExplain =
+                status.blockers().stream().map(Blocker::code).collect(Collectors.toCollection(HashSet::new));
         Set<String> atGates = detail.gates().stream()
                 .flatMap(gate -> gate.blockers().stream())
                 .map(Blocker::code)
@@ -57,7 +58,7 @@ final class WhyText {
                 status.blockers().stream()
                         .filter(blocker -> !atGates.contains(blocker.code()))
                         .toList()));
-        detail.gates().forEach(gate -> text.append(gate(gate, explained)));
+        detail.gates().forEach(gate -> text.append(gate(gate, toExplain)));
         return text.append(status.next() == null ? "" : "next: " + status.next() + "\n")
                 .toString();
     }
@@ -125,8 +126,8 @@ final class WhyText {
         return figures.recordsPerSecond() > 0 ? Math.max(0, figures.totalRecords() - figures.verifiedRecords()) : 0;
     }
 
-    /** Each gate holds most of the one before it, so a code is explained once. */
-    private static String gate(Gate gate, Set<String> explained) {
+    /** The advice of a later gate would be wrong for now, so only what stops the next step is spelt out, and once. */
+    private static String gate(Gate gate, Set<String> toExplain) {
         Map<String, Blocker> byCode = new LinkedHashMap<>();
         gate.blockers().forEach(blocker -> byCode.putIfAbsent(blocker.code(), blocker));
         return gate.command() + ": "
@@ -138,7 +139,9 @@ final class WhyText {
                                 + StatusText.blockers(
                                                 "blocker",
                                                 byCode.values().stream()
-                                                        .filter(blocker -> explained.add(blocker.code()))
+                                                        .filter(blocker -> toExplain.remove(blocker.code())
+                                                                || gate.command()
+                                                                        .equals("rollback"))
                                                         .toList())
                                         .indent(2);
                 };

@@ -3,6 +3,7 @@ package dev.switchback.controller;
 import dev.switchback.core.state.Announced.Raised;
 import dev.switchback.protocol.operator.History;
 import java.time.Instant;
+import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,7 +46,12 @@ record Notice(
         boolean cluster = raised.subject().equals(Observer.CLUSTER);
         String what = (cluster ? "the cluster" : raised.subject()) + ": " + raised.code();
         return new Notice(
-                String.join("-", "blocker", Long.toString(serial), raised.subject(), raised.code()),
+                String.join(
+                        "-",
+                        kind.name().toLowerCase(Locale.ROOT),
+                        Long.toString(serial),
+                        raised.subject(),
+                        raised.code()),
                 kind,
                 at,
                 cluster ? null : raised.subject(),

@@ -8,11 +8,14 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Each migration's rate and p99 over the last half hour, in memory, so that a console opened now shows how it came to this. */
 final class Timelines {
     private static final int SAMPLES_KEPT = 1800;
+    private static final int POINTS_SHOWN = 240;
 
     private Map<String, Deque<Sample>> byName = Map.of();
 
@@ -29,8 +32,33 @@ final class Timelines {
         byName = next;
     }
 
+    /** Neighbours are merged by the clock, so that a point keeps its value from one poll to the next. */
     synchronized List<Sample> of(String name) {
-        return List.copyOf(byName.getOrDefault(name, new ArrayDeque<>()));
+        Deque<Sample> samples = byName.getOrDefault(name, new ArrayDeque<>());
+        int seconds = Math.ceilDiv(samples.size(), POINTS_SHOWN);
+        return samples.stream()
+                .collect(Collectors.groupingBy(
+                        sample -> sample.epochSecond() / seconds, TreeMap::new, Collectors.toList()))
+                .values()
+                .stream()
+                .map(Timelines::merged)
+                .toList();
+    }
+
+    /** The slowest shard keeps its peak, and the others take the mean. */
+    private static Sample merged(List<Sample> samples) {
+        return new Sample(
+                samples.getLast().epochSecond(),
+                Math.round(samples.stream()
+                        .mapToLong(Sample::recordsPerSecond)
+                        .average()
+                        .orElse(0)),
+                samples.stream()
+                        .mapToDouble(Sample::medianP99Millis)
+                        .filter(millis -> millis > 0)
+                        .average()
+                        .orElse(0),
+                samples.stream().mapToDouble(Sample::worstP99Millis).max().orElse(0));
     }
 
     private static Sample sample(long epochSecond, MigrationDetail detail) {

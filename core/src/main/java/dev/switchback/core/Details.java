@@ -70,7 +70,8 @@ public final class Details {
                 status,
                 attention(Stream.concat(status.blockers().stream(), delays.stream())),
                 migration.isPresent() ? gates(name) : List.of(),
-                subject.map(each -> shards(each, status.phase())).orElse(List.of()),
+                subject.map(each -> shards(each, status.phase(), migration.isPresent()))
+                        .orElse(List.of()),
                 subject.map(each -> lagging(each.dataset())).orElse(List.of()));
     }
 
@@ -109,7 +110,7 @@ public final class Details {
         };
     }
 
-    private List<ShardDetail> shards(Subject subject, Phase whole) {
+    private List<ShardDetail> shards(Subject subject, Phase whole, boolean migrating) {
         Dataset dataset = subject.dataset();
         Work work = new Work(subject, progress);
         return dataset.shards().stream()
@@ -120,7 +121,7 @@ public final class Details {
                                 .map(Agent::name)
                                 .orElse(null),
                         phase(subject, shard, whole),
-                        slices(subject, shard),
+                        migrating ? slices(subject, shard) : List.of(),
                         work.figures(shard).orElse(null),
                         work.delays(shard),
                         subject.mirror(shard).faults()))

@@ -9,13 +9,17 @@ const HEIGHT = 250;
 const LATENCY = { top: 10, bottom: 130 };
 const RATE = { top: 156, bottom: 226 };
 const LEAST_SECONDS = 60;
-const MOST_POINTS = 240;
 /** One slow write must not flatten the lines around the target. */
 const MOST_TARGETS_HIGH = 5;
 
 export function chart([samples, target, width]) {
   if (samples.length < 2) return h('p', { class: 'muted' }, 'No samples yet.');
-  const points = thinned(samples);
+  const points = samples.map((sample) => ({
+    second: sample.epoch_second,
+    rate: sample.records_per_second,
+    median: sample.median_p99_millis,
+    worst: sample.worst_p99_millis,
+  }));
   const end = points.at(-1).second;
   const seconds = Math.max(LEAST_SECONDS, end - points[0].second);
   const x = (second) => width - RIGHT - ((end - second) / seconds) * (width - LEFT - RIGHT);
@@ -39,18 +43,6 @@ export function chart([samples, target, width]) {
       target > 0 && svg('path', { class: 'target', d: `M${LEFT} ${latency.y(target)}H${width - RIGHT}` })),
     legend([['key median', 'p99, median shard'], ['key worst', 'slowest shard'], ['key target', 'target'], ['key rate', 'records copied or verified']]),
   ];
-}
-
-/** Merges neighbours. The slowest shard keeps its peak, and the others take the mean. */
-function thinned(samples) {
-  const width = Math.ceil(samples.length / MOST_POINTS);
-  const mean = (values) => values.reduce((sum, value) => sum + value, 0) / (values.length || 1);
-  return [...Map.groupBy(samples, (sample) => Math.floor(sample.epoch_second / width)).values()].map((group) => ({
-    second: group.at(-1).epoch_second,
-    rate: mean(group.map((sample) => sample.records_per_second)),
-    median: mean(group.map((sample) => sample.median_p99_millis).filter((millis) => millis > 0)),
-    worst: Math.max(...group.map((sample) => sample.worst_p99_millis)),
-  }));
 }
 
 function scale({ top, bottom }, highest) {

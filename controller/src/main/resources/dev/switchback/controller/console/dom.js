@@ -1,6 +1,6 @@
 // Builds elements. A string always becomes a text node, so nothing that users wrote can become markup.
 
-const drawn = new Map();
+const drawn = new WeakMap();
 
 export const byId = (id) => document.getElementById(id);
 
@@ -24,9 +24,9 @@ export const fill = (id, ...children) => byId(id).replaceChildren(...present(chi
 /** Redraws only when the data has changed, so that a selection, a tooltip or a scroll position outlives a poll. */
 export function panel(id, data, draw) {
   const key = JSON.stringify(data);
-  if (drawn.get(id) !== key) {
+  if (drawn.get(byId(id)) !== key) {
     fill(id, draw(data));
-    drawn.set(id, key);
+    drawn.set(byId(id), key);
   }
 }
 

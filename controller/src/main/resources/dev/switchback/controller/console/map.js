@@ -1,7 +1,7 @@
 // The map: for each shard a cell for each slice, coloured by its authority, over a bar of the shard's own progress.
 
 import { h, legend, panel } from './dom.js';
-import { compact, count, percentSoFar, words } from './words.js';
+import { percentSoFar, words } from './words.js';
 
 const MOST_ROOMY = 8;
 const LEGEND = [
@@ -15,10 +15,11 @@ const LEGEND = [
 ];
 
 export function drawMap({ shards }) {
-  panel('map', shards.map(summary), (all) => [
-    h('div', { class: `shards ${all.length > MOST_ROOMY ? 'dense' : 'roomy'}` }, all.map(tile)),
+  panel('map', shards.length, (length) => [
+    h('div', { class: `shards ${length > MOST_ROOMY ? 'dense' : 'roomy'}` }, shards.map((_, at) => h('div', { id: `shard-${at}` }))),
     legend(LEGEND),
   ]);
+  shards.forEach((shard, at) => panel(`shard-${at}`, summary(shard), tile));
 }
 
 function summary({ name, agent, phase, slices, figures, waiting, faults }) {
@@ -35,9 +36,8 @@ function summary({ name, agent, phase, slices, figures, waiting, faults }) {
     line: trouble ? words(trouble.code) : words(phase) + (done === undefined ? '' : ` ${percent}%`),
     tip: [
       `${name}: ${words(phase)}, on ${agent ?? 'no agent'}`,
-      figures && `${count(figures.copied_records)} of ${count(figures.total_records)} copied, ${compact(figures.records_per_second)}/s`,
       ...reasons.map((reason) => `${words(reason.code)}: ${reason.message}`),
-    ].filter(Boolean).join('\n'),
+    ].join('\n'),
   };
 }
 
@@ -46,7 +46,7 @@ function tile({ name, phase, slices, percent, troubled, line, tip }) {
   bar.style.width = `${percent}%`;
   return h('div', { class: `shard${troubled ? ' troubled' : ''}`, title: tip },
     h('div', { class: 'label' }, h('b', {}, name), h('span', {}, line)),
-    h('div', { class: 'slices', role: 'img', 'aria-label': `${slices.filter((each) => each === 'new').length} of ${slices.length} cut over` },
+    slices.length > 0 && h('div', { class: 'slices', role: 'img', 'aria-label': `${slices.filter((each) => each === 'new').length} of ${slices.length} cut over` },
       slices.map((authority) => h('i', { class: `slice ${authority}` }))),
     h('div', { class: 'track' }, bar));
 }

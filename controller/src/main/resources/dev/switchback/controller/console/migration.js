@@ -11,6 +11,9 @@ const STEPS = ['Expand', 'Backfill', 'Verify', 'Cutover', 'Window', 'Approve', '
 const STEP_OF_PHASE = { expand: 0, backfill: 1, verify: 2, verified: 3, cutover: 3, canary: 3, rollback: 3, contract: 6, contracted: 7 };
 const VERDICTS = { open: ['good', 'open'], blocked: ['idle', 'not yet'], already_so: ['idle', 'nothing to do'] };
 
+const codesOf = (blockers) => [...new Set(blockers.map((blocker) => blocker.code))];
+const isIndexItself = (status) => status.index?.name === status.name;
+
 export function drawMigration(seen) {
   const { detail } = seen;
   const { status } = detail;
@@ -26,7 +29,7 @@ export function drawMigration(seen) {
   byId('working').hidden = detail.shards.length === 0;
   drawMap(detail);
   panel('chart', [seen.timeline, status.throttle.target_p99_millis, byId('chart').clientWidth], chart);
-  panel('gates', [detail.gates, attention.map((blocker) => blocker.code)], gates);
+  panel('gates', [detail.gates, codesOf(status.blockers), codesOf(attention)], gates);
   panel('faults', [status.name, status.blockers.filter((blocker) => ['misfits', 'differences'].includes(blocker.code))], faults);
   panel('routers', [status.routers, status.epoch, detail.lagging_routers], routers);
 }
@@ -45,8 +48,7 @@ function stepStates(detail, secondsLeft) {
     return ['done', 'done', 'done', 'done', run ? 'done' : 'now', approved ? 'done' : run ? 'now' : '', approved && run ? 'now' : ''];
   }
   const now = STEP_OF_PHASE[phase];
-  const isIndexItself = detail.status.index?.name === detail.status.name;
-  return now === undefined || isIndexItself ? [] : STEPS.map((_, at) => (at < now ? 'done' : at === now ? 'now' : ''));
+  return now === undefined || isIndexItself(detail.status) ? [] : STEPS.map((_, at) => (at < now ? 'done' : at === now ? 'now' : ''));
 }
 
 function goOn({ status, attention: fresh, gates: all }, attention, secondsLeft) {
@@ -87,12 +89,16 @@ const answer = ({ question, colour, text, blockers, notes, command }) =>
 
 function figures(status, secondsLeft) {
   const { target_p99_millis: target, max_records_per_second: cap } = status.throttle;
-  const total = `of ${count(status.total_records)}`;
-  return [
-    ['Copied', count(status.copied_records), total],
-    ['Verified', count(status.verified_records), total],
+  // The total is that of the copy, and records that were written since are verified too.
+  const share = (label, done) => [label, count(done), `of ${count(Math.max(done, status.total_records))}`];
+  const work = [
+    share('Copied', status.copied_records),
+    share('Verified', status.verified_records),
     ['Rate', `${compact(status.records_per_second)}/s`, status.busy && status.eta_seconds !== null ? `ETA ${span(status.eta_seconds)}` : ''],
     ['Throttle', target ? `p99 ${target} ms` : 'p99 off', cap ? `at most ${compact(cap)}/s` : 'no cap on the rate'],
+  ];
+  return isIndexItself(status) ? work : [
+    ...work,
     ['Cut over', count(status.slices_cut_over), `of ${counted(status.slices, 'slice')}`],
     secondsLeft === null
       ? ['Window', '–', 'starts at cutover']
@@ -100,19 +106,18 @@ function figures(status, secondsLeft) {
   ];
 }
 
-/** Each gate holds most of the one before it, so a blocker is spelt out once and named after that. */
-function gates([all, urgent]) {
-  const explained = new Set();
+/** The advice of a later gate would be wrong for now, so only what stops the next step is spelt out, and once. */
+function gates([all, present, urgent]) {
+  const toExplain = new Set(present);
   return all.length === 0 ? h('p', { class: 'muted' }, 'No migration is running.') : all.map((gate) => {
-    const codes = [...new Set(gate.blockers.map((blocker) => blocker.code))];
-    const repeated = codes.filter((code) => explained.has(code));
-    const own = gate.blockers.filter((blocker) => !explained.has(blocker.code));
-    codes.forEach((code) => explained.add(code));
+    const codes = codesOf(gate.blockers);
+    const explained = codes.filter((code) => toExplain.delete(code));
+    const named = codes.filter((code) => !explained.includes(code));
     const verdict = codes.some((code) => urgent.includes(code)) ? ['bad', 'blocked'] : VERDICTS[gate.verdict];
     return h('div', { class: 'gate', 'data-gate': gate.command },
       h('h3', {}, gate.command, pill(...verdict)),
-      blockerList(own),
-      repeated.length > 0 && h('p', { class: 'muted' }, `As above: ${repeated.map(words).join(', ')}`));
+      blockerList(gate.blockers.filter((blocker) => explained.includes(blocker.code))),
+      h('p', { class: 'muted' }, named.map(words).join(' · ')));
   });
 }
 

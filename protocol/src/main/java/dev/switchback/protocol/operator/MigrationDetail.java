@@ -39,6 +39,7 @@ public record MigrationDetail(
      * One shard, or one link of a move.
      *
      * @param phase how far its copy has come
+     * @param slices empty for an index itself, which has no old layout and new one
      * @param figures absent while no agent reports on it
      * @param waiting why its work is slow or held up
      * @param faults its misfits and differences, and all else that stands against its verdict

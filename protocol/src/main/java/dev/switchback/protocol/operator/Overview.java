@@ -31,7 +31,7 @@ public record Overview(
     public static final String PATH = "/v1/overview";
 
     /**
-     * One moment of the work. Each shard's p99 is that of its last tenth of a second.
+     * A second of the work, or a few seconds merged. Each shard's p99 is that of its last tenth of a second.
      *
      * @param medianP99Millis of the shards that had writes, or 0 if none had
      */

@@ -1,0 +1,121 @@
+package dev.switchback.core;
+
+import static dev.switchback.core.Scenario.APPROVE;
+import static dev.switchback.core.Scenario.CONTRACT;
+import static dev.switchback.core.Scenario.CUTOVER;
+import static dev.switchback.core.Scenario.ROLLBACK;
+import static dev.switchback.core.Scenario.SPLIT;
+import static dev.switchback.core.Scenario.START;
+import static dev.switchback.core.Scenario.VERIFY;
+import static dev.switchback.core.Scenario.WINDOW;
+import static dev.switchback.core.Scenario.codes;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.switchback.protocol.operator.Command;
+import dev.switchback.protocol.operator.MigrationDetail;
+import dev.switchback.protocol.operator.MigrationDetail.Authority;
+import dev.switchback.protocol.operator.MigrationDetail.ShardDetail;
+import dev.switchback.protocol.operator.MigrationStatus.Phase;
+import dev.switchback.protocol.orders.ShardProgress;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
+
+class DetailsTest {
+    @Test
+    void gatesOpenInTurnAndAHealthyMigrationNeverCallsForAnOperator() {
+        Scenario scenario = Scenario.adopted();
+        List<String> verdicts = new ArrayList<>();
+        for (Command command : List.of(START, CUTOVER, VERIFY, APPROVE, CONTRACT)) {
+            assertThat(detail(heard(scenario.run(command)), SPLIT).attention()).isEmpty();
+            MigrationDetail settled = detail(heard(scenario.settle().pass(WINDOW)), SPLIT);
+            assertThat(settled.attention()).isEmpty();
+            verdicts.add(settled.gates().stream()
+                    .filter(gate -> gate.verdict() == MigrationDetail.Verdict.OPEN)
+                    .map(MigrationDetail.Gate::command)
+                    .collect(Collectors.joining(" ")));
+        }
+
+        assertThat(verdicts).containsExactly("cutover", "rollback", "rollback approve", "rollback contract", "");
+    }
+
+    @Test
+    void aSliceIsShownAsServedByWhatItsStoreLastReported() {
+        Scenario scenario = Scenario.verified().run(CUTOVER).fence(0);
+        assertThat(authorities(scenario, SPLIT)).containsExactly(Authority.NEW, Authority.TO_NEW, Authority.TO_NEW);
+
+        scenario.settle().run(ROLLBACK).fence(1);
+        assertThat(authorities(scenario, SPLIT)).containsExactly(Authority.TO_OLD, Authority.OLD, Authority.TO_OLD);
+    }
+
+    @Test
+    void aSilentShardAndALaggingRouterAreNamed() {
+        Scenario scenario = heard(Scenario.verified()
+                .join("awake")
+                .join("asleep")
+                .run(CUTOVER)
+                .settle()
+                .confirm("awake"));
+        scenario.heard.remove(2);
+        MigrationDetail detail = detail(scenario, SPLIT);
+
+        assertThat(codes(detail.attention())).containsExactly("router_unconfirmed", "silent");
+        assertThat(detail.laggingRouters())
+                .singleElement()
+                .matches(router -> router.name().equals("asleep"));
+        assertThat(detail.shards())
+                .map(shard -> codes(shard.waiting()))
+                .containsExactly(List.of("slowed"), List.of("slowed"), List.of("silent"));
+    }
+
+    @Test
+    void aMoveIsShownByLink() {
+        MoveScenario world = MoveScenario.cutOver();
+        assertThat(detail(world.rules, MoveScenario.MOVE).shards())
+                .hasSize(world.links().size())
+                .allMatch(link -> link.name().contains("→") && link.phase() == Phase.VERIFIED);
+        assertThat(authorities(world.rules, MoveScenario.MOVE)).containsOnly(Authority.NEW);
+
+        world.run(MoveScenario.DETACH).settle();
+        assertThat(codes(detail(world.rules, MoveScenario.MOVE).attention())).contains("detached");
+        assertThat(authorities(world.rules, MoveScenario.MOVE)).containsOnly(Authority.OLD);
+    }
+
+    @Test
+    void aRebuildSwitchesAsAWholeAndItsIndexHasNoGatesOrSlices() {
+        IndexScenario world = IndexScenario.verified();
+        assertThat(authorities(world.rules, IndexScenario.REBUILD)).containsOnly(Authority.OLD);
+        assertThat(authorities(world.run(IndexScenario.CUTOVER).rules, IndexScenario.REBUILD))
+                .containsOnly(Authority.TO_NEW);
+        assertThat(authorities(world.settle().rules, IndexScenario.REBUILD)).containsOnly(Authority.NEW);
+
+        MigrationDetail index = detail(world.rules, IndexScenario.INDEX);
+        assertThat(index.gates()).isEmpty();
+        assertThat(index.shards()).hasSize(3).flatMap(ShardDetail::slices).isEmpty();
+    }
+
+    private static Scenario heard(Scenario scenario) {
+        Progress.Heard well = new Progress.Heard(
+                scenario.state.dataset(Scenario.DATASET).epoch(),
+                new ShardProgress(10, 5, 0, 1, 0, "at the rate limit", null),
+                true,
+                Progress.Reach.ALL,
+                Duration.ZERO);
+        List.of(0, 1, 2).forEach(shard -> scenario.heard.put(shard, well));
+        return scenario;
+    }
+
+    private static MigrationDetail detail(Scenario scenario, String name) {
+        return new Details(scenario.state, scenario.progress(), scenario.now)
+                .of(scenario.statuses().migration(name));
+    }
+
+    /** For each shard, those that its slices have. */
+    private static List<Authority> authorities(Scenario scenario, String name) {
+        return detail(scenario, name).shards().stream()
+                .flatMap(shard -> shard.slices().stream().distinct())
+                .toList();
+    }
+}

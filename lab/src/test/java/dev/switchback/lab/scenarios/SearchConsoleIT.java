@@ -1,0 +1,44 @@
+package dev.switchback.lab.scenarios;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.switchback.lab.load.Tokens;
+import dev.switchback.protocol.operator.MigrationStatus.Phase;
+import org.junit.jupiter.api.Test;
+
+/** The console on an index, its first build and its rebuild. */
+class SearchConsoleIT extends SearchScenario {
+    @Test
+    void aRebuildIsCutOverAndRolledBackFromThePage() {
+        buildIndex();
+        start("--wait");
+        Browser browser = closedAtTheEnd(new Browser());
+        browser.open(cluster.fleet().controllers().getFirst());
+        browser.signIn(Tokens.of(cluster.fleet()));
+        visit(browser, first, "contracted");
+        visit(browser, INDEX, "serving");
+        assertThat(browser.text("#actions button")).isEqualTo("Pause\nThrottle…\nVerify");
+        browser.screenshot("index");
+
+        visit(browser, migration, "verified");
+        browser.click("#cutover");
+        browser.type("[name=percent]", "50");
+        browser.awaitText("#dialog-preview", "switch all at once");
+        browser.screenshot("dialog");
+        browser.type("[name=percent]", "100");
+        browser.click("#dialog-confirm");
+        browser.awaitCount(".shards .slice.new", Cluster.SHARDS);
+        awaitRestAt(Phase.WINDOW);
+        browser.click("#rollback");
+        awaitRestAt(Phase.VERIFIED);
+        browser.awaitCount(".shards .slice.old", Cluster.SHARDS);
+        browser.expectNoComplaints();
+    }
+
+    private static void visit(Browser browser, String name, String phase) {
+        String link = "nav a[href='#name=" + name + "']";
+        browser.awaitText(link, phase);
+        browser.click(link);
+        browser.awaitText("#title", phase);
+    }
+}
