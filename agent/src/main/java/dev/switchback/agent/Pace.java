@@ -37,6 +37,7 @@ final class Pace {
 
     private final Baseline p90 = new Baseline(0.7);
     private final SlowWrites slowWrites = new SlowWrites();
+    private final Lulls lulls = new Lulls();
     private Throttle limits = Throttle.DEFAULT;
     private double unqueuedShare = FIRST_SHARE;
     private Work work = Work.COPY;
@@ -76,7 +77,7 @@ final class Pace {
 
     /** Takes an interval in which no chunk ran. */
     void observeIdle(WriteLatency.Interval writes) {
-        account(writes, true);
+        account(writes, true, 1);
     }
 
     /** Takes an interval in which chunks ran. */
@@ -85,9 +86,17 @@ final class Pace {
             slowed = null;
             return;
         }
-        account(writes, share() <= QUIET_SHARE);
+        if (lulls.isOn()) {
+            account(writes, lulls.hasDrained(), Lulls.WEIGHT);
+            lulls.pass(writes.seconds(), true);
+            return;
+        }
+        boolean quiet = share() <= QUIET_SHARE;
+        account(writes, quiet, 1);
         double idle = p90.value();
-        double room = Math.max(limits.targetP99Millis() * P90_AIM - idle, idle * LEAST_RISE);
+        double aim = limits.targetP99Millis() * P90_AIM;
+        lulls.pass(writes.seconds(), !quiet && (idle > aim || slowWrites.excusesSome()));
+        double room = Math.max(aim - idle, idle * LEAST_RISE);
         double used = Math.max(0, writes.percentileMillis(90) - idle) / room;
         if (used > 1) {
             unqueuedShare *= Math.max(0.6, 1 - (used - 1) / 3);
@@ -105,12 +114,12 @@ final class Pace {
         unqueuedShare = Math.clamp(unqueuedShare, QUIET_SHARE, Math.max(QUIET_SHARE, affordedShare()));
     }
 
-    private void account(WriteLatency.Interval writes, boolean quiet) {
+    private void account(WriteLatency.Interval writes, boolean quiet, double weight) {
         if (writes.writes() > 0) {
             p90.observe(writes.percentileMillis(90), writes.seconds(), quiet);
         }
         long slow = isOff() ? 0 : writes.slowerThan(limits.targetP99Millis() * SLOW);
-        slowWrites.observe(writes.writes(), slow, writes.seconds(), quiet);
+        slowWrites.observe(writes.writes(), slow, writes.seconds(), quiet, weight);
     }
 
     void chunkTook(int size, int records, Duration took) {
@@ -140,7 +149,7 @@ final class Pace {
     }
 
     private double share() {
-        return isOff() ? STREAMS : Math.min(unqueuedShare, affordedShare());
+        return isOff() ? STREAMS : Math.min(lulls.isOn() ? QUIET_SHARE : unqueuedShare, affordedShare());
     }
 
     /** It falls slowly at first, for a small debt is no cause to slow down. */

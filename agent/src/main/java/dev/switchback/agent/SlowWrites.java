@@ -24,18 +24,23 @@ final class SlowWrites {
     private final Baseline slowPart = new Baseline(5);
     private double debt;
 
-    /** {@code quiet} says that so little work ran that it cannot be the cause. */
-    void observe(long writes, long slow, double seconds, boolean quiet) {
+    /** {@code quiet} says that so little work ran that it cannot be the cause. {@code weight} is for learning from that. */
+    void observe(long writes, long slow, double seconds, boolean quiet, double weight) {
         if (writes == 0) {
             debt = Math.max(0, debt - ALLOWED * seconds / WINDOW_SECONDS);
             return;
         }
         double part = (double) slow / writes;
-        slowPart.observe(part, seconds, quiet);
+        slowPart.observe(part, quiet ? seconds * weight : seconds, quiet);
         double allowed = Math.max(ALLOWED, slowPart.value() * BEYOND_THEIR_OWN);
         double window = Math.max(FEWEST_IN_A_WINDOW, writes / seconds * WINDOW_SECONDS);
         double change = slow / window - allowed * seconds / WINDOW_SECONDS;
         debt = Math.clamp(debt + Math.min(change, MOST_FROM_ONE_INTERVAL), 0, FULL_DEBT);
+    }
+
+    /** Whether more slow writes are let pass than a p99 allows, as not the work's doing. */
+    boolean excusesSome() {
+        return slowPart.value() * BEYOND_THEIR_OWN > ALLOWED + FULL_DEBT;
     }
 
     /** From 0, with nothing owed, to 1. */

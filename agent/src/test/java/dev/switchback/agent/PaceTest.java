@@ -76,8 +76,22 @@ class PaceTest {
             }
             assertThat(slow).as("slow writes of 10,000 in window %d", window).isLessThan(100);
         }
-        assertThat(worked / 1200).as("the mean share").isGreaterThan(0.25);
+        // 0.2 slow writes an interval, at 9 for each 8 of share, afford 0.18.
+        assertThat(worked / 1200).as("the mean share").isGreaterThan(0.17);
         assertThat(pace.slowed().orElseThrow()).contains("20 ms");
+    }
+
+    @Test
+    void doesNotBlameItsOwnSlowWritesOnAColdStart() {
+        idleAt(1);
+        work(20, 1, 40);
+        int slow = 0;
+        for (int interval = 0; interval < 200; interval++) {
+            int stalled = share() > 1 ? 9 : 0;
+            slow += interval < 100 ? 0 : stalled;
+            work(1, 1, stalled);
+        }
+        assertThat(slow).as("slow writes of the second 10,000").isLessThan(100);
     }
 
     @Test
