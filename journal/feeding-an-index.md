@@ -21,7 +21,7 @@ An outsider's `_update` raises `_version` by one, which would make our next writ
 | | Way | Cost |
 |---|---|---|
 | 1 | Close a fence, drain and refresh the target, open it. **Chosen.** | Searches are held at each switch. |
-| 2 | Send every record to the old layout before the new one. Built in the commit "Keep P3 by writing the older layout first". | Each write pays two bulks in series for the whole window, and a search may show less than the one before. |
+| 2 | Send every record to the old layout before the new one. Built in commit `2d95714`. | Each write pays two bulks in series for the whole window, and a search may show less than the one before. |
 
 The second still needs the fence's row, as a route: after a detach, an agent with old orders would otherwise search a layout that is no
 longer written.

@@ -13,14 +13,12 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** The background work on one shard's part of an index, as loops that each start from a look, like a {@link ShardWorker}'s. */
 final class IndexWorker implements AutoCloseable {
 
-    private static final Object ANY_ORDERS = new Object();
     private static final Duration TEND_INTERVAL = Duration.ofMillis(25);
 
     private record Sighting(Epoch ordersEpoch, Feed.Seen seen, IndexReport.Facts facts) {}
@@ -33,18 +31,12 @@ final class IndexWorker implements AutoCloseable {
     private final @Nullable IndexSwitch switcher;
     private final Sampler sampler;
     private final WriteLatency latency;
-    private final Signal lookNow = new Signal();
-    private final Signal looked = new Signal();
-    private final Loops loops = new Loops();
+    private final Chores chores;
     private final Streams streams = new Streams();
     private final Rate rate = new Rate();
-    private final Trouble looking;
-    private final List<Trouble> troubles = new CopyOnWriteArrayList<>();
+    private final Trouble applying;
+    private final Trouble filling;
     private volatile @Nullable Sighting sighting;
-
-    private interface Step {
-        void run(Trouble trouble) throws InterruptedException;
-    }
 
     IndexWorker(Index index, int shard, WriteLatency writes, Signal news) {
         this.index = index;
@@ -55,29 +47,27 @@ final class IndexWorker implements AutoCloseable {
         this.switcher = shard == 0 ? new IndexSwitch(index) : null;
         this.latency = writes.fork();
         this.sampler = new Sampler(feed::probe, latency);
-        this.looking = new Trouble(name);
+        this.chores = new Chores(name, index::orders);
+        this.applying = chores.newTrouble();
+        this.filling = chores.newTrouble();
     }
 
     IndexWorker start() {
-        loops.start(name + " look", lookNow, AgentReport.INTERVAL, () -> looking.watch(ANY_ORDERS, this::look));
-        loop("apply", looked, AgentReport.INTERVAL, this::apply);
-        loop("fill", looked, AgentReport.INTERVAL, this::fill);
-        loop("tend", new Signal(), TEND_INTERVAL, _ -> tend());
-        loops.start(
-                name + " throttle",
-                new Signal(),
-                Duration.ZERO,
-                () -> sampler.sample(
-                        streams, () -> seen().map(Feed.Seen::replicaLag).orElse(Duration.ZERO)));
+        chores.startLooking(this::look);
+        chores.afterEachLook("apply", applying, this::apply);
+        chores.afterEachLook("fill", filling, this::fill);
+        chores.every(TEND_INTERVAL, "tend", chores.newTrouble(), this::tend);
+        chores.feedThrottle(
+                sampler, streams, () -> seen().map(Feed.Seen::replicaLag).orElse(Duration.ZERO));
         if (switcher != null) {
-            loop("switch", looked, AgentReport.INTERVAL, _ -> {
+            chores.afterEachLook("switch", chores.newTrouble(), () -> {
                 Route before = switcher.serving();
                 switcher.switchSearches();
                 if (!Objects.equals(before, switcher.serving())) {
-                    lookNow.raise();
+                    chores.lookNow();
                 }
             });
-            loop("drop", looked, AgentReport.INTERVAL, _ -> switcher.removeLayouts());
+            chores.afterEachLook("drop", chores.newTrouble(), switcher::removeLayouts);
         }
         return this;
     }
@@ -85,12 +75,11 @@ final class IndexWorker implements AutoCloseable {
     void ordersChanged() {
         seen().flatMap(this::due)
                 .ifPresent(due -> streams.limit(due.throttle(), index.slicing().shards()));
-        looked.raise();
-        lookNow.raise();
+        chores.ordersChanged();
     }
 
     Optional<IndexReport> report() {
-        Optional<Blocker> blind = looking.under(ANY_ORDERS);
+        Optional<Blocker> blind = chores.blind();
         Sighting last = sighting;
         if (last == null && blind.isEmpty()) {
             return Optional.empty();
@@ -102,11 +91,7 @@ final class IndexWorker implements AutoCloseable {
         long round = counted.flatMap(progress -> attached(progress.facts().layout()))
                 .map(IndexOrders.Attached::verifyRound)
                 .orElse(0L);
-        Blocker waiting = blind.or(this::refusal)
-                .or(() -> troubles.stream()
-                        .flatMap(trouble -> trouble.under(orders).stream())
-                        .findFirst())
-                .orElse(null);
+        Blocker waiting = blind.or(this::refusal).or(chores::trouble).orElse(null);
         ShardProgress progress = new ShardProgress(
                 counted.map(Feed.Progress::totalRecords).orElse(0L),
                 counted.map(Feed.Progress::copiedRecords).orElse(0L),
@@ -129,12 +114,6 @@ final class IndexWorker implements AutoCloseable {
                                 progress));
     }
 
-    private void loop(String what, Signal signal, Duration pause, Step step) {
-        Trouble trouble = new Trouble(name);
-        troubles.add(trouble);
-        loops.start(name + " " + what, signal, pause, () -> trouble.watch(index.orders(), () -> step.run(trouble)));
-    }
-
     private void look() {
         IndexOrders orders = index.orders();
         Route serving = switcher == null ? null : switcher.serving();
@@ -147,13 +126,13 @@ final class IndexWorker implements AutoCloseable {
         rate.observe(seen.layouts().stream()
                 .mapToLong(each -> each.copiedRecords() + each.verifiedRecords())
                 .sum());
-        looked.raise();
+        chores.looked();
         if (before == null || !before.facts().equals(facts)) {
             news.raise();
         }
     }
 
-    private void apply(Trouble trouble) throws InterruptedException {
+    private void apply() throws InterruptedException {
         IndexOrders orders = index.orders();
         Feed.Seen seen = seen().orElse(null);
         if (seen == null
@@ -167,20 +146,20 @@ final class IndexWorker implements AutoCloseable {
                 .filter(layout -> progressOf(seen, layout).isEmpty())
                 .forEach(layout -> index.create(layout.layout()));
         patiently(
-                trouble,
-                () -> !loops.closed() && index.orders().epoch().equals(orders.epoch()),
+                applying,
+                () -> !chores.closed() && index.orders().epoch().equals(orders.epoch()),
                 attempt -> feed.apply(orders, attempt));
-        awaitFreshLook();
+        chores.awaitFreshLook();
     }
 
-    private void fill(Trouble trouble) throws InterruptedException {
+    private void fill() throws InterruptedException {
         Feed.Seen seen = seen().orElse(null);
         IndexOrders.Attached due = seen == null ? null : due(seen).orElse(null);
         if (seen == null || due == null) {
             return;
         }
         LayoutId layout = due.layout().id();
-        BooleanSupplier wanted = () -> !loops.closed()
+        BooleanSupplier wanted = () -> !chores.closed()
                 && attached(layout)
                         .filter(now -> !now.paused() && now.verifyRound() == due.verifyRound())
                         .isPresent();
@@ -190,22 +169,22 @@ final class IndexWorker implements AutoCloseable {
             streams.run(
                     name,
                     Pace.Work.INDEX,
-                    trouble.following(IndexPass.copy(feed, layout, index.courier(shard, due.layout()))),
+                    filling.following(IndexPass.copy(feed, layout, index.courier(shard, due.layout()))),
                     wanted);
         } else {
-            patiently(trouble, wanted, feed::armTriggers);
+            patiently(filling, wanted, feed::armTriggers);
             feed.beginRound(layout, due.verifyRound());
             try (IndexCheck check = IndexCheck.begin(index, shard, due).orElse(null)) {
                 if (check == null) {
                     return;
                 }
-                streams.run(name, Pace.Work.INDEX, trouble.following(check::run), wanted);
+                streams.run(name, Pace.Work.INDEX, filling.following(check::run), wanted);
                 if (check.scanned()) {
                     feed.finishRound(layout, due.verifyRound());
                 }
             }
         }
-        awaitFreshLook();
+        chores.awaitFreshLook();
     }
 
     private void patiently(Trouble trouble, BooleanSupplier wanted, PatientStep.Step step) throws InterruptedException {
@@ -255,17 +234,13 @@ final class IndexWorker implements AutoCloseable {
                 .findFirst();
     }
 
-    private void awaitFreshLook() throws InterruptedException {
-        looked.awaitAfter(lookNow, AgentReport.INTERVAL);
-    }
-
     private Optional<Feed.Seen> seen() {
         return Optional.ofNullable(sighting).map(Sighting::seen);
     }
 
     @Override
     public void close() {
-        loops.close();
+        chores.close();
         latency.close();
     }
 }

@@ -3,7 +3,6 @@ package dev.switchback.agent;
 import dev.switchback.agent.Workplace.Sighting;
 import dev.switchback.protocol.Blocker;
 import dev.switchback.protocol.Epoch;
-import dev.switchback.protocol.orders.AgentReport;
 import dev.switchback.protocol.orders.DatasetOrders;
 import dev.switchback.protocol.orders.MigrationOrders;
 import dev.switchback.protocol.orders.MirrorFacts;
@@ -22,7 +21,6 @@ import org.jspecify.annotations.Nullable;
  * copy and verify, build constraints, tend, and feed the throttle. None remembers a step; each starts from a look.
  */
 final class ShardWorker implements AutoCloseable {
-    private static final Object ANY_ORDERS = new Object();
 
     /** The parts of the orders that ask for work. A failure under earlier ones says nothing about these. */
     private record Asked(Epoch epoch, long verifyRound) {}
@@ -32,12 +30,9 @@ final class ShardWorker implements AutoCloseable {
     private final Mirror mirror;
     private final Sampler sampler;
     private final Signal news;
-    private final Signal lookNow = new Signal();
-    private final Signal looked = new Signal();
-    private final Loops loops = new Loops();
+    private final Chores chores;
     private final Streams streams = new Streams();
     private final Rate rate = new Rate();
-    private final Trouble looking;
     private final Trouble applying;
     private final Trouble filling;
     private final Trouble building;
@@ -58,33 +53,27 @@ final class ShardWorker implements AutoCloseable {
         this.mirror = shard.mirror();
         this.sampler = new Sampler(shard::probe, latency);
         this.news = news;
-        String name = name();
-        looking = new Trouble(name);
-        applying = new Trouble(name);
-        filling = new Trouble(name);
-        building = new Trouble(name);
-        tending = new Trouble(name);
+        chores = new Chores(name(), this::asked);
+        applying = chores.newTrouble();
+        tending = chores.newTrouble();
+        filling = chores.newTrouble();
+        building = chores.newTrouble();
     }
 
     static ShardWorker start(DatasetOrders orders, int index, Workplace shard, WriteLatency latency, Signal news) {
         ShardWorker worker = new ShardWorker(orders, index, shard, latency, news);
-        String name = worker.name();
-        Duration interval = AgentReport.INTERVAL;
-        worker.loops.start(
-                name + " look", worker.lookNow, interval, () -> worker.looking.watch(ANY_ORDERS, worker::look));
-        worker.loops.start(
-                name + " apply", worker.looked, interval, () -> worker.applying.watch(worker.asked(), worker::apply));
-        worker.loops.start(
-                name + " fill", worker.looked, interval, () -> worker.filling.watch(worker.asked(), worker::fill));
-        worker.loops.start(
-                name + " build", worker.looked, interval, () -> worker.building.watch(worker.asked(), worker::build));
-        worker.loops.start(
-                name + " tend",
-                new Signal(),
-                shard.tendInterval(),
-                () -> worker.tending.watch(worker.asked(), worker::tend));
-        worker.loops.start(name + " throttle", new Signal(), Duration.ZERO, worker::throttle);
+        worker.startLoops();
         return worker;
+    }
+
+    private void startLoops() {
+        chores.startLooking(this::look);
+        chores.afterEachLook("apply", applying, this::apply);
+        chores.afterEachLook("fill", filling, this::fill);
+        chores.afterEachLook("build", building, this::build);
+        chores.every(shard.tendInterval(), "tend", tending, this::tend);
+        chores.feedThrottle(
+                sampler, streams, () -> latest().map(Look::replicaLag).orElse(Duration.ZERO));
     }
 
     void obey(DatasetOrders next) {
@@ -92,12 +81,11 @@ final class ShardWorker implements AutoCloseable {
         if (next.migration() != null) {
             streams.limit(next.migration().throttle(), next.shards().size());
         }
-        looked.raise();
-        lookNow.raise();
+        chores.ordersChanged();
     }
 
     Optional<ShardReport> report() {
-        Optional<Blocker> blind = looking.under(ANY_ORDERS);
+        Optional<Blocker> blind = chores.blind();
         Sighting seen =
                 blind.isPresent() ? new Sighting(asked().epoch(), Optional.empty(), false, null, null) : sighting;
         if (seen == null) {
@@ -107,10 +95,7 @@ final class ShardWorker implements AutoCloseable {
         Blocker waiting = blind.or(() -> Optional.ofNullable(seen.waiting()))
                 .or(this::inTheWayOfReadmit)
                 .or(shard::trouble)
-                .or(() -> applying.under(asked()))
-                .or(() -> tending.under(asked()))
-                .or(() -> filling.under(asked()))
-                .or(() -> building.under(asked()))
+                .or(chores::trouble)
                 .orElse(null);
         // A shard that is out of reach keeps its last figures, or its records would drop out of the totals.
         Optional<Look> counted = Optional.ofNullable(lastLook);
@@ -157,7 +142,7 @@ final class ShardWorker implements AutoCloseable {
             MirrorFacts mirrored = found.facts().mirror();
             rate.observe(mirrored != null && mirrored.copied() ? found.verifiedRecords() : found.copiedRecords());
         });
-        looked.raise();
+        chores.looked();
         if (!look.map(Look::facts).equals(before)) {
             news.raise();
         }
@@ -175,7 +160,7 @@ final class ShardWorker implements AutoCloseable {
             } finally {
                 adopting = false;
             }
-            awaitFreshLook();
+            chores.awaitFreshLook();
         }
     }
 
@@ -191,7 +176,7 @@ final class ShardWorker implements AutoCloseable {
             // Paused or not, because writes may be waiting for it. A round must not begin before it.
             if (migration.stage() != MigrationOrders.Stage.DISCARDING) {
                 patiently(filling, () -> orders.equals(current), attempt -> shard.refit(current, attempt));
-                awaitFreshLook();
+                chores.awaitFreshLook();
             }
             return;
         }
@@ -213,7 +198,7 @@ final class ShardWorker implements AutoCloseable {
         } else {
             return;
         }
-        awaitFreshLook();
+        chores.awaitFreshLook();
     }
 
     private void build() throws InterruptedException {
@@ -222,7 +207,7 @@ final class ShardWorker implements AutoCloseable {
                 .orElse(null);
         if (facts != null && !facts.built() && isWanted(facts)) {
             mirror.build();
-            awaitFreshLook();
+            chores.awaitFreshLook();
         }
     }
 
@@ -238,13 +223,9 @@ final class ShardWorker implements AutoCloseable {
                                 .allMatch(route -> route.epoch().isAfter(Epoch.NONE)));
     }
 
-    private void throttle() throws InterruptedException {
-        sampler.sample(streams, () -> latest().map(Look::replicaLag).orElse(Duration.ZERO));
-    }
-
     private boolean isWanted(MirrorFacts facts) {
         MigrationOrders migration = orders.migration();
-        return !loops.closed()
+        return !chores.closed()
                 && migration != null
                 && migration.layout().id().equals(facts.layout())
                 && migration.stage() != MigrationOrders.Stage.DISCARDING
@@ -256,12 +237,7 @@ final class ShardWorker implements AutoCloseable {
                 && Optional.ofNullable(orders.migration())
                         .filter(MigrationOrders::cancelBlockers)
                         .isPresent();
-        new PatientStep(shard, trouble::waitFor, () -> !loops.closed() && wanted.getAsBoolean(), mayCancel).run(step);
-    }
-
-    /** Keeps a loop from acting twice on one look. */
-    private void awaitFreshLook() throws InterruptedException {
-        looked.awaitAfter(lookNow, AgentReport.INTERVAL);
+        new PatientStep(shard, trouble::waitFor, () -> !chores.closed() && wanted.getAsBoolean(), mayCancel).run(step);
     }
 
     private Optional<Look> latest() {
@@ -281,6 +257,6 @@ final class ShardWorker implements AutoCloseable {
 
     @Override
     public void close() {
-        loops.close();
+        chores.close();
     }
 }

@@ -1,0 +1,92 @@
+package dev.switchback.agent;
+
+import dev.switchback.protocol.Blocker;
+import dev.switchback.protocol.orders.AgentReport;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Supplier;
+
+/** A worker's loops: one that looks at the store, others that act on what it saw, and what each is waiting for. */
+final class Chores implements AutoCloseable {
+    private static final Object ANY_ORDERS = new Object();
+
+    private final String name;
+    private final Supplier<Object> orders;
+    private final Loops loops = new Loops();
+    private final Signal lookNow = new Signal();
+    private final Signal looked = new Signal();
+    private final Trouble looking;
+    private final List<Trouble> troubles = new CopyOnWriteArrayList<>();
+
+    /** A trouble counts for as long as {@code orders} gives what it gave when that arose. */
+    Chores(String name, Supplier<Object> orders) {
+        this.name = name;
+        this.orders = orders;
+        this.looking = new Trouble(name);
+    }
+
+    /** For one loop. Of several at once, {@link #trouble} tells the one that was made first. */
+    Trouble newTrouble() {
+        Trouble trouble = new Trouble(name);
+        troubles.add(trouble);
+        return trouble;
+    }
+
+    /** The task calls {@link #looked} when it has something to act on. */
+    void startLooking(Loops.Task look) {
+        loops.start(name + " look", lookNow, AgentReport.INTERVAL, () -> looking.watch(ANY_ORDERS, look));
+    }
+
+    void afterEachLook(String what, Trouble trouble, Loops.Task task) {
+        loops.start(name + " " + what, looked, AgentReport.INTERVAL, () -> trouble.watch(orders.get(), task));
+    }
+
+    void every(Duration pause, String what, Trouble trouble, Loops.Task task) {
+        loops.start(name + " " + what, new Signal(), pause, () -> trouble.watch(orders.get(), task));
+    }
+
+    void feedThrottle(Sampler sampler, Streams streams, Supplier<Duration> replicaLag) {
+        loops.start(name + " throttle", new Signal(), Duration.ZERO, () -> sampler.sample(streams, replicaLag));
+    }
+
+    void looked() {
+        looked.raise();
+    }
+
+    void lookNow() {
+        lookNow.raise();
+    }
+
+    void ordersChanged() {
+        looked.raise();
+        lookNow.raise();
+    }
+
+    /** Keeps a loop from acting twice on one look. */
+    void awaitFreshLook() throws InterruptedException {
+        looked.awaitAfter(lookNow, AgentReport.INTERVAL);
+    }
+
+    /** Why the store cannot be looked at, if it cannot. */
+    Optional<Blocker> blind() {
+        return looking.under(ANY_ORDERS);
+    }
+
+    Optional<Blocker> trouble() {
+        Object current = orders.get();
+        return troubles.stream()
+                .flatMap(trouble -> trouble.under(current).stream())
+                .findFirst();
+    }
+
+    boolean closed() {
+        return loops.closed();
+    }
+
+    @Override
+    public void close() {
+        loops.close();
+    }
+}
