@@ -29,6 +29,7 @@ final class Trouble {
     private @Nullable Blocker blocker;
     private @Nullable Object orders;
     private int failures;
+    private boolean wasOutage;
     private int yields;
 
     Trouble(String subject) {
@@ -94,7 +95,10 @@ final class Trouble {
     private synchronized int fail(RuntimeException failure) {
         StoreException.Kind kind = failure instanceof StoreException store ? store.kind() : StoreException.Kind.FAILED;
         String message = String.valueOf(failure.getMessage());
-        failures++;
+        // An outage is no strike against the step that is tried after it.
+        boolean outage = kind == StoreException.Kind.UNREACHABLE || kind == StoreException.Kind.LOST;
+        failures = outage == wasOutage ? failures + 1 : 1;
+        wasOutage = outage;
         Blocker next = switch (kind) {
             case UNREACHABLE, LOST ->
                 Blocker.of("store_unreachable", message, "bring the server back; the work resumes by itself");
