@@ -36,6 +36,11 @@
       <version>4.55.0</version>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>com.networknt</groupId>
+      <artifactId>json-schema-validator</artifactId>
+      <scope>test</scope>
+    </dependency>
     <!-- The driver's COPY API carries these annotations, and the compiler warns if it cannot read them. -->
     <dependency>
       <groupId>org.checkerframework</groupId>
@@ -54,6 +59,7 @@
         <targetPath>examples</targetPath>
         <excludes>
           <exclude>quillmark/apps/**</exclude>
+          <exclude>client/**</exclude>
         </excludes>
       </resource>
     </resources>

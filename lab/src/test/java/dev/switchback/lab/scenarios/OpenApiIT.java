@@ -1,0 +1,173 @@
+package dev.switchback.lab.scenarios;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.networknt.schema.SchemaRegistry;
+import com.networknt.schema.SpecificationVersion;
+import dev.switchback.lab.load.Tokens;
+import dev.switchback.protocol.Json;
+import dev.switchback.protocol.operator.MigrationStatus.Phase;
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpRequest;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashSet;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
+import org.junit.jupiter.api.Test;
+import org.snakeyaml.engine.v2.api.Load;
+import org.snakeyaml.engine.v2.api.LoadSettings;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/** Makes every call that docs/openapi.yaml describes, and holds each request and reply against it. */
+class OpenApiIT extends SearchScenario {
+    private static final SchemaRegistry SCHEMAS = SchemaRegistry.withDefaultDialect(SpecificationVersion.DRAFT_2020_12);
+
+    private final Set<String> called = new HashSet<>();
+    private JsonNode description;
+
+    @Test
+    void theServersAnswerAsDescribed() throws IOException {
+        description = Json.MAPPER.valueToTree(new Load(LoadSettings.builder().build())
+                .loadFromString(Files.readString(Path.of("../docs/openapi.yaml"))));
+        // So that a field which the description lacks fails the test.
+        description.findValues("schemas").forEach(OpenApiIT::closeObjects);
+        buildIndex();
+        start("--wait");
+
+        callTheRouter();
+        callTheController();
+
+        assertThat(called).containsExactlyInAnyOrderElementsOf(description.findValuesAsString("operationId"));
+    }
+
+    private void callTheRouter() {
+        String ann = employee(history(1));
+        call("putRecord", 201, ann);
+        call("putRecord", 200, ann);
+        call("putRecord", 412, ann, "If-None-Match", "*");
+        call("patchRecord", 200, "{\"name\": \"Anne\"}");
+        call("getRecord", 200, "");
+        call("getRecord", 304, "", "If-None-Match", "*");
+        call("listRecords", 200, "");
+        call("search", 200, "{\"query\": {\"match_all\": {}}}");
+        call("search", 400, "{\"query\": {\"no_such_query\": {}}}");
+        call("deleteRecord", 204, "");
+        call("getRecord", 404, "");
+        call("applyBatch", 200, """
+                {"operations": [{"op": "put", "key": [%d], "record": %s, "if_none_match": "*"}, {"op": "delete", "key": %1$d}]}
+                """.formatted(ANN, ann));
+        call("live", 200, "");
+        call("ready", 200, "");
+        call("metrics", 200, "");
+    }
+
+    private void callTheController() {
+        command(200, "pause", Map.of());
+        command(200, "resume", Map.of());
+        command(200, "throttle", Map.of("target_p99_millis", 30, "max_records_per_second", 100_000));
+        assertThat(status().throttle().maxRecordsPerSecond()).isEqualTo(100_000);
+        command(200, "repair", Map.of("from", "authority"));
+        command(200, "verify", Map.of());
+        awaitRestAt(Phase.VERIFIED);
+        command(200, "cutover", Map.of("percent", 100));
+        awaitRestAt(Phase.WINDOW);
+        command(409, "approve", Map.of());
+        command(409, "contract", Map.of());
+        call("getCluster", 200, "");
+        call("getMigration", 200, "");
+        command(200, "rollback", Map.of("all", true));
+        awaitRestAt(Phase.ROLLED_BACK);
+        call("getHistory", 200, "");
+        call("getHistoryOf", 200, "");
+    }
+
+    private void command(int status, String verb, Map<String, Object> fields) {
+        ObjectNode request = Json.MAPPER
+                .createObjectNode()
+                .put("id", UUID.randomUUID().toString())
+                .put("actor", "test");
+        ObjectNode command = Json.MAPPER.valueToTree(fields);
+        request.set("command", command.put("verb", verb).put("migration", migration));
+        call("command", status, request.toString());
+    }
+
+    /** The path, the method and the kind of node all come from the description. */
+    private void call(String operationId, int status, String body, String... headers) {
+        for (var path : description.get("paths").properties()) {
+            for (var method : path.getValue().properties()) {
+                if (method.getValue().path("operationId").asString("").equals(operationId)) {
+                    HttpRequest.Builder request = HttpRequest.newBuilder(url(path.getKey(), path.getValue()))
+                            .method(
+                                    method.getKey().toUpperCase(Locale.ROOT),
+                                    HttpRequest.BodyPublishers.ofString(body));
+                    if (!method.getValue().has("security")) {
+                        request.header("Authorization", "Bearer " + Tokens.of(cluster.fleet()));
+                    }
+                    expectFit(resolved(method.getValue().path("requestBody")), "application/json", body);
+                    Records.Reply reply = Records.send(headers.length == 0 ? request : request.headers(headers))
+                            .join();
+                    expectDescribed(method.getValue().get("responses"), reply.expect(status));
+                }
+            }
+        }
+        called.add(operationId);
+    }
+
+    private URI url(String template, JsonNode item) {
+        String node = (item.has("servers")
+                        ? cluster.fleet().controllers()
+                        : cluster.fleet().routers())
+                .getFirst();
+        return URI.create(node
+                + template.replace("{dataset}", DATASET)
+                        .replace("{key}", String.valueOf(ANN))
+                        .replace("{index}", INDEX)
+                        .replace("{name}", migration));
+    }
+
+    private void expectDescribed(JsonNode responses, Records.Reply reply) {
+        String status = String.valueOf(reply.status());
+        JsonNode response =
+                resolved(responses.required(responses.has(status) || reply.status() < 400 ? status : "default"));
+        assertThat(response.path("headers").propertyNames())
+                .allMatch(name -> reply.response().headers().firstValue(name).isPresent());
+        if (response.has("content")) {
+            String mediaType = reply.response()
+                    .headers()
+                    .firstValue("Content-Type")
+                    .orElseThrow()
+                    .replaceFirst(";.*", "");
+            assertThat(response.get("content").propertyNames()).contains(mediaType);
+            expectFit(response, mediaType, reply.body());
+        }
+    }
+
+    private void expectFit(JsonNode message, String mediaType, String body) {
+        if (message.path("content").path(mediaType).get("schema") instanceof ObjectNode schema) {
+            ObjectNode whole = schema.deepCopy();
+            whole.set("$defs", description.at("/components/schemas"));
+            String text = whole.toString().replace("#/components/schemas/", "#/$defs/");
+            assertThat(SCHEMAS.getSchema(text).validate(Json.MAPPER.readTree(body)))
+                    .as(body)
+                    .isEmpty();
+        }
+    }
+
+    private JsonNode resolved(JsonNode node) {
+        return node.has("$ref")
+                ? description.requiredAt(node.get("$ref").asString().substring(1))
+                : node;
+    }
+
+    private static void closeObjects(JsonNode node) {
+        node.forEach(OpenApiIT::closeObjects);
+        if (node instanceof ObjectNode schema && schema.has("properties")) {
+            schema.put("additionalProperties", false);
+        }
+    }
+}
