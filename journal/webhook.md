@@ -27,7 +27,8 @@ counts as silent for 6 s, so the death of a follower would have announced "clear
 ## How it is checked
 `MonitoringIT` runs three controller processes against a receiver that hangs, then fails, then works. It cuts over during the hang, kills the
 leader with a notice in flight, and rolls back during the failures. The receiver must then hold the audit log's steps in order, and the
-notice that hung under the same id.
+notice that hung under the same id. With a failed call counted as acknowledged, the test fails.
 
 Names in a dashboard are easy to check against `/metrics`, but a wrong label gives an empty panel just as a wrong name does. So a real
-Prometheus scrapes a real fleet, and every query of the dashboard must return a value. The dashboard has not been opened in Grafana.
+Prometheus scrapes a real fleet, and every query of the dashboard must return a value; with one label renamed, the test fails.
+The dashboard has not been opened in Grafana.
