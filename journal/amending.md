@@ -20,10 +20,24 @@ paper; only the last was built, and none was timed.
 |---|---|
 | Swap, then let a repair round mend the records | Until the round reaches a record, a write through the other layout overwrites the value with the default, and a rollback serves the default. |
 | Fill the column in chunks with a second set of functions, then swap | It has no long lock. But when the value goes back into a JSON column, the live functions read the record back differently, and fail its next write. |
-| Under the lock, carry each record with a value | Chosen. It costs a scan under the lock, except for a shared column. In a move, carrying is an outbox entry, which no handoff can overtake. |
+| Under the lock, carry each record with a value | Chosen. In a move, carrying is an outbox entry, which no handoff can overtake. |
 
 A store that is not the authority cannot post. Refusing there would deadlock with a handoff that is waiting for the same amendment, so it
 saves those rows and lets verification report them.
+
+## The scan under the lock
+At first the records with values were looked for under the lock, so even an empty column held writers up for a scan of its table. Now a trigger on our own
+table of versions notes each record that is written, the scan runs with no lock, and the swap looks only at the records found or noted.
+
+One writer updated single rows of a table of 10 million narrow, cached rows, while a replacement of that table was amended. Its longest wait, on a busy machine, one run after the other:
+
+| Added column | Scan under the lock | Scan before it |
+|---|---|---|
+| Empty, three times | 698, 534 and 496 ms | 18, 55 and 20 ms |
+| With 10,000 values, once | 981 ms | 507 ms |
+
+So the wait no longer grows with the table, but it still grows with the values, by about 50 ms a thousand. Two other ways to find them were weighed on paper. A partial index
+cannot be built concurrently on a partitioned table, and would itself count as an alteration. A trigger on the user's table could be dropped only by locking its readers out.
 
 ## Two stores, two shapes
 A record travels as text, by position. A column more fails the cast, but a field more inside a child's JSON does not, and would have become

@@ -8,17 +8,34 @@ import java.util.function.Function;
 /** Takes the values that were written to added columns before their amendment to the other layout. */
 record Carry(Blueprint blueprint, Changes.Found changes) {
 
-    /** They must run while the tables are locked, and both generations of functions exist. */
+    /** Whether some table may hold values that the other layout lacks. A column that the layouts share has them in both. */
+    boolean hasTablesToScan() {
+        return !tablesToScan().isEmpty();
+    }
+
+    /** A query for the keys with values, in the whole of those tables. */
+    String scan() {
+        return keysQuery(tablesToScan(), MappedTable::name);
+    }
+
+    /** The same among the records whose keys are in this relation. */
+    String scanAmong(String noted) {
+        return keysQuery(tablesToScan(), rowsOf(noted));
+    }
+
+    /** They must run while the tables are locked, after {@link AddedValues#find}, and while both generations of functions exist. */
     String statements(Session session, CodeSwap code) {
         Move move = blueprint.move();
+        Function<MappedTable, String> rows = rowsOf(code.oldCode() + ".noted");
+        String stopNoting = hasTablesToScan() ? "DROP FUNCTION " + code.oldCode() + ".note_written CASCADE;\n" : "";
         if (move == null) {
-            // A column that the layouts share has its values in both, so there is nothing to look for.
-            return isSharedOnly() ? "" : withKeys(MappedTable::name).render("amend#carry_in_one_database");
+            return hasTablesToScan() ? stopNoting + withKeys(rows).render("amend#carry_in_one_database") : "";
         }
-        String carry = blueprint
-                .scope()
-                .with("keys", keysWithValues(blueprint.tables(), MappedTable::name))
-                .render("amend#carry_in_a_move");
+        String carry = stopNoting
+                + blueprint
+                        .scope()
+                        .with("keys", keysWithValues(blueprint.tables(), rows))
+                        .render("amend#carry_in_a_move");
         return move.isOld() ? carry : widenMisfits(session, code) + "\n" + carry;
     }
 
@@ -46,27 +63,41 @@ record Carry(Blueprint blueprint, Changes.Found changes) {
                         .allMatch(table -> added(table).isEmpty());
     }
 
+    private List<MappedTable> tablesToScan() {
+        return blueprint.move() == null && isSharedOnly() ? List.of() : altered(blueprint.tables());
+    }
+
+    private Function<MappedTable, String> rowsOf(String noted) {
+        return table -> new Scope()
+                .with("noted", noted)
+                .with("table", table.name())
+                .with("matches", blueprint.keys().matches("t.", table.key()))
+                .render("amend#rows_of_noted");
+    }
+
     private String keysWithValues(List<MappedTable> tables, Function<MappedTable, String> rows) {
-        List<MappedTable> altered =
-                tables.stream().filter(table -> !added(table).isEmpty()).toList();
+        List<MappedTable> altered = altered(tables);
         return altered.isEmpty()
                 ? blueprint.scope().fill("'{}'::${code}.key[]")
-                : "ARRAY("
-                        + Sql.join(
-                                "\nUNION ",
-                                altered,
-                                table -> new Scope()
-                                        .with("key", blueprint.keys().of("t.", table.key()))
-                                        .with("keyColumns", Sql.columns("t.", table.key()))
-                                        .with("table", rows.apply(table))
-                                        .with(
-                                                "holdsValue",
-                                                Sql.join(
-                                                        " OR ",
-                                                        added(table),
-                                                        column -> TriggerCode.isNotDefault("t.", column)))
-                                        .render("amend#keys_with_values"))
-                        + ")";
+                : "ARRAY(" + keysQuery(altered, rows) + ")";
+    }
+
+    private String keysQuery(List<MappedTable> altered, Function<MappedTable, String> rows) {
+        return Sql.join(
+                "\nUNION ",
+                altered,
+                table -> new Scope()
+                        .with("key", blueprint.keys().of("t.", table.key()))
+                        .with("keyColumns", Sql.columns("t.", table.key()))
+                        .with("table", rows.apply(table))
+                        .with(
+                                "holdsValue",
+                                Sql.join(" OR ", added(table), column -> TriggerCode.isNotDefault("t.", column)))
+                        .render("amend#keys_with_values"));
+    }
+
+    private List<MappedTable> altered(List<MappedTable> tables) {
+        return tables.stream().filter(table -> !added(table).isEmpty()).toList();
     }
 
     private List<Column> added(MappedTable table) {

@@ -9,6 +9,7 @@ import dev.switchback.stores.postgres.Site.LockMode;
 import dev.switchback.stores.postgres.Table.Column;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +27,21 @@ record Refit(
 
     void run(LockAttempt attempt) {
         Installed installed = site.installed().orElseThrow();
+        prepare(installed, attempt)
+                .ifPresent(stamp -> site.step(installed.tables(), LockMode.WRITERS, session -> {
+                    if (site.beginFrom(installed, session, "READ COMMITTED")) {
+                        swap(session, installed, stamp.lacks(amendment), attempt);
+                    }
+                }));
+    }
+
+    /** The part of {@link #run} that takes long, and that changes nothing for traffic. */
+    void prepare(LockAttempt attempt) {
+        prepare(site.installed().orElseThrow(), attempt);
+    }
+
+    /** Gives the present functions' stamp, if they are to be replaced. */
+    private Optional<Stamp> prepare(Installed installed, LockAttempt attempt) {
         Stamp stamp;
         List<AddedColumn> missing;
         try (Session session = site.server().brief()) {
@@ -33,7 +49,7 @@ record Refit(
             if (!takesPart(session, installed)
                     || stamp.amendment() > Stamp.numberOf(amendment)
                     || !(stamp.lacks(amendment) || stamp.isOfEarlierRelease())) {
-                return;
+                return Optional.empty();
             }
             missing = missingColumns(session);
         }
@@ -49,11 +65,17 @@ record Refit(
                 }
             });
         }
-        site.step(installed.tables(), LockMode.WRITERS, session -> {
-            if (site.beginFrom(installed, session, "READ COMMITTED")) {
-                swap(session, installed, stamp.lacks(amendment), attempt);
+        if (stamp.lacks(amendment)) {
+            Carry carry;
+            try (Session session = site.server().background()) {
+                if (!site.beginFrom(installed, session, "READ COMMITTED")) {
+                    return Optional.empty();
+                }
+                carry = new Carry(blueprint(session, installed), new Changes(session, site.names()).found());
             }
-        });
+            new AddedValues(site, installed, carry).find(attempt);
+        }
+        return Optional.of(stamp);
     }
 
     private void swap(Session session, Installed installed, boolean amending, LockAttempt attempt) {
@@ -64,10 +86,17 @@ record Refit(
         }
         Blueprint blueprint = blueprint(session, installed);
         Changes.Found changes = amending ? covered(new Changes(session, site.names()).found(), blueprint) : null;
+        if (changes != null && !new AddedValues(site, installed, new Carry(blueprint, changes)).areFound(session)) {
+            // The shard still looks outdated, so the next turn scans again.
+            return;
+        }
         CodeSwap code = new CodeSwap(site.names());
         code.prepare(session, blueprint);
         String carry = changes == null ? "" : new Carry(blueprint, changes).statements(session, code);
-        session.commit(site.lock(installed.tables(), LockMode.WRITERS, attempt)
+        List<String> locked = Stream.concat(
+                        installed.tables().stream(), Stream.of(site.names().state() + ".versions"))
+                .toList();
+        session.commit(site.lock(locked, LockMode.WRITERS, attempt)
                 + code.activate(blueprint)
                 + Stamp.of(amendment, !isInOldStore()).statements(site.names())
                 + carry

@@ -63,6 +63,31 @@ WHERE EXISTS (SELECT FROM ${state}.versions t WHERE ${versionMatches} AND mirror
 -- name: keys_with_values
 SELECT ${key} FROM ${table} t WHERE (${keyColumns}) IS NOT NULL AND (${holdsValue})
 
+-- name: begin_noting
+-- Every write gives its record a version, and creating a trigger waits for the writers that are past that. So each value is
+-- either there for the scan to find, or its record is noted. All of this goes with the functions, however they are replaced.
+CREATE TABLE ${code}.noted (${keyDefinition});
+CREATE TABLE ${code}.scanned (query text NOT NULL);
+CREATE FUNCTION ${code}.note_written() RETURNS trigger LANGUAGE plpgsql AS $switchback$
+BEGIN
+  INSERT INTO ${code}.noted VALUES (${keyOfNew});
+  RETURN NULL;
+END $switchback$;
+CREATE TRIGGER amending AFTER INSERT OR UPDATE ON ${state}.versions FOR EACH ROW EXECUTE FUNCTION ${code}.note_written();
+ALTER TABLE ${state}.versions ENABLE ALWAYS TRIGGER amending;
+
+-- name: scan
+INSERT INTO ${code}.noted SELECT (key).* FROM (${keys}) found(key);
+INSERT INTO ${code}.scanned VALUES (${query});
+
+-- name: prune_noted
+-- One snapshot, so a note goes only if its write has been looked at.
+WITH taken AS (DELETE FROM ${code}.noted RETURNING *)
+INSERT INTO ${code}.noted SELECT (key).* FROM (${keys}) found(key)
+
+-- name: rows_of_noted
+(SELECT t.* FROM (SELECT DISTINCT * FROM ${noted}) k, LATERAL (SELECT * FROM ${table} t WHERE ${matches} OFFSET 0) t)
+
 -- name: carry_in_one_database
 -- The earlier functions left the added columns alone, so each value is in one layout, and goes from there to the other.
 CREATE FUNCTION ${code}.carry(_in_old ${code}.key[], _in_new ${code}.key[]) RETURNS void LANGUAGE plpgsql ${pinned} AS $switchback$

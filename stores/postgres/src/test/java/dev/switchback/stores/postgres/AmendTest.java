@@ -3,6 +3,7 @@ package dev.switchback.stores.postgres;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.switchback.protocol.Blocker;
 import dev.switchback.protocol.Json;
 import dev.switchback.protocol.ProblemException;
 import dev.switchback.protocol.orders.MigrationOrders.RepairSource;
@@ -45,6 +46,41 @@ class AmendTest {
         try (Rig rig = replacingBoxes()) {
             rig.database.alter("ALTER TABLE boxes ADD colour text; UPDATE boxes SET colour = 'red' WHERE id = 1");
             assertThat(rig.amend().verify().contract().get("1").record()).contains("red");
+        }
+    }
+
+    @Test
+    void theLockLastsForNoScanAndWhatIsWrittenAfterTheScanIsCarried() throws SQLException {
+        try (Rig rig = replacingBoxes()) {
+            rig.database.alter("ALTER TABLE boxes ADD colour text; UPDATE boxes SET colour = 'red' WHERE id IN (1, 2)");
+            rig.inspectAmendment().prepareRefit();
+            rig.database.alter("""
+                    UPDATE boxes SET colour = NULL WHERE id = 2; UPDATE boxes SET colour = 'blue' WHERE id = 3;
+                    UPDATE %s SET colour = 'green' WHERE id = 4""".formatted(staged()));
+            // No trigger sees this one, so only another scan could carry it.
+            rig.database.alter("""
+                    ALTER TABLE boxes DISABLE TRIGGER switchback_update; UPDATE boxes SET colour = 'unseen' WHERE id = 5;
+                    ALTER TABLE boxes ENABLE ALWAYS TRIGGER switchback_update""");
+
+            rig.refit();
+
+            assertThat(rig.database.texts("SELECT id || colour FROM " + staged() + " WHERE colour IS NOT NULL"))
+                    .containsExactlyInAnyOrder("1red", "3blue", "4green");
+            assertThat(rig.verify().mirror().faults())
+                    .flatExtracting(Blocker::keys)
+                    .containsExactly("5");
+        }
+    }
+
+    @Test
+    void anAmendmentThatIsGivenUpLeavesNoTriggerOnTheVersions() throws SQLException {
+        try (Rig rig = replacingBoxes()) {
+            rig.rollBack().database.alter("ALTER TABLE boxes ADD colour text");
+            rig.inspectAmendment().prepareRefit();
+            String triggers = "SELECT tgname FROM pg_trigger WHERE tgname = 'amending'";
+            assertThat(rig.database.texts(triggers)).hasSize(1);
+
+            assertThat(rig.discard().database.texts(triggers)).isEmpty();
         }
     }
 

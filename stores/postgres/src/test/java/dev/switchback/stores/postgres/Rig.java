@@ -173,6 +173,11 @@ final class Rig implements AutoCloseable {
         return this;
     }
 
+    Rig prepareRefit() {
+        new Refit(site(), layout, next, null, amendment).prepare(PATIENT);
+        return this;
+    }
+
     Rig refit() {
         new Refit(site(), layout, next, null, amendment).run(PATIENT);
         return this;
