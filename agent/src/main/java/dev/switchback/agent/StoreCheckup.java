@@ -20,7 +20,7 @@ record StoreCheckup(StoreDriver driver, SearchDriver search) {
         for (StoreSpec store : request.stores()) {
             List<String> tables = request.tables().getOrDefault(store.name(), List.of());
             IntStream.range(0, store.shards().size())
-                    .forEach(shard -> checks.add(() -> driver.examine(store, shard, tables)));
+                    .forEach(shard -> checks.add(() -> driver.examine(store, shard, tables, request.freeDiskBytes())));
         }
         request.searchStores().forEach(store -> checks.add(() -> search.examine(store)));
         return new Checkup(checks.stream()

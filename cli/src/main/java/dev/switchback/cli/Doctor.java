@@ -14,6 +14,8 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
@@ -36,6 +38,28 @@ final class Doctor extends Verb {
     @Option(names = "--strict", description = "Exit with 3 for a warning too.")
     private boolean strict;
 
+    @Option(
+            names = "--free-disk",
+            paramLabel = "SIZE",
+            converter = Size.class,
+            description = "The free disk of the fullest shard's server, such as 200GB. PostgreSQL does not report it.")
+    private @Nullable Long freeDiskBytes;
+
+    /** In powers of 1,024 however the unit is spelled, as PostgreSQL and df count. */
+    static final class Size implements CommandLine.ITypeConverter<Long> {
+        private static final Pattern FORM = Pattern.compile("(\\d{1,6}(?:\\.\\d+)?) ?([mgt])i?b?");
+
+        @Override
+        public Long convert(String text) {
+            Matcher size = FORM.matcher(text.strip().toLowerCase(Locale.ROOT));
+            if (!size.matches()) {
+                throw new CommandLine.TypeConversionException(
+                        "'" + text + "' is not a size such as 500MB, 200GB or 1.5TB");
+            }
+            return Math.round(Double.parseDouble(size.group(1)) * (1L << (20 + 10 * "mgt".indexOf(size.group(2)))));
+        }
+    }
+
     @Override
     ExitCode run() {
         DatasetFile dataset = file == null ? null : DatasetFile.read(file);
@@ -47,8 +71,8 @@ final class Doctor extends Verb {
                 .toList());
         findings.addAll(others(
                 dataset == null
-                        ? new Checkup.OfCluster(null, null)
-                        : new Checkup.OfCluster(dataset.dataset(), toSend(dataset.store()))));
+                        ? new Checkup.OfCluster(null, null, freeDiskBytes)
+                        : new Checkup.OfCluster(dataset.dataset(), toSend(dataset.store()), freeDiskBytes)));
         findings.sort(Comparator.comparing(Finding::level));
         long failures = count(findings, Level.FAILURE);
         long warnings = count(findings, Level.WARNING);

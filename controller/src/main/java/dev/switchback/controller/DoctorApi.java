@@ -124,7 +124,8 @@ record DoctorApi(NodeServer server, NodeConfig config, Path dataDir, Quorum quor
         return new Checkup.OfStores(
                 List.copyOf(stores.values()),
                 tables,
-                List.copyOf(state.search().stores().values()));
+                List.copyOf(state.search().stores().values()),
+                request.freeDiskBytes());
     }
 
     private static void add(Map<String, List<String>> tables, String store, List<TableSpec> more) {

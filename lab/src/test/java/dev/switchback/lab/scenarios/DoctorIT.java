@@ -32,6 +32,8 @@ class DoctorIT extends Scenario {
         await("it is well", () -> faults(dataset).isEmpty());
         operator.run("adopt", dataset);
         assertThat(operator.run("doctor").output()).contains("2 of 2 are serving", "PostgreSQL", "0 failures");
+        assertThat(operator.run("doctor", "--free-disk", "1.5 MiB").output())
+                .contains("1536 kB are free", "fix: add disk");
 
         SqlSession superuser = closedAtTheEnd(new SqlSession(cluster.asSuperuser("other"), 0));
         Web search = SearchServer.of(cluster.fleet()).web();

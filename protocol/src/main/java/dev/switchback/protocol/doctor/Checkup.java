@@ -14,7 +14,9 @@ public record Checkup(List<Finding> findings) {
 
     /** Has a controller check the agents, routers and stores, and a dataset that may not have been adopted yet. */
     public record OfCluster(
-            @Nullable DatasetSpec dataset, @Nullable StoreSpec store) {
+            @Nullable DatasetSpec dataset,
+            @Nullable StoreSpec store,
+            @Nullable Long freeDiskBytes) {
         public static final String PATH = "/v1/doctor/cluster";
     }
 
@@ -22,9 +24,13 @@ public record Checkup(List<Finding> findings) {
      * Has an agent check the stores.
      *
      * @param tables those that we must own, by the name of their store
+     * @param freeDiskBytes what the operator says is free on each shard's server
      */
     public record OfStores(
-            List<StoreSpec> stores, Map<String, List<String>> tables, List<SearchStoreSpec> searchStores) {
+            List<StoreSpec> stores,
+            Map<String, List<String>> tables,
+            List<SearchStoreSpec> searchStores,
+            @Nullable Long freeDiskBytes) {
         public static final String PATH = "/v1/inspect/stores";
     }
 }

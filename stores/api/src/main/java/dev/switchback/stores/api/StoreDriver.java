@@ -10,6 +10,7 @@ import dev.switchback.protocol.search.IndexInspection;
 import dev.switchback.protocol.spec.Slicing;
 import dev.switchback.protocol.spec.StoreSpec;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** One kind of store. */
 public interface StoreDriver extends AutoCloseable {
@@ -31,7 +32,7 @@ public interface StoreDriver extends AutoCloseable {
     Inspection.Amended inspect(Inspection.OfAmendment request);
 
     /** Checks a shard's server, and our rights on it and on these tables. Changes nothing, and never fails. */
-    List<Finding> examine(StoreSpec store, int shard, List<String> tables);
+    List<Finding> examine(StoreSpec store, int shard, List<String> tables, @Nullable Long freeDiskBytes);
 
     /** Connects only when first used. */
     Shard open(DatasetOrders dataset, int shard);

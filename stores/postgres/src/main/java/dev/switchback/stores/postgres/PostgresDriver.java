@@ -23,6 +23,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The entry to PostgreSQL stores. It keeps the connections to each server for all the datasets on it. */
 public final class PostgresDriver implements StoreDriver {
@@ -106,8 +107,8 @@ public final class PostgresDriver implements StoreDriver {
     }
 
     @Override
-    public List<Finding> examine(StoreSpec store, int shard, List<String> tables) {
-        return new ShardDoctor(store.shardName(shard), store.shards().get(shard)).examine(tables);
+    public List<Finding> examine(StoreSpec store, int shard, List<String> tables, @Nullable Long freeDiskBytes) {
+        return new ShardDoctor(store.shardName(shard), store.shards().get(shard)).examine(tables, freeDiskBytes);
     }
 
     @Override

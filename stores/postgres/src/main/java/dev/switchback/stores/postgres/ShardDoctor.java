@@ -6,22 +6,24 @@ import dev.switchback.stores.api.StoreException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** Checks one shard's server, and our rights on it. */
 record ShardDoctor(String shard, String url) {
 
     /** On a connection of its own, which proves today's password and shows today's defaults. */
-    List<Finding> examine(List<String> tables) {
+    List<Finding> examine(List<String> tables, @Nullable Long freeDiskBytes) {
         try (Server server = new Server(url);
                 Session session = server.brief()) {
-            return examine(session, tables);
+            return examine(session, tables, freeDiskBytes);
         } catch (StoreException | ProblemException e) {
             String reason = String.valueOf(e.getMessage());
             return List.of(Finding.failure(shard, "reachable", reason, fixFor(reason)));
         }
     }
 
-    private List<Finding> examine(Session session, List<String> tables) {
+    private List<Finding> examine(Session session, List<String> tables, @Nullable Long freeDiskBytes) {
         Scope scope = new Scope();
         List<Finding> findings = new ArrayList<>();
         findings.add(Finding.ok(
@@ -51,7 +53,8 @@ record ShardDoctor(String shard, String url) {
                         row.getString(4)),
                 session.isPooled(),
                 Server.MOST_CONNECTIONS,
-                found.toArray(String[]::new)));
+                found.toArray(String[]::new),
+                Objects.requireNonNullElse(freeDiskBytes, -1L)));
         return findings;
     }
 

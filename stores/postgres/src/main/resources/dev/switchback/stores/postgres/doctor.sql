@@ -5,8 +5,9 @@ SELECT format('PostgreSQL %s, as %s; the database takes %s', split_part(current_
               pg_size_pretty(pg_database_size(current_database())))
 
 -- name: findings
--- The parameters: whether a pooler is in between, the connections that an agent may open, and the tables that we must own.
-WITH given AS (SELECT ?::boolean AS pooled, ?::integer AS wanted, ?::text[] AS tables),
+-- The parameters: whether a pooler is in between, the connections that an agent may open, the tables that we must own, and
+-- the bytes that the operator says are free, or -1.
+WITH given AS (SELECT ?::boolean AS pooled, ?::integer AS wanted, ?::text[] AS tables, nullif(?::bigint, -1) AS free_bytes),
 -- reset_val is the default that the server, the database or the role gives, whatever this session has set.
 defaults AS (SELECT name, reset_val AS value, unit FROM pg_settings),
 names AS (SELECT quote_ident(session_user) AS login, quote_ident(current_user) AS me, quote_ident(current_database()) AS db),
@@ -30,7 +31,28 @@ room(free, bound, fix) AS (
          format('ALTER DATABASE %I CONNECTION LIMIT -1', datname)
   FROM pg_database d WHERE datname = current_database() AND datconnlimit >= 0),
 ours AS (SELECT c.oid::regclass AS name, c.relowner, c.relnamespace FROM given, pg_class c WHERE c.oid = ANY (tables::regclass[])),
+-- A second layout takes about what the first does, and until a checkpoint or a standby lets go of it the WAL is on the disk too.
+disk AS (
+  SELECT free_bytes, copy + wal AS needed,
+         format('a second layout of its tables may take %s, and the WAL %s more', pg_size_pretty(copy), pg_size_pretty(wal)) AS need
+  FROM given,
+       (SELECT coalesce(sum(pg_total_relation_size(id)), 0) AS copy
+        FROM (SELECT name AS id FROM ours UNION SELECT relid FROM ours, pg_partition_tree(name)) tables) c,
+       (SELECT sum(value::bigint) * 1024 * 1024 AS wal FROM defaults
+        WHERE name IN ('max_wal_size', 'wal_keep_size')
+           OR name = 'max_slot_wal_keep_size' AND value <> '-1' AND EXISTS (SELECT FROM pg_replication_slots)) w),
 checks(level, "check", message, fix) AS (
+  SELECT 'ok', 'disk', format('free space is NOT checked, because PostgreSQL does not report it (give --free-disk); %s', need), ''
+  FROM disk WHERE free_bytes IS NULL
+  UNION ALL
+  SELECT CASE WHEN free_bytes < needed THEN 'warning' ELSE 'ok' END, 'disk', format('you say that %s are free; %s', pg_size_pretty(free_bytes), need),
+         CASE WHEN free_bytes < needed THEN 'add disk before a migration starts, unless plan shows that it copies much less' ELSE '' END
+  FROM disk WHERE free_bytes IS NOT NULL
+  UNION ALL
+  SELECT 'warning', 'wal_archive', 'archiving the WAL is failing, so the disk will keep the WAL of a whole copy',
+         'mend archive_command; the server''s log says why it fails'
+  FROM pg_stat_archiver WHERE current_setting('archive_mode') <> 'off' AND last_failed_time > coalesce(last_archived_time, '-infinity')
+  UNION ALL
   SELECT 'failure', 'version', format('PostgreSQL %s is too old', release), 'upgrade to 15 or later' FROM server WHERE release < 15
   UNION ALL
   SELECT 'failure', 'standby', 'this server is a standby', 'give the store the primary''s URL' WHERE pg_is_in_recovery()

@@ -43,6 +43,29 @@ class ShardDoctorTest {
     }
 
     @Test
+    void theDiskThatIsSaidToBeFreeIsHeldAgainstTheTablesAndTheWal() throws SQLException {
+        try (Database database = new Database("""
+                CREATE TABLE notes (id int) PARTITION BY RANGE (id); CREATE TABLE rest PARTITION OF notes DEFAULT;
+                INSERT INTO notes SELECT generate_series(1, 10000)""")) {
+            long needed = Long.parseLong(database.texts("""
+                    SELECT pg_total_relation_size('rest') + pg_size_bytes(current_setting('max_wal_size'))
+                           + pg_size_bytes(current_setting('wal_keep_size'))""").getFirst());
+
+            assertThat(disk(database, needed - 1).level()).isEqualTo(Finding.Level.WARNING);
+            assertThat(disk(database, needed + (1 << 20)).level()).isEqualTo(Finding.Level.OK);
+            assertThat(disk(database, null).message()).contains("NOT checked");
+        }
+    }
+
+    private static Finding disk(Database database, Long freeBytes) {
+        return new ShardDoctor("main-0", database.url())
+                .examine(List.of("notes"), freeBytes).stream()
+                        .filter(finding -> finding.check().equals("disk"))
+                        .findFirst()
+                        .orElseThrow();
+    }
+
+    @Test
     void aWrongLoginOrTableIsNamed() throws SQLException {
         try (Database database = new Database("")) {
             assertThat(checks(database.url())).containsExactly("table");
@@ -107,7 +130,7 @@ class ShardDoctorTest {
     /** These servers all run without fsync, and share their connections with other tests. DoctorIT has a fit one. */
     private static List<Finding> findings(String url) {
         return new ShardDoctor("main-0", url)
-                .examine(List.of("\"Notes\"")).stream()
+                .examine(List.of("\"Notes\""), null).stream()
                         .filter(finding -> finding.level() != Finding.Level.OK
                                 && !finding.check().equals("fsync")
                                 && !finding.message().startsWith("max_connections"))
