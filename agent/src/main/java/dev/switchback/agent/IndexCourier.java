@@ -26,6 +26,7 @@ final class IndexCourier {
     private final IndexLayout layout;
     private final Rounds<Done> rounds;
     private final Compaction compaction;
+    private final Thinning thinning = new Thinning();
     private volatile boolean detached;
     private volatile boolean backlog;
 
@@ -53,6 +54,7 @@ final class IndexCourier {
 
     void compactIfDue() {
         compaction.runIfDue();
+        thinning.runIfDue(trouble().isPresent(), () -> feed.thin(layout.id()));
     }
 
     /** The layout is no longer attached, so those who wait for it need not. */

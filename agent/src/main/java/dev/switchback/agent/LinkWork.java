@@ -37,8 +37,6 @@ final class LinkWork implements Workplace {
     /** How long an unwrapped SQL write may wait for the courier. */
     private static final Duration TEND_INTERVAL = Duration.ofMillis(25);
 
-    private static final Duration BETWEEN_THINNINGS = Duration.ofSeconds(5);
-
     private final String name;
     private final Ends ends;
     private final LinkMirror mirror;
@@ -46,7 +44,7 @@ final class LinkWork implements Workplace {
     private final boolean detached;
     private final IntFunction<Fences> oldFencesOfLink;
     private volatile boolean sequencesGathered;
-    private volatile long thinnedAtNanos = System.nanoTime();
+    private final Thinning thinning = new Thinning();
 
     LinkWork(DatasetOrders orders, Ends ends, IntFunction<Fences> oldFencesOfLink) {
         this.oldFencesOfLink = oldFencesOfLink;
@@ -224,7 +222,7 @@ final class LinkWork implements Workplace {
             return;
         }
         ShardFacts facts = latest.map(Look::facts).orElse(null);
-        thinDuringOutage(facts == null || !facts.admitted() || trouble().isPresent());
+        thinning.runIfDue(facts == null || !facts.admitted() || trouble().isPresent(), this::thinOldOutbox);
         if (facts == null
                 || !facts.admitted()
                 || Objects.requireNonNull(facts.move()).alone()) {
@@ -243,18 +241,9 @@ final class LinkWork implements Workplace {
         misfits.tend(orders, latest);
     }
 
-    /** Unwrapped SQL goes on writing the old store while the new one takes nothing. */
-    private void thinDuringOutage(boolean outage) {
-        if (!outage) {
-            thinnedAtNanos = System.nanoTime();
-        } else if (System.nanoTime() - thinnedAtNanos > BETWEEN_THINNINGS.toNanos()) {
-            try {
-                if (ends.old().fences().read().isPresent()) {
-                    ends.old().side().outbox().thin();
-                }
-            } finally {
-                thinnedAtNanos = System.nanoTime();
-            }
+    private void thinOldOutbox() {
+        if (ends.old().fences().read().isPresent()) {
+            ends.old().side().outbox().thin();
         }
     }
 

@@ -2,11 +2,12 @@ package dev.switchback.core;
 
 import dev.switchback.core.state.Dataset;
 import dev.switchback.core.state.State;
+import dev.switchback.protocol.orders.DatasetOrders;
 import dev.switchback.protocol.orders.MigrationOrders;
 import java.time.Duration;
 
 /**
- * Gives a long migration within one store a new epoch each day. A store may forget a deleted record only once its fence is past the
+ * Gives a dataset a new epoch each day, while it has an index or a migration within its store. A store may forget a deleted record only once its fence is past the
  * epoch of the delete, and a quiet window would have no other.
  */
 final class Renewals {
@@ -27,13 +28,16 @@ final class Renewals {
         }
     }
 
-    /** A move and an index need their tombstones, whatever the epoch. */
+    /** A move needs its tombstones, whatever the epoch. */
     private static boolean isAtRest(State state, Dataset dataset) {
-        return dataset.isIn(MigrationOrders.Stage.MIRRORING)
-                && !dataset.moving()
-                && !dataset.running().paused()
+        boolean mirrored = dataset.migration() == null
+                ? dataset.stage() == DatasetOrders.Stage.ACTIVE
+                        && !state.search().indexesOf(dataset.name()).isEmpty()
+                : dataset.isIn(MigrationOrders.Stage.MIRRORING)
+                        && !dataset.moving()
+                        && !dataset.running().paused();
+        return mirrored
                 && dataset.reported().epoch().equals(dataset.epoch())
-                && state.search().indexesOf(dataset.name()).isEmpty()
                 && Recovery.blockers(state, dataset).isEmpty()
                 && Gates.health(dataset).isEmpty();
     }

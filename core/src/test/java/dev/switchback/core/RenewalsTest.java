@@ -7,6 +7,19 @@ import org.junit.jupiter.api.Test;
 
 class RenewalsTest {
     @Test
+    void anIndexGetsItsDatasetAnEpochADayAndKeepsItsApproval() {
+        IndexScenario index = IndexScenario.approved();
+        index.rules.report(0).settle();
+        Epoch before = index.rules.orders().shards().getFirst().epoch();
+
+        index.rules.pass(Renewals.INTERVAL).report(0).settle();
+
+        assertThat(index.rules.orders().shards())
+                .allMatch(shard -> shard.epoch().isAfter(before));
+        assertThat(index.rules.reply(IndexScenario.CONTRACT).changed()).isTrue();
+    }
+
+    @Test
     void aQuietWindowGetsOneEpochADayAndKeepsItsApproval() {
         Scenario scenario = Scenario.approved();
         Epoch before = scenario.orders().shards().getFirst().epoch();

@@ -66,6 +66,43 @@ class SearchRaceIT extends SearchScenario {
     }
 
     @Test
+    void aLateCopyDoesNotBringBackARecordWhoseTombstoneTheShardHasCollected() {
+        String rebuilt = startPaused();
+        try (Rule late =
+                relay.hold(call -> call.is(rebuilt, "_bulk") && call.body().contains("\"Ann\""))) {
+            run("resume", "--no-wait");
+            late.awaitCalls(1);
+            records.delete(ANN).expect(204);
+            // In place of a day's wait for the next epoch, and the agent's ten minutes after it.
+            await("the tombstone has gone", () -> {
+                sql.run("""
+                        BEGIN; UPDATE switchback_employees.fences SET epoch = epoch + 1;
+                        SELECT switchbackfn_employees.collect_tombstones('{}', 1000000);
+                        UPDATE switchback_employees.fences SET epoch = epoch - 1; COMMIT""");
+                return sql.texts("SELECT k1 FROM switchback_employees.versions WHERE k1 = " + ANN)
+                        .isEmpty();
+            });
+        }
+        awaitRestAt(Phase.VERIFIED);
+        assertThat(nameIn(migration, ANN)).isEmpty();
+        expectRecordsIn(first, migration);
+    }
+
+    @Test
+    void anOutageLeavesOneEntryForEachRecordAndTheLastWriteLands() {
+        try (Rule _ = failItem(call -> call.writes(INDEX + "-.*", ANN), BROKEN)) {
+            for (int write = 1; write <= 20; write++) {
+                sql.run("UPDATE employees SET name = 'Ann" + write + "' WHERE id = " + ANN);
+            }
+            await(
+                    "the outbox is thinned",
+                    () -> sql.text("SELECT count(*) FROM switchbackix_employees.outbox WHERE k1 = " + ANN)
+                            .equals("1"));
+        }
+        await("it has landed", () -> nameFound(ANN).equals(List.of("Ann20")));
+    }
+
+    @Test
     void aWriterThatWakesAfterContractDoesNotBringTheDroppedIndexBack() {
         start("--wait");
         run("cutover");

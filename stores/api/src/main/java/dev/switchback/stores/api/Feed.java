@@ -84,6 +84,9 @@ public interface Feed {
     /** Removes the outbox's entries up to these versions. */
     void clear(LayoutId layout, List<Entry> landed);
 
+    /** Removes all but each record's last entry. */
+    void thin(LayoutId layout);
+
     /** Reclaims the space of cleared entries. */
     void compact();
 

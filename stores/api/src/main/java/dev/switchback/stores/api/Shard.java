@@ -28,7 +28,7 @@ public interface Shard extends Sessions {
     void retryMisfit(List<String> key);
 
     /**
-     * Forgets the deleted records of earlier epochs, among the next versions after this key, unless a copy or an index needs them.
+     * Forgets the deleted records of earlier epochs, among the next versions after this key, unless a copy or an index still needs them.
      * Gives the key to go on from, or nothing at the end. The first call has an empty key.
      */
     Optional<List<String>> collectTombstones(List<String> after);

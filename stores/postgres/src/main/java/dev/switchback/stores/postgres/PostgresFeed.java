@@ -173,6 +173,18 @@ final class PostgresFeed implements Feed {
     }
 
     @Override
+    public void thin(LayoutId layout) {
+        try (Session session = site.server().background()) {
+            session.awaitRepliesFor(REPLY_LIMIT);
+            session.execute(scope.with("outbox", site.names().feed() + ".outbox")
+                    .with("ofReceiver", "layout = " + layout)
+                    .with("keyNames", String.join(", ", Keys.parts(site.slicing())))
+                    .render("upkeep#thin_outbox"));
+        }
+        compact();
+    }
+
+    @Override
     public void compact() {
         try (Session session = site.server().background()) {
             session.execute(scope.render("feed#forget_past_misfits"));

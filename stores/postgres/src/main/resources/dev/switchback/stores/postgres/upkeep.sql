@@ -1,7 +1,7 @@
 -- Keeping our own tables from growing with the length of a window.
 
 -- name: collect_tombstones
--- A tombstone keeps a copy from bringing its record back, an index in step, and the record's next version above its last.
+-- A tombstone keeps a copy from bringing its record back, and the record's next version above its last.
 -- That one will have the fence's epoch, so a tombstone of an earlier epoch has no part in it.
 CREATE FUNCTION ${code}.spent(_keys ${code}.key[]) RETURNS tid[] LANGUAGE plpgsql STABLE AS $switchback$
 #variable_conflict use_column
@@ -22,9 +22,7 @@ DECLARE
   _spent ${code}.key[];
 BEGIN
   PERFORM ${code}.epochs();
-  -- An index is fed by triggers on the versions.
-  IF EXISTS (SELECT FROM ${state}.mirror) AND (SELECT bool_and(copied) FROM ${state}.ranges) IS NOT TRUE
-     OR EXISTS (SELECT FROM pg_trigger WHERE tgrelid = (SELECT tableoid FROM ${state}.versions LIMIT 1)) THEN
+  IF EXISTS (SELECT FROM ${state}.mirror) AND (SELECT bool_and(copied) FROM ${state}.ranges) IS NOT TRUE THEN
     RETURN NULL;
   END IF;
   _keys := ARRAY(SELECT ROW(${keyNames})::${code}.key FROM (${versionsAfter}) v);
@@ -32,15 +30,22 @@ BEGIN
   IF _spent <> '{}' THEN
     -- A writer that has read a tombstone's counter must not find another writer's equal counter in its place.
     PERFORM pg_advisory_xact_lock(${fenceLock}), set_config('synchronous_commit', 'off', true);
+    -- Once an index has the delete, its own tombstone refuses late writes. Until then the delete needs its version.
+    IF to_regnamespace(${feedName}) IS NOT NULL THEN
+      _spent := ARRAY(SELECT ROW(k.*)::${code}.key FROM unnest(_spent) k WHERE NOT EXISTS (
+        SELECT FROM ${feed}.layouts l
+        WHERE EXISTS (SELECT FROM ${feed}.outbox t WHERE t.layout = l.layout AND ${versionMatches} OFFSET 0)
+           OR EXISTS (SELECT FROM ${feed}.misfits t WHERE t.layout = l.layout AND ${versionMatches} OFFSET 0)));
+    END IF;
     DELETE FROM ${state}.versions WHERE ctid = ANY (ARRAY(SELECT unnest(${code}.spent(_spent))));
   END IF;
   RETURN ${code}.parts_of(_keys[_size]);
 END $switchback$;
 
 -- name: thin_outbox
--- A courier sends a record as it is now, and the old store's transactions need not land whole, so one entry says as much as many.
-DELETE FROM ${move}.outbox WHERE ctid = ANY (ARRAY(
-  SELECT ctid FROM ${move}.outbox WHERE ctid = ANY (ARRAY(
+-- A courier sends a record as it is now, and transactions from this outbox need not land whole, so one entry says as much as many.
+DELETE FROM ${outbox} WHERE ctid = ANY (ARRAY(
+  SELECT ctid FROM ${outbox} WHERE ctid = ANY (ARRAY(
     SELECT place FROM (SELECT ctid AS place, row_number() OVER (PARTITION BY ${keyNames} ORDER BY epoch DESC, counter DESC) AS age
-                       FROM ${move}.outbox WHERE link = ${link}) e WHERE age > 1 LIMIT 1000000))
+                       FROM ${outbox} WHERE ${ofReceiver}) e WHERE age > 1 LIMIT 1000000))
   FOR UPDATE SKIP LOCKED))

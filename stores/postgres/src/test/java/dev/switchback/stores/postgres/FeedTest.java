@@ -69,15 +69,44 @@ class FeedTest {
     }
 
     @Test
-    void tombstonesAreKeptForTheIndex() throws SQLException {
+    void aTombstoneIsKeptUntilTheIndexHasItAndTheNextVersionIsAboveIt() throws SQLException {
         attach(1);
         rig.database.write("DELETE FROM orders WHERE id = 4");
         String state = Names.of(Fixtures.DATASET).state();
         rig.database.alter("UPDATE " + state + ".fences SET epoch = epoch + 1");
+        PostgresShard shard = new PostgresShard(rig.site());
 
-        assertThat(new PostgresShard(rig.site()).collectTombstones(List.of())).isEmpty();
-
+        shard.collectTombstones(List.of());
         assertThat(rig.database.texts("SELECT k1 FROM " + state + ".versions")).containsExactly("4");
+
+        List<Feed.Entry> deleted = feed.take(LAYOUT, 10);
+        feed.clear(LAYOUT, deleted);
+        shard.collectTombstones(List.of());
+        assertThat(rig.database.texts("SELECT k1 FROM " + state + ".versions")).isEmpty();
+        assertThat(feed.take(LAYOUT, 10)).isEmpty();
+
+        rig.database.write("UPDATE orders SET id = 4 WHERE id = 5");
+        assertThat(feed.take(LAYOUT, 1)
+                        .getFirst()
+                        .version()
+                        .epoch()
+                        .isAfter(deleted.getFirst().version().epoch()))
+                .isTrue();
+    }
+
+    @Test
+    void thinningLeavesEachRecordsLastEntry() throws SQLException {
+        attach(1);
+        rig.database.write("UPDATE orders SET note = 'first' WHERE id IN (1, 2)");
+        List<Feed.Entry> late = feed.take(LAYOUT, 10);
+        rig.database.write("UPDATE orders SET note = 'a' WHERE id IN (1, 2); DELETE FROM orders WHERE id = 2");
+
+        feed.thin(LAYOUT);
+        feed.clear(LAYOUT, late);
+
+        assertThat(rig.database.texts("SELECT k1 || '@' || counter FROM "
+                        + Names.of(Fixtures.DATASET).feed() + ".outbox"))
+                .containsExactlyInAnyOrder("1@2", "2@3");
     }
 
     @Test
