@@ -33,12 +33,22 @@ had lost power three times, and three servers had 27 to 34 sessions from it, aga
 machine that keeps crashing could use up `max_connections`, for the application too. Our sessions now set `tcp_keepalives_idle` to a minute (`ServerTest`).
 After the same faults, no server then had more than 14 from it.
 
+**A silent agent kept a move's constraints from being built.** Seed 327 stayed in `BACKFILL` with "the new tables' constraints are not yet in place" and nothing
+under `waiting`, on both links to one server. Its timeline and logs were lost, so we cannot prove that this was its cause. The build lock was held by a transaction
+with no idle limit, and `BuilderTest` confirmed that an agent which falls silent there keeps every other from building. The holder now keeps the usual 3 s limit, and
+a thread touches it every second, with a `SET`, since a concurrent build would wait for a query's snapshot. That lets a deposed builder overlap its successor,
+and its `DROP INDEX` of an invalid leftover could then hit the finished index. So the leftover is renamed first, under the table's lock.
+
 ## Open
 
-**A move's constraints were never built.** Seed 327 stayed in `BACKFILL` with "the new tables' constraints are not yet in place" and nothing under `waiting`, on both links to one
-server. Its timeline and logs were lost, so the cause is a guess from the code. `PostgresSide.asOnlyBuilder` holds the build lock in a transaction with no idle limit. An agent
-that is paused or crashes silently there keeps every other from building. A real network would end a dead agent's session by keepalive, which our relays answer; a paused agent's would stay.
-The fix to try: keep the 3 s limit, and have the builder touch that session every second.
+**A search cluster with an old disk is not noticed.** The promises name this as an assumption, and torture does not deal it. We looked for a cheap check, on paper,
+and built none:
+
+| Idea | Why not |
+|---|---|
+| Remember the highest sequence number of each index shard, and notice a lower one | The restored cluster gives the same numbers out again. Under load it passes the mark before anyone looks, so the check would mostly miss. |
+| Distrust an index whenever a shard's recovery time changes, as a re-check does | Sound, but every restart or relocation would stop searches for a full verification. |
+| Before each acknowledgement, record in PostgreSQL one document and version for each index shard written, and read those back before the first write or search after a recovery | The one to build. It needs a durable write more in each round, a new format of the feed, and a way for an agent to void a verdict and order a repair. |
 
 ## In the harness
 

@@ -11,7 +11,6 @@ import dev.switchback.stores.api.Side;
 import dev.switchback.stores.api.SideLook;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Function;
 
 /** One end of a link, on one PostgreSQL server. */
 record PostgresSide(Site site, Move move, int link) implements Side {
@@ -59,11 +58,11 @@ record PostgresSide(Site site, Move move, int link) implements Side {
                 return false;
             }
         }
-        return asOnlyBuilder(session -> {
+        return Builder.alone(site.server(), site.names(), session -> {
             if (!session.isTrue(scope.fill("SELECT NOT built AND layout = ${layout} FROM ${move}.move"))) {
                 return "";
             }
-            move.transplant().indexes().forEach(index -> build(session, index));
+            move.transplant().indexes().forEach(index -> Builder.build(session, index));
             List<String> tables =
                     Installed.read(session, site.names()).orElseThrow().tables();
             session.execute("ANALYZE " + String.join(", ", tables));
@@ -81,7 +80,7 @@ record PostgresSide(Site site, Move move, int link) implements Side {
     public void addRules(DatasetOrders orders, LockAttempt attempt) {
         Amendment amendment = asOrdered(orders).amendment();
         Stamp owing = new Stamp(Stamp.FORMAT, Stamp.numberOf(amendment), true);
-        asOnlyBuilder(session -> {
+        Builder.alone(site.server(), site.names(), session -> {
             if (!Stamp.read(session, site.names()).equals(owing)) {
                 return "";
             }
@@ -93,7 +92,7 @@ record PostgresSide(Site site, Move move, int link) implements Side {
     }
 
     private void add(Session session, CarriedRule rule, LockAttempt attempt) {
-        Optional.ofNullable(rule.index()).ifPresent(index -> build(session, index));
+        Optional.ofNullable(rule.index()).ifPresent(index -> Builder.build(session, index));
         List<String> table = List.of(rule.rule().relation());
         for (CarriedRule.Step step : rule.steps()) {
             site.step(
@@ -108,37 +107,5 @@ record PostgresSide(Site site, Move move, int link) implements Side {
     /** An amendment changes a move's orders while its sides stay open. */
     private Move asOrdered(DatasetOrders orders) {
         return Move.of(orders, link, move.isOld());
-    }
-
-    /**
-     * An index is built outside any transaction, and a pooler lends no session for longer than one. So a second connection holds
-     * the lock, and the statements that the work returns count only if that still holds it at the end. False if another has it.
-     */
-    private boolean asOnlyBuilder(Function<Session, String> work) {
-        try (Session holder = site.server().background()) {
-            if (!holder.begin("").isTrue(site.names().scope().fill("SELECT pg_try_advisory_xact_lock(${buildLock})"))) {
-                return false;
-            }
-            // This also ends the query's snapshot, which a concurrent build would wait for.
-            holder.execute("SET LOCAL idle_in_transaction_session_timeout = 0");
-            try (Session session = site.server().background()) {
-                holder.commit(work.apply(session));
-            }
-            return true;
-        }
-    }
-
-    /** Concurrently, because every acknowledgement waits for this store. A build that was cut short leaves an invalid index. */
-    private static void build(Session session, Transplant.Index index) {
-        List<Boolean> valid = session.query(
-                "SELECT indisvalid FROM pg_index WHERE indexrelid = to_regclass(?)",
-                row -> row.getBoolean(1),
-                index.name());
-        if (valid.contains(false)) {
-            session.execute("DROP INDEX CONCURRENTLY " + index.name());
-        }
-        if (!valid.contains(true)) {
-            session.execute(index.create());
-        }
     }
 }
