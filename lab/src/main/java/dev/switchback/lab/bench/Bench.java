@@ -1,12 +1,24 @@
 package dev.switchback.lab.bench;
 
+import dev.switchback.lab.load.Authorities;
 import picocli.CommandLine;
 
 /** {@code bin/bench}. Progress goes to stderr, and one line of JSON to stdout. */
 @CommandLine.Command(
         name = "bin/bench",
         description = "Runs a benchmark from nothing, with the history checked. docs/benchmarks.md has the method.",
-        subcommands = {SplitScenario.class, MoveScenario.class, ReindexScenario.class, WindowScenario.class})
+        subcommands = {
+            SplitScenario.class,
+            MoveScenario.class,
+            ReindexScenario.class,
+            WindowScenario.class,
+            PeakScenario.class,
+            WideScenario.class,
+            FailoverScenario.class,
+            ControlScenario.class,
+            Fill.class,
+            Drive.class
+        })
 public final class Bench {
     @CommandLine.Option(
             names = {"-h", "--help"},
@@ -19,6 +31,7 @@ public final class Bench {
     private Bench() {}
 
     public static void main(String[] arguments) {
+        Authorities.trustEverywhere();
         System.exit(new CommandLine(new Bench())
                 .setCaseInsensitiveEnumValuesAllowed(true)
                 .execute(arguments));

@@ -2,10 +2,12 @@ package dev.switchback.lab.bench;
 
 import dev.switchback.lab.job.Steps;
 import dev.switchback.lab.load.Waiting;
+import dev.switchback.protocol.operator.MigrationStatus;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.Consumer;
 import java.util.function.ObjIntConsumer;
 import picocli.CommandLine.Option;
 
@@ -76,16 +78,25 @@ final class Race {
     /** Warms up, starts, cuts over, rolls back and cuts over again. */
     Steps.Verified toLastCutover(Setup setup, Steps job) {
         setup.warmUp(job);
+        return fromStart(setup, job, status -> {});
+    }
+
+    /** The same after the warm-up. The watcher gets each status until the copy is verified. */
+    Steps.Verified fromStart(Setup setup, Steps job, Consumer<MigrationStatus> watcher) {
         List<String> flags = throttle == Feedback.OFF ? List.of("--off") : List.of();
         long pace = Math.clamp(setup.records / SHORTEST_PACED_COPY_SECONDS, 1, (long) recordsPerWrite * setup.rate);
-        Steps.Verified verified = ratio ? job.startPaced(pace, flags, status -> {}) : job.start(flags, status -> {});
+        Steps.Verified verified = ratio ? job.startPaced(pace, flags, watcher) : job.start(flags, watcher);
+        thereAndBack(job, verified);
+        return verified;
+    }
+
+    static void thereAndBack(Steps job, Steps.Verified verified) {
         Bench.progress(
                 "  copied after %.2f s, verified after %.2f s".formatted(verified.copySeconds(), verified.seconds()));
         for (String verb : List.of("cutover", "rollback", "cutover")) {
             job.step(verb);
             Waiting.sleep(BETWEEN_STEPS);
         }
-        return verified;
     }
 
     Report report(Setup setup, String scenario) {

@@ -75,8 +75,8 @@ final class Report {
         return this;
     }
 
-    private void job(List<JobRun> ours) {
-        cost("seconds_to_verified", ours, JobRun::seconds)
+    Report job(List<JobRun> ours) {
+        return cost("seconds_to_verified", ours, JobRun::seconds)
                 .cost("seconds_to_copied", ours, run -> run.verified().copySeconds())
                 .gain(
                         "applied_writes_per_second",

@@ -73,6 +73,14 @@ final class Setup {
         this.shards = shards;
     }
 
+    /** Quillmark's 64 shards, with a tenth of its employees. */
+    static Setup quillmark(int rate, int routers) {
+        Setup setup = new Setup(4_500_000, rate, 64);
+        setup.routers = routers;
+        setup.agents = 4;
+        return setup;
+    }
+
     Rig rig(int run) {
         return rig(run, Employees.Shape.PAY_HISTORY, Map.of());
     }

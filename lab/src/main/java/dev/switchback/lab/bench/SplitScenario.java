@@ -3,9 +3,12 @@ package dev.switchback.lab.bench;
 import dev.switchback.lab.data.Shards;
 import dev.switchback.lab.job.Job;
 import dev.switchback.lab.job.Rig;
+import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 
 /** Time to verified, and the stall. Each side of each run gets a new fleet, and a run's sides share a seed. */
@@ -18,6 +21,14 @@ final class SplitScenario implements Callable<Integer> {
 
     @CommandLine.Mixin
     private Race race;
+
+    @CommandLine.Option(
+            names = "--plot",
+            paramLabel = "FILE",
+            description = "Draw the write p99 and the copy's rate through the last run, as SVG.")
+    private @Nullable Path plotFile;
+
+    private final Memory memory = new Memory();
 
     @Override
     public Integer call() {
@@ -37,7 +48,7 @@ final class SplitScenario implements Callable<Integer> {
                 }
             }
         });
-        Report report = race.report(setup, "split");
+        Report report = memory.addTo(race.report(setup, "split"));
         if (!volumes.isEmpty()) {
             report.put("rows", Math.round(Report.median(volumes, Volume::rows)))
                     .put("bytes", Math.round(Report.median(volumes, Volume::bytes)));
@@ -47,7 +58,14 @@ final class SplitScenario implements Callable<Integer> {
 
     private JobRun runJob(Rig rig) {
         try (Job job = Job.adopt(rig)) {
-            return JobRun.finish(job, race.toLastCutover(setup, job));
+            setup.warmUp(job);
+            Plot plot = new Plot(Duration.ofSeconds(setup.warmUpSeconds).dividedBy(2));
+            JobRun run = JobRun.finish(job, race.fromStart(setup, job, plot::note));
+            memory.note(rig);
+            if (plotFile != null) {
+                plot.write(plotFile, job);
+            }
+            return run;
         }
     }
 

@@ -10,6 +10,7 @@ import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.stream.IntStream;
 import org.postgresql.PGConnection;
 import org.postgresql.copy.CopyIn;
 
@@ -37,10 +38,18 @@ public final class QuillmarkTables {
 
     /** Creates the table on each shard and fills it. */
     public static void load(Shards shards, Employees employees) {
+        load(shards, employees, Part.WHOLE);
+    }
+
+    public static void load(Shards shards, Employees employees, Part part) {
+        Shards own = new Shards(IntStream.range(0, shards.count())
+                .filter(part::has)
+                .mapToObj(shards.urls()::get)
+                .toList());
         boolean flat = employees.shape() == Employees.Shape.FLAT;
-        shards.execute(flat ? Resources.sql("flat-schema") : Resources.example("quillmark/schema.sql"));
-        int streams = shards.streamsForAllCores();
-        shards.inParallel(streams, (connection, shard, stream) -> {
+        own.execute(flat ? Resources.sql("flat-schema") : Resources.example("quillmark/schema.sql"));
+        int streams = own.streamsForAllCores();
+        shards.inParallel(part, streams, (connection, shard, stream) -> {
             CopyIn copy = connection.unwrap(PGConnection.class).getCopyAPI().copyIn("COPY employees FROM STDIN");
             StringBuilder lines = new StringBuilder();
             int last = (int) ((long) employees.count() * (stream + 1) / streams);
@@ -57,14 +66,18 @@ public final class QuillmarkTables {
             return copy.endCopy();
         });
         if (flat) {
-            shards.execute(Resources.sql("flat-index"));
+            own.execute(Resources.sql("flat-index"));
         }
-        shards.execute("VACUUM (FREEZE, ANALYZE) employees");
+        own.execute("VACUUM (FREEZE, ANALYZE) employees");
     }
 
     /** One snapshot of each shard. It holds table locks while it reads, so expand and contract would wait for it. */
     static List<Snapshot> read(Shards shards, String query, String step, boolean settled) {
-        return shards.inParallel(1, (connection, shard, stream) -> {
+        return read(shards, Part.WHOLE, query, step, settled);
+    }
+
+    static List<Snapshot> read(Shards shards, Part part, String query, String step, boolean settled) {
+        return shards.inParallel(part, 1, (connection, shard, stream) -> {
             connection.setAutoCommit(false);
             connection.setTransactionIsolation(Connection.TRANSACTION_REPEATABLE_READ);
             long from = System.nanoTime();

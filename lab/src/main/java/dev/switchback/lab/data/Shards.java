@@ -67,8 +67,13 @@ public record Shards(List<String> urls) {
 
     /** Runs the work on {@code streams} connections to each shard, all at once. */
     public <T> List<T> inParallel(int streams, Work<T> work) {
+        return inParallel(Part.WHOLE, streams, work);
+    }
+
+    <T> List<T> inParallel(Part part, int streams, Work<T> work) {
         try (ExecutorService threads = Executors.newCachedThreadPool()) {
             List<Callable<T>> tasks = IntStream.range(0, count() * streams)
+                    .filter(task -> part.has(task / streams))
                     .<Callable<T>>mapToObj(task -> () -> {
                         try (Connection connection = connect(task / streams)) {
                             return work.run(connection, task / streams, task % streams);

@@ -14,6 +14,7 @@ public final class Stores {
     private final String oldName;
     private final String prelude;
     private final Shards old;
+    private final Part part;
     private final @Nullable Destination destination;
 
     private record Destination(String name, Shards shards, Query oldTables, Query tables) {}
@@ -23,6 +24,11 @@ public final class Stores {
     }
 
     private Stores(FleetInfo fleet, String oldName, String prelude, @Nullable Destination destination) {
+        this(fleet, oldName, prelude, destination, Part.WHOLE);
+    }
+
+    private Stores(FleetInfo fleet, String oldName, String prelude, @Nullable Destination destination, Part part) {
+        this.part = part;
         this.oldName = oldName;
         this.prelude = prelude;
         this.old = Shards.of(fleet, oldName);
@@ -32,6 +38,11 @@ public final class Stores {
     /** Both layouts are in the store {@code main}. */
     public static Stores one(FleetInfo fleet) {
         return new Stores(fleet, null);
+    }
+
+    /** Like {@link #one}, for one of several load generators that divide the shards between them. */
+    public static Stores partOfOne(FleetInfo fleet, Part part) {
+        return new Stores(fleet, Shards.MAIN, "", null, part);
     }
 
     /** Like {@link #one}, where the layout with the JSON column keeps it in the table {@code pay_histories}. */
@@ -58,6 +69,10 @@ public final class Stores {
         return new Stores(fleet, new Destination(store, Shards.of(fleet, store), Query.OLD, Query.NEW));
     }
 
+    public Part part() {
+        return part;
+    }
+
     public int oldShards() {
         return old.count();
     }
@@ -71,7 +86,7 @@ public final class Stores {
     public List<Snapshot> read(Layouts layouts, String step) {
         if (destination == null) {
             return QuillmarkTables.read(
-                    old, prelude + Query.valueOf(layouts.name()).sql(), step, true);
+                    old, part, prelude + Query.valueOf(layouts.name()).sql(), step, true);
         }
         return readStores(destination, layouts, step, false);
     }

@@ -69,6 +69,10 @@ public final class Operator {
         return controllers.get(ClusterStatus.PATH + "/" + migration, MigrationStatus.class, TIMEOUT);
     }
 
+    public ClusterStatus cluster() {
+        return controllers.get(ClusterStatus.PATH, ClusterStatus.class, TIMEOUT);
+    }
+
     public List<OperatorCall> calls() {
         return List.copyOf(calls);
     }
@@ -78,7 +82,7 @@ public final class Operator {
             case "cutover" -> status(arguments[1]).epoch().value();
             case "contract" -> {
                 String dataset = status(arguments[1]).dataset();
-                yield controllers.get(ClusterStatus.PATH, ClusterStatus.class, TIMEOUT).routers().stream()
+                yield cluster().routers().stream()
                         .mapToLong(router -> router.confirmed()
                                 .getOrDefault(dataset, Epoch.NONE)
                                 .value())

@@ -30,7 +30,6 @@ public abstract class Steps implements AutoCloseable {
     public static final Set<String> OUTAGE = Set.of("outage", "detach");
 
     private static final Duration UNNOTICED = Duration.ofSeconds(1);
-    private static final int RAMP_STEPS = 10;
     private static final Duration STATUS_INTERVAL = Duration.ofMillis(100);
     private static final Duration CONTRACT_PATIENCE = Duration.ofMinutes(1);
 
@@ -63,12 +62,8 @@ public abstract class Steps implements AutoCloseable {
                 plan.replaceFirst("reversible_for: .*", "reversible_for: " + WINDOW.toSeconds() + "s"));
     }
 
-    /** Raises the load to its rate in the first half of the time, because new JVMs cannot take all of it at once. */
     public void warmUp(int writesPerSecond, Duration time) {
-        for (int step = 1; step <= 2 * RAMP_STEPS; step++) {
-            load.setRate(Math.max(1, writesPerSecond * Math.min(step, RAMP_STEPS) / RAMP_STEPS));
-            Waiting.sleep(time.dividedBy(2 * RAMP_STEPS));
-        }
+        load.warmUp(writesPerSecond, time);
     }
 
     public Operator operator() {

@@ -13,12 +13,14 @@ import io.vertx.core.http.HttpClientOptions;
 import io.vertx.core.http.HttpClientRequest;
 import io.vertx.core.http.HttpClientResponse;
 import io.vertx.core.http.HttpMethod;
+import io.vertx.core.http.HttpVersion;
 import io.vertx.core.http.PoolOptions;
 import io.vertx.core.http.RequestOptions;
 import io.vertx.core.net.TrustOptions;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -41,6 +43,7 @@ final class Lane {
     Lane(
             Vertx vertx,
             Context context,
+            HttpVersion protocol,
             String recordsPath,
             String token,
             Consumer<Exchange> sink,
@@ -50,7 +53,10 @@ final class Lane {
         this.context = context;
         this.sink = sink;
         authorization = "Bearer " + token;
-        HttpClientOptions options = new HttpClientOptions();
+        HttpClientOptions options = new HttpClientOptions()
+                .setProtocolVersion(protocol)
+                .setUseAlpn(protocol == HttpVersion.HTTP_2)
+                .setHttp2ClearTextUpgrade(false);
         Authorities.named().ifPresent(trust -> options.setTrustOptions(TrustOptions.wrap(trust.managers())));
         client = vertx.httpClientBuilder()
                 .with(options)
@@ -60,8 +66,9 @@ final class Lane {
                 .build();
     }
 
-    void send(Workload.Request request, URI router, long scheduled) {
-        context.runOnContext(ignored -> new Call(request, scheduled).start(router));
+    /** It goes to the first of the routers that takes a connection. */
+    void send(Workload.Request request, List<URI> routers, long scheduled) {
+        context.runOnContext(ignored -> new Call(request, scheduled).start(routers));
     }
 
     private final class Call {
@@ -75,7 +82,8 @@ final class Lane {
             this.scheduled = scheduled;
         }
 
-        void start(URI router) {
+        void start(List<URI> routers) {
+            URI router = routers.getFirst();
             sent = System.nanoTime();
             client.request(new RequestOptions()
                             .setMethod(HttpMethod.valueOf(request.kind().name()))
@@ -84,7 +92,13 @@ final class Lane {
                             .setPort(router.getPort())
                             .setURI(recordsPath + request.key())
                             .setTimeout(TIMEOUT_MILLIS))
-                    .onComplete(this::send, neverSent -> unanswered(503, neverSent));
+                    .onComplete(this::send, neverSent -> {
+                        if (routers.size() > 1) {
+                            start(routers.subList(1, routers.size()));
+                        } else {
+                            unanswered(503, neverSent);
+                        }
+                    });
         }
 
         private void send(HttpClientRequest http) {

@@ -4,8 +4,10 @@ import dev.switchback.fleet.FleetInfo;
 import dev.switchback.lab.check.Checker;
 import dev.switchback.lab.check.Violation;
 import dev.switchback.lab.data.Employees;
+import dev.switchback.lab.data.Part;
 import dev.switchback.lab.data.QuillmarkTables;
 import dev.switchback.lab.data.Stores;
+import dev.switchback.lab.history.Content;
 import dev.switchback.lab.history.Exchange;
 import dev.switchback.lab.history.Snapshot;
 import dev.switchback.lab.history.Snapshot.Layouts;
@@ -16,6 +18,7 @@ import io.vertx.core.DeploymentOptions;
 import io.vertx.core.Future;
 import io.vertx.core.Vertx;
 import io.vertx.core.VertxOptions;
+import io.vertx.core.http.HttpVersion;
 import java.net.URI;
 import java.util.Collections;
 import java.util.List;
@@ -25,9 +28,12 @@ import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 
 /**
  * Traffic on Quillmark's adopted dataset, at a fixed rate whatever the fleet does, with one read for each write.
@@ -58,8 +64,9 @@ public final class Load extends Traffic {
     private final List<Snapshot> snapshots = new CopyOnWriteArrayList<>();
     private final Map<String, String> layoutsByNumber = new ConcurrentHashMap<>();
     private volatile int lastWrittenKey = 1;
+    private volatile boolean balanced;
 
-    private Load(FleetInfo fleet, Employees employees, Stores stores, String recordsPath) {
+    private Load(FleetInfo fleet, Employees employees, Stores stores, String recordsPath, HttpVersion protocol) {
         String token = Tokens.of(fleet);
         this.employees = employees;
         this.stores = stores;
@@ -69,7 +76,7 @@ public final class Load extends Traffic {
         int loops = Math.max(1, Runtime.getRuntime().availableProcessors() / CORES_PER_LANE);
         vertx = Vertx.vertx(new VertxOptions().setEventLoopPoolSize(loops).setUseDaemonThread(true));
         Supplier<Deployable> lane = () -> context -> Future.succeededFuture(
-                lanes.add(new Lane(vertx, context, recordsPath, token, this::record, this::noteFailure)));
+                lanes.add(new Lane(vertx, context, protocol, recordsPath, token, this::record, this::noteFailure)));
         // One deployment, because its instances each get a loop of their own, and separate deployments may not.
         vertx.deployVerticle(lane, new DeploymentOptions().setInstances(loops)).await();
     }
@@ -87,9 +94,26 @@ public final class Load extends Traffic {
     /** Like the other {@code start}, for a table of employees that was adopted under another name. */
     public static Load start(
             FleetInfo fleet, Employees employees, int writesPerSecond, Stores stores, String recordsPath) {
-        Load load = new Load(fleet, employees, stores, recordsPath);
+        Load load = new Load(fleet, employees, stores, recordsPath, HttpVersion.HTTP_1_1);
         load.startSending(writesPerSecond);
         return load;
+    }
+
+    /**
+     * Paused, balanced, and for one part of the shards. It speaks HTTP/2, because over HTTP/1.1 each slow reply leads to
+     * another connection, whose TLS handshake slows the router further.
+     */
+    public static Load onPart(FleetInfo fleet, Employees employees, Part part) {
+        Load load =
+                new Load(fleet, employees, Stores.partOfOne(fleet, part), Employees.RECORDS_PATH, HttpVersion.HTTP_2);
+        load.balance();
+        load.startSending(0);
+        return load;
+    }
+
+    /** From now on a request that cannot connect to its router tries one other, as a load balancer would. */
+    public void balance() {
+        balanced = true;
     }
 
     /** For when a later migration has given the same shards other tables. */
@@ -122,7 +146,32 @@ public final class Load extends Traffic {
 
     @Override
     public Figures figures(Predicate<String> steps) {
-        return Figures.of(exchanges, timeline.spans(steps, System.nanoTime()), stores.oldShards());
+        return figures(steps, _ -> true);
+    }
+
+    /** Of the requests for some shards only. */
+    public Figures figures(Predicate<String> steps, IntPredicate shards) {
+        int count = stores.oldShards();
+        return Figures.of(
+                exchanges.stream()
+                        .filter(exchange -> shards.test(exchange.key() % count))
+                        .toList(),
+                timeline.spans(steps, System.nanoTime()),
+                count);
+    }
+
+    /** The figures of each second from that moment on. */
+    public List<Figures> eachSecond(long from) {
+        long second = TimeUnit.SECONDS.toNanos(1);
+        Map<Long, List<Exchange>> bySecond = exchanges.stream()
+                .filter(exchange -> exchange.scheduled() >= from)
+                .collect(Collectors.groupingBy(exchange -> (exchange.scheduled() - from) / second));
+        return LongStream.rangeClosed(0, bySecond.keySet().stream().reduce(-1L, Math::max))
+                .mapToObj(at -> Figures.of(
+                        bySecond.getOrDefault(at, List.of()),
+                        List.of(new Timeline.Span(from + at * second, from + (at + 1) * second)),
+                        1))
+                .toList();
     }
 
     /** From that moment until each slice had acknowledged a write. Infinite if one has yet to. */
@@ -145,8 +194,18 @@ public final class Load extends Traffic {
 
     @Override
     void sendNext(long due) {
-        URI router = routers.get(random.nextInt(routers.size()));
-        lanes.get(random.nextInt(lanes.size())).send(workload.next(), router, due);
+        Workload.Request request = workload.next();
+        if (!stores.part().has(request.key())) {
+            ended(false);
+            return;
+        }
+        int first = random.nextInt(routers.size());
+        List<URI> choices = balanced
+                ? List.of(
+                        routers.get(first),
+                        routers.get((first + 1 + random.nextInt(Math.max(1, routers.size() - 1))) % routers.size()))
+                : List.of(routers.get(first));
+        lanes.get(random.nextInt(lanes.size())).send(request, choices, due);
     }
 
     Employees employees() {
@@ -164,7 +223,11 @@ public final class Load extends Traffic {
     }
 
     private Checker checker() {
-        return new Checker(employees::firstContent, employees.count(), stores.oldShards(), stores.newShards());
+        return new Checker(
+                key -> stores.part().has(key) ? employees.firstContent(key) : Content.ABSENT,
+                employees.count(),
+                stores.oldShards(),
+                stores.newShards());
     }
 
     private void record(Exchange exchange) {

@@ -16,6 +16,7 @@ import java.util.function.Predicate;
 public abstract class Traffic implements AutoCloseable {
     protected static final Duration PATIENCE = Duration.ofMinutes(2);
 
+    private static final int RAMP_STEPS = 10;
     private static final long IDLE_NANOS = 1_000_000;
 
     final Timeline timeline = new Timeline();
@@ -45,6 +46,14 @@ public abstract class Traffic implements AutoCloseable {
     /** 0 pauses the load. */
     public final void setRate(int writesPerSecond) {
         this.writesPerSecond = writesPerSecond;
+    }
+
+    /** Raises the load to its rate in the first half of the time, because new JVMs cannot take all of it at once. */
+    public final void warmUp(int writesPerSecond, Duration time) {
+        for (int step = 1; step <= 2 * RAMP_STEPS; step++) {
+            setRate(Math.max(1, writesPerSecond * Math.min(step, RAMP_STEPS) / RAMP_STEPS));
+            Waiting.sleep(time.dividedBy(2 * RAMP_STEPS));
+        }
     }
 
     public final int rate() {
