@@ -7,6 +7,7 @@ import java.util.Collections;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -28,6 +29,11 @@ final class Lanes {
 
     /** Writes to one record run one after another, which the rest of their group waits for. */
     private static final int WRITES_TO_ONE_RECORD = 4;
+
+    /** With more than this waiting, a record is falling behind. It then gets a group to itself, and one commit for many. */
+    private static final int BACKLOG = 2 * WRITES_TO_ONE_RECORD;
+
+    private static final int WRITES_TO_A_RECORD_ALONE = 32;
 
     private final int width;
     private final Executor threads;
@@ -108,6 +114,29 @@ final class Lanes {
 
     /** The next group. With none, the lane has closed. */
     private synchronized List<Pending> take() {
+        List<Pending> group = choose(_ -> true, WRITES_TO_ONE_RECORD);
+        boolean alone = !group.isEmpty() && group.getFirst().isBatch();
+        if (!alone && !group.isEmpty() && queue.size() > BACKLOG) {
+            // Only the oldest request's record, so that a hot one cannot keep the last lane from the others.
+            var oldest = group.getFirst().keys();
+            List<Pending> backlog =
+                    choose(next -> !next.isBatch() && next.keys().equals(oldest), WRITES_TO_A_RECORD_ALONE);
+            alone = backlog.size() > BACKLOG;
+            group = alone ? backlog : group;
+        }
+        Set<Pending> taken = Collections.newSetFromMap(new IdentityHashMap<>());
+        taken.addAll(group);
+        queue.removeIf(taken::contains);
+        group.forEach(pending -> busyKeys.addAll(pending.keys()));
+        if (group.isEmpty()) {
+            running--;
+        } else if (alone && !queue.isEmpty()) {
+            openLane();
+        }
+        return group;
+    }
+
+    private List<Pending> choose(Predicate<Pending> wanted, int writesToOneRecord) {
         List<Pending> group = new ArrayList<>();
         Map<List<String>, Integer> writes = new HashMap<>();
         Set<List<String>> awaited = new HashSet<>();
@@ -115,28 +144,22 @@ final class Lanes {
         for (Iterator<Pending> waiting = queue.iterator();
                 waiting.hasNext() && group.size() < GROUP_REQUESTS && bytes < GROUP_BYTES; ) {
             Pending next = waiting.next();
-            boolean free = next.keys().stream()
-                    .noneMatch(key -> busyKeys.contains(key)
-                            || awaited.contains(key)
-                            || writes.getOrDefault(key, 0) >= WRITES_TO_ONE_RECORD);
+            boolean free = wanted.test(next)
+                    && next.keys().stream()
+                            .noneMatch(key -> busyKeys.contains(key)
+                                    || awaited.contains(key)
+                                    || writes.getOrDefault(key, 0) >= writesToOneRecord);
             if (!free || (next.isBatch() && !group.isEmpty())) {
                 // Later writes must not keep overtaking a batch that waits for several records.
                 awaited.addAll(next.keys());
                 continue;
             }
-            waiting.remove();
             group.add(next);
             bytes += next.bytes();
             next.keys().forEach(key -> writes.merge(key, 1, Integer::sum));
             if (next.isBatch()) {
                 break;
             }
-        }
-        busyKeys.addAll(writes.keySet());
-        if (group.isEmpty()) {
-            running--;
-        } else if (group.getFirst().isBatch() && !queue.isEmpty()) {
-            openLane();
         }
         return group;
     }

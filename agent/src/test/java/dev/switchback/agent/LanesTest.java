@@ -70,6 +70,19 @@ class LanesTest {
     }
 
     @Test
+    void aRecordThatFallsBehindCatchesUpAloneButNotPastABatch() {
+        write("hot");
+        write("cold");
+        for (int i = 0; i < 11; i++) {
+            write("hot");
+        }
+        write("hot", "other");
+        write("hot");
+        runLanes();
+        assertThat(groups).containsExactly("hot ".repeat(12).strip(), "cold", "hot+other", "hot");
+    }
+
+    @Test
     void aRecordIsNeverInTwoLanes() {
         write("a");
         duringNextGroup = () -> {
