@@ -1,7 +1,9 @@
 -- The fence. Every write holds the dataset's advisory lock shared while it reads its fence, and until it commits.
 
 -- name: shared
-CREATE FUNCTION ${code}.shape() RETURNS text LANGUAGE sql STABLE AS $switchback$
+-- In PL/pgSQL, which keeps its plan: every look calls it, and planning takes far longer than running.
+CREATE FUNCTION ${code}.shape() RETURNS text LANGUAGE plpgsql STABLE AS $switchback$
+BEGIN RETURN (
   SELECT md5(string_agg(concat_ws(' ', t.name, a.attname, format_type(a.atttypid, a.atttypmod), a.attgenerated, c.blind_spots),
                         ',' ORDER BY t.n, a.attnum))
        || (SELECT concat(string_agg(concat_ws(' ', relation, kind, name), ',' ORDER BY relation, kind, name)) FROM ${code}.added_rules)
@@ -14,8 +16,8 @@ CREATE FUNCTION ${code}.shape() RETURNS text LANGUAGE sql STABLE AS $switchback$
                     FROM pg_policy WHERE polrelid = c.oid AND EXISTS (SELECT FROM unnest(polroles) role WHERE role = 0 OR pg_has_role(role, 'USAGE'))
                       AND (NOT polpermissive OR pg_get_expr(polqual, polrelid) = 'true') ORDER BY polname) END), '') AS blind_spots
                 FROM pg_class c WHERE c.oid = to_regclass(t.name) OFFSET 0) c
-  WHERE a.attrelid = to_regclass(t.name) AND a.attnum > 0 AND NOT a.attisdropped
-$switchback$;
+  WHERE a.attrelid = to_regclass(t.name) AND a.attnum > 0 AND NOT a.attisdropped);
+END $switchback$;
 
 CREATE VIEW ${code}.triggers AS
   SELECT g.oid, g.xmin::text AS changed_by, g.tgenabled = 'A' AS armed
