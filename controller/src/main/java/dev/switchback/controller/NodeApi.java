@@ -7,20 +7,25 @@ import dev.switchback.core.state.Dataset;
 import dev.switchback.core.state.RollEntry;
 import dev.switchback.core.state.State;
 import dev.switchback.node.NodeServer;
+import dev.switchback.node.Rendered;
 import dev.switchback.protocol.Done;
-import dev.switchback.protocol.Json;
 import dev.switchback.protocol.ProblemException;
 import dev.switchback.protocol.orders.AdoptionCheck;
 import dev.switchback.protocol.orders.AgentCall;
 import dev.switchback.protocol.orders.AgentReport;
 import dev.switchback.protocol.orders.DatasetOrders;
+import dev.switchback.protocol.orders.Orders;
 import dev.switchback.protocol.routing.RouterCall;
+import dev.switchback.protocol.routing.RoutingTable;
 import io.vertx.ext.web.Router;
 import java.time.Duration;
+import java.util.List;
+import java.util.Map;
 import java.util.function.Function;
+import java.util.function.LongFunction;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
-import tools.jackson.databind.util.RawValue;
+import org.jspecify.annotations.Nullable;
 
 /** What routers, agents and the other controllers call. */
 final class NodeApi {
@@ -31,8 +36,12 @@ final class NodeApi {
     private final Inbox inbox;
     private final Sequencer sequencer;
     private final RouterCalls routerCalls;
-    private final Feed routing = new Feed(state -> state.revisions().routing(), Views::routing);
-    private final Feed orders = new Feed(state -> state.revisions().orders(), Views::orders);
+    private final Feed routing = new Feed(
+            state -> state.revisions().routing(),
+            Views::routing,
+            revision -> new RoutingTable(revision, Map.of(), Map.of(), Map.of()));
+    private final Feed orders = new Feed(
+            state -> state.revisions().orders(), Views::orders, revision -> new Orders(revision, List.of(), List.of()));
 
     NodeApi(
             NodeServer server,
@@ -138,28 +147,36 @@ final class NodeApi {
             // It may be cut off from the others, and must not keep its watchers from them.
             throw new ProblemException(503, "no_leader", "this controller knows of no leader");
         }
-        return feed.of(replica.state());
+        return feed.since(held, replica.state());
     }
 
     /** One view of the state, turned into JSON once for all who watch it. */
     private static final class Feed {
         private final ToLongFunction<State> revision;
         private final Function<State, Object> view;
+        private final LongFunction<Object> revisionAlone;
         private long renderedRevision = -1;
-        private String rendered = "";
+        private @Nullable Rendered rendered;
 
-        Feed(ToLongFunction<State> revision, Function<State, Object> view) {
+        Feed(ToLongFunction<State> revision, Function<State, Object> view, LongFunction<Object> revisionAlone) {
+            this.revisionAlone = revisionAlone;
             this.revision = revision;
             this.view = view;
         }
 
+        /** A watcher of any release ignores a view that is no later than its own, so it is spared the contents. */
+        Object since(long held, State state) {
+            long now = revision.applyAsLong(state);
+            return held > 0 && now <= held ? revisionAlone.apply(now) : of(state);
+        }
+
         /** The view of this state, or of a later one. */
-        synchronized RawValue of(State state) {
-            if (revision.applyAsLong(state) > renderedRevision) {
-                rendered = Json.text(view.apply(state));
+        synchronized Rendered of(State state) {
+            if (rendered == null || revision.applyAsLong(state) > renderedRevision) {
+                rendered = new Rendered(view.apply(state));
                 renderedRevision = revision.applyAsLong(state);
             }
-            return new RawValue(rendered);
+            return rendered;
         }
     }
 }

@@ -136,10 +136,11 @@ public final class NodeServer implements AutoCloseable {
     /** Sends the result as JSON, from the request's own event loop. */
     public static void reply(RoutingContext context, CompletableFuture<?> result) {
         Future.fromCompletionStage(result, context.vertx().getOrCreateContext())
-                .map(Json::bytes)
+                .map(reply ->
+                        reply instanceof Rendered shared ? shared.bodyFor(context) : Buffer.buffer(Json.bytes(reply)))
                 .onSuccess(json -> context.response()
                         .putHeader(HttpHeaders.CONTENT_TYPE, "application/json")
-                        .end(Buffer.buffer(json)))
+                        .end(json))
                 .onFailure(context::fail);
     }
 

@@ -1,5 +1,6 @@
 package dev.switchback.protocol;
 
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -8,6 +9,7 @@ import java.net.Proxy;
 import java.net.URI;
 import java.time.Duration;
 import java.util.List;
+import java.util.zip.GZIPInputStream;
 import javax.net.ssl.HttpsURLConnection;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLSocketFactory;
@@ -104,6 +106,7 @@ public final class ApiClient {
         connection.setInstanceFollowRedirects(false);
         connection.setRequestProperty("Authorization", "Bearer " + token);
         connection.setRequestProperty("Content-Type", "application/json");
+        connection.setRequestProperty("Accept-Encoding", "gzip");
         if (body != null) {
             connection.setDoOutput(true);
             // Otherwise the JDK resends a POST whose reply was lost, and the second answer hides that the first may
@@ -133,7 +136,16 @@ public final class ApiClient {
         }
         try (InputStream in =
                 connection.getResponseCode() < 400 ? connection.getInputStream() : connection.getErrorStream()) {
-            return in == null ? new byte[0] : in.readAllBytes();
+            if (in == null) {
+                return new byte[0];
+            }
+            byte[] reply = in.readAllBytes();
+            if (!"gzip".equals(connection.getContentEncoding())) {
+                return reply;
+            }
+            try (InputStream unpacked = new GZIPInputStream(new ByteArrayInputStream(reply))) {
+                return unpacked.readAllBytes();
+            }
         }
     }
 }

@@ -12,7 +12,7 @@ import java.util.List;
 public record AgentCall(String name, String url, List<String> near, long revision) {
     /**
      * Enrols the agent if need be, then answers with {@link Orders} once there is a later revision, or after
-     * {@link #WATCH_WAIT} with whatever that controller has.
+     * {@link #WATCH_WAIT} with one that is empty but for that controller's revision.
      */
     public static final String WATCH = "/v1/agents/watch";
 

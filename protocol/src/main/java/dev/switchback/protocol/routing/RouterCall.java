@@ -16,7 +16,7 @@ public record RouterCall(String name, String url, Map<String, Epoch> confirmed, 
 
     /**
      * Confirms, then answers with a {@link RoutingTable} once there is a later revision, or after {@link #WATCH_WAIT}
-     * with whatever that controller has. A router that has been retired gets 410.
+     * with one that is empty but for that controller's revision. A router that has been retired gets 410.
      */
     public static final String WATCH = "/v1/routers/watch";
 
