@@ -1,0 +1,25 @@
+package dev.switchback.lab.bench;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+import picocli.CommandLine;
+
+/** The scenarios that are short enough, at a tiny size. Each exits with 0 only if its check found nothing. */
+class BenchIT {
+    @Test
+    void controlRuns() {
+        assertThat(run(new ControlScenario(), "--shards 8 --routers 20 --agents 2 --runs 1 --pause 1"))
+                .isZero();
+    }
+
+    @Test
+    void failoverRuns() {
+        String flags = "--shards 2 --routers 2 --agents 2 --records 200 --rate 50 --runs 1 --warm-up 1 --watch 1";
+        assertThat(run(new FailoverScenario(), flags)).isZero();
+    }
+
+    private static int run(Object scenario, String flags) {
+        return new CommandLine(scenario).execute(flags.split(" "));
+    }
+}
