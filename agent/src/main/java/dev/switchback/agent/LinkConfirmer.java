@@ -44,9 +44,10 @@ final class LinkConfirmer implements Confirmer {
         this.detached = detached;
     }
 
+    /** The new store refuses nothing, so what the old one has committed stands. */
     @Override
     public boolean mayUndo() {
-        return true;
+        return end.equals(ends.next());
     }
 
     @Override

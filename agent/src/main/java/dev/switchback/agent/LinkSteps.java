@@ -27,6 +27,10 @@ import org.slf4j.LoggerFactory;
 final class LinkSteps {
 
     private static final int RECORDS_AT_ONCE = 500;
+
+    /** One for each lane of a link's traffic, and one for its fences. */
+    private static final int SESSIONS_THAT_SERVE = 6;
+
     private static final Duration LAST_DRAIN = Duration.ofSeconds(2);
 
     private final Ends ends;
@@ -85,6 +89,9 @@ final class LinkSteps {
         if (isEmpty(epochs)) {
             return;
         }
+        if (ofTarget.fences().stream().noneMatch(Standing.Fence::authority)) {
+            to.side().warmTraffic(SESSIONS_THAT_SERVE);
+        }
         // Before the close too, so that the closed time is a few round trips, and so that a mirror which refuses closes
         // nothing.
         from.courier().drain();
@@ -104,6 +111,7 @@ final class LinkSteps {
         if (before.valid() && before.alone()) {
             // The new store has never been its mirror, so there is nothing to reconcile, and no need to close.
             next.fences().endReadmit(epoch, before);
+            ends.both().forEach(end -> end.side().warmCourier());
             old.fences().attach(epoch, attempt);
             return;
         }

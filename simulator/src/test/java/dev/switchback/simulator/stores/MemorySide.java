@@ -99,6 +99,12 @@ record MemorySide(MemoryServer server, int shardIndex, int number, boolean isOld
     }
 
     @Override
+    public void warmCourier() {}
+
+    @Override
+    public void warmTraffic(int sessions) {}
+
+    @Override
     public String armTriggers(DatasetOrders orders, LockAttempt attempt) {
         if (!disk().installed) {
             throw MemoryServer.failed("the dataset is not here");

@@ -25,6 +25,12 @@ public interface Side {
     /** Gives the server the move's structures, unless it has them. An earlier move's leftovers go first. */
     void install(DatasetOrders orders, LockAttempt attempt);
 
+    /** Readies the session that will send and land records. This only saves time, so it never fails. */
+    void warmCourier();
+
+    /** The same for this many sessions that will serve clients. It takes those that may be serving them now. */
+    void warmTraffic(int sessions);
+
     /** Turns on again any of our triggers that was disabled, and returns the {@link SideLook#fingerprint}. */
     String armTriggers(DatasetOrders orders, LockAttempt attempt);
 

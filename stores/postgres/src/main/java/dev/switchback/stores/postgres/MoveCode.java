@@ -4,7 +4,7 @@ import java.util.List;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 
-/** Fills in move_fences.sql, move_outbox.sql and move_ranges.sql. */
+/** Fills in move_fences.sql, move_outbox.sql, move_ranges.sql and move_warming.sql. */
 record MoveCode(Blueprint blueprint, Move move, LayoutCode layouts) {
 
     private static final String IN_LINK = " AND link = _link";
@@ -47,7 +47,7 @@ record MoveCode(Blueprint blueprint, Move move, LayoutCode layouts) {
     }
 
     String functions() {
-        return String.join("\n", layouts.storeExactly(), outbox(), ranges());
+        return String.join("\n", layouts.storeExactly(), outbox(), ranges(), scope().render("move_warming#functions"));
     }
 
     private String outbox() {

@@ -134,7 +134,7 @@ final class PostgresOutbox implements Outbox {
     }
 
     private <T> List<T> call(String sql, Session.Row<T> reader, @Nullable Object... values) {
-        try (Session session = site.server().foreground()) {
+        try (Session session = site.server().courier()) {
             return session.query(sql, reader, Parcels.parameters(values));
         }
     }

@@ -46,6 +46,16 @@ record PostgresSide(Site site, Move move, int link) implements Side {
     }
 
     @Override
+    public void warmCourier() {
+        site.server().warming().courier(site, link);
+    }
+
+    @Override
+    public void warmTraffic(int sessions) {
+        site.server().warming().traffic(site, link, sessions);
+    }
+
+    @Override
     public String armTriggers(DatasetOrders orders, LockAttempt attempt) {
         return new MoveInstaller(site, asOrdered(orders), attempt).armTriggers(orders);
     }

@@ -27,17 +27,22 @@ final class Server implements AutoCloseable {
     private static final String DEFAULT_PORT = "5432";
     private static final int FOREGROUND_CONNECTIONS = 12;
     private static final int BACKGROUND_CONNECTIONS = 16;
-    static final int MOST_CONNECTIONS = FOREGROUND_CONNECTIONS + BACKGROUND_CONNECTIONS;
+    private static final int COURIER_CONNECTIONS = 8;
+    static final int MOST_CONNECTIONS = FOREGROUND_CONNECTIONS + BACKGROUND_CONNECTIONS + COURIER_CONNECTIONS;
     private static final int WAITS_FOR_A_CONNECTION = 12;
 
-    // Two pools, so that traffic keeps the sessions that have its plans cached and never waits for the copy's.
+    // Separate pools, so that traffic and couriers keep the sessions that have their plans cached, and never wait for
+    // the copy's.
     private final HikariDataSource foreground;
+    private final HikariDataSource courier;
     private final HikariDataSource background;
     private final Connections connections = new Connections();
+    private final Warming warming = new Warming();
     private volatile boolean refusing;
 
     Server(String url) {
         foreground = pool(url, FOREGROUND_CONNECTIONS, Duration.ofSeconds(20), Duration.ofMinutes(10));
+        courier = pool(url, COURIER_CONNECTIONS, Duration.ofSeconds(20), Duration.ofMinutes(10));
         background = pool(url, BACKGROUND_CONNECTIONS, Duration.ZERO, Duration.ofSeconds(30));
     }
 
@@ -45,8 +50,17 @@ final class Server implements AutoCloseable {
         return borrow(foreground);
     }
 
+    /** For carrying a move's writes to the other store. */
+    Session courier() {
+        return borrow(courier);
+    }
+
     Session background() {
         return borrow(background);
+    }
+
+    Warming warming() {
+        return warming;
     }
 
     /** For a quick question, which must not wait hours for TCP to miss a dead host. */
@@ -183,6 +197,7 @@ final class Server implements AutoCloseable {
     @Override
     public void close() {
         foreground.close();
+        courier.close();
         background.close();
     }
 }

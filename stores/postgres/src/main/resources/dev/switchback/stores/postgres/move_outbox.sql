@@ -342,15 +342,13 @@ BEGIN
   _refused := _keys;
 END $switchback$;
 
--- Returns nothing once the mirror holds every version or a later one. Else its own records for the keys that it refused.
-CREATE FUNCTION ${code}.land(_link integer, _parcel ${code}.parcel, OUT doubt text, OUT reasons text[], OUT parcel ${code}.parcel)
-LANGUAGE plpgsql ${pinned} SET lock_timeout = '2s' AS $switchback$
+-- Stores those of the parcel's records that the mirror lacks. The link must be locked.
+CREATE FUNCTION ${code}.store_newer(_link integer, _parcel ${code}.parcel, OUT _refused ${code}.key[], OUT _doubt text)
+LANGUAGE plpgsql AS $switchback$
 #variable_conflict use_column
 DECLARE
   _items ${code}.item[];
-  _refused ${code}.key[];
 BEGIN
-  PERFORM ${code}.enter_as_mirror(_link, _parcel.stamps::bigint[]), ${code}.lock_link(_link);
   _items := ARRAY(
     SELECT i FROM unnest(${code}.unpack(_parcel)) i, LATERAL (SELECT (i.key).*) k
     WHERE NOT EXISTS (SELECT FROM ${state}.versions t WHERE ${versionMatches} AND (t.epoch, t.counter) >= (i.epoch, i.counter) OFFSET 0)
@@ -360,10 +358,35 @@ BEGIN
        -- A late courier must not take the undoing's higher version for its own success.
        OR ${isOld} AND EXISTS (SELECT FROM ${move}.refused t WHERE ${versionMatches} AND (t.epoch, t.counter) >= (i.epoch, i.counter) OFFSET 0));
   IF _items <> '{}' THEN
-    SELECT * INTO _refused, doubt FROM ${code}.store_items(_link, _items, CASE WHEN _parcel.settled IS NOT NULL THEN ARRAY(
+    SELECT * INTO _refused, _doubt FROM ${code}.store_items(_link, _items, CASE WHEN _parcel.settled IS NOT NULL THEN ARRAY(
       SELECT ROW(${keyOfK})::${code}.key FROM unnest(_parcel.keys::${code}.key[], _parcel.settled::bigint[]) k(${keyNames}, settled)
       WHERE coalesce((SELECT counter FROM ${state}.versions t WHERE ${versionMatches}), 0) >= k.settled) END);
   END IF;
+END $switchback$;
+
+-- Returns nothing once the mirror holds every version or a later one. Else its own records for the keys that it refused.
+CREATE FUNCTION ${code}.land(_link integer, _parcel ${code}.parcel, OUT doubt text, OUT reasons text[], OUT parcel ${code}.parcel)
+LANGUAGE plpgsql ${pinned} SET lock_timeout = '2s' AS $switchback$
+#variable_conflict use_column
+DECLARE
+  _refused ${code}.key[];
+  _began timestamptz := clock_timestamp();
+  _ignored text := ${code}.enter_as_mirror(_link, _parcel.stamps::bigint[]);
+BEGIN
+  -- A row that is locked in the new store is most likely a chunk's, which needs the link's lock to commit. Leaving the block frees that.
+  LOOP
+    BEGIN
+      _ignored := ${code}.lock_link(_link);
+      _ignored := set_config('lock_timeout', CASE WHEN ${isOld} THEN '2s' ELSE '1ms' END, true);
+      SELECT * INTO _refused, doubt FROM ${code}.store_newer(_link, _parcel);
+      _ignored := set_config('lock_timeout', '2s', true);
+      EXIT;
+    EXCEPTION WHEN lock_not_available THEN
+      IF clock_timestamp() >= _began + interval '2 seconds' THEN
+        RAISE;
+      END IF;
+    END;
+  END LOOP;
   IF ${hasSequences} THEN
     PERFORM ${code}.note_sequences(_link, _parcel.sequences::bigint[]);
   END IF;

@@ -113,7 +113,8 @@ ${inserts}
     _expected := cardinality(_held);
   END;
 
-  PERFORM ${code}.lock_link(_link);
+  -- A courier that meets these rows gives way, so this waits only for one that is storing others.
+  PERFORM set_config('lock_timeout', '200ms', true), ${code}.lock_link(_link), set_config('lock_timeout', '10ms', true);
   IF cardinality(${code}.versions_between(_link, _after, _upto)) <> _expected THEN
     RAISE serialization_failure USING MESSAGE = 'a newer record has landed in the chunk';
   END IF;

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.Json;
+import dev.switchback.protocol.data.DataReply;
 import dev.switchback.protocol.data.Operation;
 import dev.switchback.protocol.data.Operation.Kind;
 import dev.switchback.protocol.orders.MigrationOrders;
@@ -85,6 +86,47 @@ class MoveTest {
         }
         assertStoresAgree();
         assertThat(rig.fill().faults()).isEmpty();
+    }
+
+    /** The test plays a chunk, which has inserted a record and has yet to take the link's lock. */
+    @Test
+    void aCourierThatMeetsAChunksRowLetsItCommitAndThenWritesOverIt() throws Exception {
+        adopt(OWN_KEY).start();
+        Database mirror = rig.next.getFirst();
+        Scope scope = Names.of(Fixtures.DATASET).scope();
+        mirror.alter("BEGIN; SET LOCAL switchback.storing = 0; INSERT INTO boxes VALUES (1, 'l1', 'v7')");
+        CompletableFuture<DataReply> write = CompletableFuture.supplyAsync(
+                () -> rig.send(Kind.PATCH, "1", "{\"note\": \"v8\"}"), Thread.ofVirtual()::start);
+        while (!write.isDone()
+                && mirror.texts(
+                                "SELECT 1 FROM pg_locks WHERE transactionid = pg_current_xact_id()::xid AND NOT granted")
+                        .isEmpty()) {
+            Thread.sleep(1);
+        }
+
+        // Less than the server takes to find a deadlock.
+        mirror.alter(scope.fill("SET LOCAL lock_timeout = '900ms'; SELECT ${code}.lock_link(0); COMMIT"));
+
+        Rig.served(write.join());
+        assertThat(mirror.texts("SELECT note FROM boxes WHERE id = 1")).containsExactly("v8");
+        assertThat(rig.fill().faults()).isEmpty();
+        assertStoresAgree();
+    }
+
+    /** The agent passes over their errors, so nothing else would show one. */
+    @Test
+    void warmingSucceedsInBothStoresAndChangesNothing() throws SQLException {
+        List<String> before = adopt(OWN_KEY).start().fill().old.rowsOf(TABLES);
+        Scope scope = Names.of(Fixtures.DATASET).scope();
+        for (Database store : List.of(rig.old, rig.next.getFirst())) {
+            store.alter(scope.fill("BEGIN; SELECT ${code}.warm_traffic(0), ${code}.warm_courier(0)"));
+            assertThat(
+                            store.texts(
+                                    "SELECT relname FROM pg_stat_xact_user_tables WHERE n_tup_ins + n_tup_upd + n_tup_del > 0 AND schemaname <> 'public'"))
+                    .isEmpty();
+            store.alter("COMMIT");
+            assertThat(store.rowsOf(TABLES)).isEqualTo(before);
+        }
     }
 
     private static boolean copies(Ranges next, Ranges.Range range, Ranges.Chunk chunk) {

@@ -1,0 +1,47 @@
+package dev.switchback.stores.postgres;
+
+import dev.switchback.stores.api.StoreException;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Calls the functions of move_warming.sql on one server. The step that follows meets, and reports, whatever fails here. */
+final class Warming {
+    private static final Logger LOG = LoggerFactory.getLogger(Warming.class);
+
+    /** All of a server's links are handed over within about this time, and they share its sessions. */
+    private static final Duration LASTS = Duration.ofSeconds(2);
+
+    private final Map<Names, Long> warmedAtNanos = new HashMap<>();
+
+    void courier(Site site, int link) {
+        try (Session session = site.server().courier()) {
+            session.texts(site.names().scope().fill("SELECT ${code}.warm_courier(?)"), link);
+        } catch (StoreException e) {
+            LOG.debug("a courier's session stays cold", e);
+        }
+    }
+
+    /** Links take turns, or between them they would borrow the whole pool. */
+    synchronized void traffic(Site site, int link, int sessions) {
+        Long last = warmedAtNanos.get(site.names());
+        if (last == null || System.nanoTime() - last > LASTS.toNanos()) {
+            warm(site, link, sessions);
+            warmedAtNanos.put(site.names(), System.nanoTime());
+        }
+    }
+
+    /** One at a time, to leave the processors to the clients. Each stays borrowed, or the pool would lend it again. */
+    private static void warm(Site site, int link, int sessions) {
+        try (Session session = site.server().foreground()) {
+            session.texts(site.names().scope().fill("SELECT ${code}.warm_traffic(?)"), link);
+            if (sessions > 1 && !session.isPooled()) {
+                warm(site, link, sessions - 1);
+            }
+        } catch (StoreException e) {
+            LOG.debug("a session for clients stays cold", e);
+        }
+    }
+}

@@ -1,0 +1,31 @@
+-- A session's first use of a function loads its catalog entries, compiles it and plans its statements, which takes tens of
+-- milliseconds. These go through that before any client waits for it. They change nothing, and so fire no trigger of the user's.
+
+-- name: functions
+-- No fence is at a negative epoch, so the write is turned away as stale.
+CREATE FUNCTION ${code}.warm_traffic(_link integer) RETURNS void LANGUAGE plpgsql ${pinned} SET lock_timeout = '100ms' AS $switchback$
+DECLARE
+  _ignored text := pg_advisory_xact_lock_shared(${structureLock});
+  _keys ${code}.key[] := ${code}.keys_between(NULL, NULL, 1);
+  _records ${code}.record[] := ${code}.load_old(_keys);
+  _parts text[] := ${code}.parts_of(_keys[1]);
+BEGIN
+  IF (_records[1]).${firstKeyField} IS NOT NULL THEN
+    PERFORM ${code}.read(_parts, '{-1}');
+    PERFORM ${code}.write('{PATCH}', _parts, '{-1}', ARRAY['{}'], '{NULL}', '{NULL}', false, 100);
+    PERFORM ${code}.requested(_keys[1], _records[1], '{}'), ${code}.require_kept(_keys, _records, _records);
+  END IF;
+  PERFORM ${code}.store_old('{}', '{}'), ${code}.post('{}', false);
+  -- Any of these sessions may be the one that opens the store, while the other store is closed.
+  IF NOT ${isOld} THEN
+    PERFORM ${code}.is_verified(_link), ${code}.holds_every_record(_link);
+  END IF;
+END $switchback$;
+
+CREATE FUNCTION ${code}.warm_courier(_link integer) RETURNS void LANGUAGE plpgsql ${pinned} SET lock_timeout = '100ms' AS $switchback$
+BEGIN
+  PERFORM pg_advisory_xact_lock_shared(${structureLock});
+  PERFORM ${code}.unpack(${code}.pack(_link, '{}', ${code}.units(_link, '{}'))), ${code}.clear(_link, NULL, '{}', '{}', '{}');
+  PERFORM ${code}.store_newer(_link, ${code}.pack(_link, '{}', NULL)), ${code}.put('{}', '{}', false), ${code}.set_versions('{}');
+  PERFORM ${code}.take(_link, 1, '{}');
+END $switchback$;
