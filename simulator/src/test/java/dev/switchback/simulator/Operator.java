@@ -38,6 +38,7 @@ final class Operator {
     private boolean verifiedSince;
     private boolean approved;
     private boolean contracted;
+    private int restoresBeforeContract;
 
     Operator(World world) {
         this.world = world;
@@ -63,9 +64,13 @@ final class Operator {
         return contracted;
     }
 
-    /** The limit in docs/moves.md: after contract, a new store whose disk is from before the end of its copy stays closed. */
+    /**
+     * The limit in docs/moves.md: after contract, a new store whose disk is from before the end of its copy stays closed.
+     * A restore that came before the command is no excuse, because the gate must see it.
+     */
     boolean isAskedForALaterDisk() {
         return contracted
+                && world.restores() > restoresBeforeContract
                 && world.newStoreLostItsCopy()
                 && String.valueOf(status()).contains("no longer holds every record");
     }
@@ -138,6 +143,9 @@ final class Operator {
 
     void give(Command command) throws InterruptedException {
         run.travel();
+        if (!contracted) {
+            restoresBeforeContract = world.restores();
+        }
         CommandRequest request = new CommandRequest("id-" + commands++, "operator", false, command);
         Input input = control.lookAfresh(new Input.Operate(request, null));
         if (command.equals(VOUCH) && !isHonest()) {

@@ -34,6 +34,7 @@ final class World {
     final Map<Integer, Register> registers = new TreeMap<>();
 
     private Machine restored;
+    private int restores;
     private Epoch restoredAt;
     private long events;
     private long values;
@@ -112,8 +113,13 @@ final class World {
     }
 
     void noteRestore(Machine machine) {
+        restores++;
         restored = machine;
         restoredAt = control.dataset().epoch();
+    }
+
+    int restores() {
+        return restores;
     }
 
     /** The server that may lack acknowledged writes, because it was restored and has not been readmitted since; or null. */
