@@ -207,6 +207,8 @@ final class LinkWork implements Workplace {
 
     @Override
     public void refit(DatasetOrders orders, LockAttempt attempt) {
+        // No write is acknowledged from one end's refit until the other's, so neither may have a table to scan by then.
+        ends.both().forEach(end -> end.side().prepareRefit(orders, attempt));
         ends.both().forEach(end -> end.side().refit(orders, attempt));
         ends.next().side().addRules(orders, attempt);
     }

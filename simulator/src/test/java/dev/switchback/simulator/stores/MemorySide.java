@@ -118,6 +118,11 @@ record MemorySide(MemoryServer server, int shardIndex, int number, boolean isOld
     }
 
     @Override
+    public void prepareRefit(DatasetOrders orders, LockAttempt attempt) {
+        refit(orders, attempt);
+    }
+
+    @Override
     public void addRules(DatasetOrders orders, LockAttempt attempt) {
         refit(orders, attempt);
     }

@@ -34,6 +34,9 @@ public interface Side {
     /** Turns on again any of our triggers that was disabled, and returns the {@link SideLook#fingerprint}. */
     String armTriggers(DatasetOrders orders, LockAttempt attempt);
 
+    /** Does ahead of {@link #refit} the part of it that takes long, and changes nothing for traffic. */
+    void prepareRefit(DatasetOrders orders, LockAttempt attempt);
+
     /** Takes in the orders' amendment, and replaces an earlier release's functions. Ends that differ in it exchange no records. */
     void refit(DatasetOrders orders, LockAttempt attempt);
 

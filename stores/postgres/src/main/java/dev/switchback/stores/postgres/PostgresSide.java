@@ -81,9 +81,18 @@ record PostgresSide(Site site, Move move, int link) implements Side {
     }
 
     @Override
+    public void prepareRefit(DatasetOrders orders, LockAttempt attempt) {
+        refitFor(orders).prepare(attempt);
+    }
+
+    @Override
     public void refit(DatasetOrders orders, LockAttempt attempt) {
+        refitFor(orders).run(attempt);
+    }
+
+    private Refit refitFor(DatasetOrders orders) {
         Move ordered = asOrdered(orders);
-        new Refit(site, orders.layout(), ordered.layout(), ordered, ordered.amendment()).run(attempt);
+        return new Refit(site, orders.layout(), ordered.layout(), ordered, ordered.amendment());
     }
 
     @Override
