@@ -33,8 +33,8 @@ final class Inbox implements Progress {
     static final int FRESH_LOOKS = 2;
 
     static final Duration LOOK_WAIT = Duration.ofSeconds(2);
-    /** Longer, because a look that comes later is too late. */
-    private static final Duration CONTRACT_LOOK_WAIT = Duration.ofSeconds(5);
+    /** Longer, because a look that comes later is too late, but well within the time that a command waits for its reply. */
+    private static final Duration CONTRACT_LOOK_WAIT = Duration.ofSeconds(3);
 
     private final LongSupplier clockNanos;
     private final IndexInbox indexes;
@@ -142,12 +142,11 @@ final class Inbox implements Progress {
         return looks;
     }
 
-    /** Waits for fresh looks at the dataset, and gives the input to decide. Only a move's contract cannot do without them. */
+    /** Waits for fresh looks at the dataset, and gives the input to decide. Only contract cannot do without them. */
     synchronized Input afterLooks(Dataset dataset, Input input) throws InterruptedException {
         int shards = dataset.shards().size();
         if (input instanceof Input.Operate operate
                 && operate.request().command() instanceof Command.Contract
-                && dataset.moving()
                 && dataset.isIn(MigrationOrders.Stage.MIRRORING)) {
             List<Integer> unseen = await(dataset.name(), IntStream.range(0, shards), CONTRACT_LOOK_WAIT);
             return unseen.isEmpty() ? input : new Input.OperateUnseen(operate, unseen);

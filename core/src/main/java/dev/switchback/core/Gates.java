@@ -158,8 +158,8 @@ final class Gates {
                 shard -> shards.contains(shard.number()),
                 Blocker.of(
                         "not_seen",
-                        "no agent has looked at both stores since this command came",
-                        "bring up an agent and both stores, then run it again"));
+                        "no agent has looked at it since this command came",
+                        "bring up an agent and every server, then run it again"));
     }
 
     static List<Blocker> faults(Subject subject, Predicate<Shard> shards) {

@@ -102,14 +102,13 @@ final class IndexStory implements AutoCloseable {
     List<Violation> report() {
         List<Violation> violations = job.check(Layouts.NEW);
         Figures all = job.searches().figures(step -> true);
+        double longest = job.searches().figures(Steps.HANDOVERS::contains).longestWait();
         narrator.say(
-                "Checked %,d searches, and every document of both indexes. %,d searches failed. The longest across a cutover or rollback took %.0f ms"
+                "Checked %,d searches, and every document of both indexes. %,d searches failed. The longest across a cutover or rollback %s"
                         .formatted(
                                 all.reads(),
                                 all.failed(),
-                                job.searches()
-                                        .figures(Steps.HANDOVERS::contains)
-                                        .longestWait()));
+                                Double.isFinite(longest) ? "took %.0f ms".formatted(longest) : "was one of them"));
         narrator.show(violations);
         return violations;
     }

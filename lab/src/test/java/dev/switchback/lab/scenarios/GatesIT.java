@@ -46,6 +46,10 @@ class GatesIT extends QuillmarkScenario {
         run("approve");
         awaitContractAllowed();
 
+        cluster.freeze("agent-0", "agent-1");
+        assertThat(refused("contract", "--yes").codes()).contains("not_seen");
+        cluster.thaw("agent-0", "agent-1");
+
         run("rollback");
         run("cutover");
         assertThat(refused("contract", "--yes").codes()).contains("not_verified_since_cutover", "not_approved");
