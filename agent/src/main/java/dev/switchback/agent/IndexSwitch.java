@@ -26,6 +26,9 @@ final class IndexSwitch {
     private static final Duration FIRST_HOLD = Duration.ofMillis(300);
     private static final Duration LONGEST_HOLD = Duration.ofMillis(2_400);
 
+    /** Giving up on a target that is only as slow as usual would hold the same searches twice. */
+    private static final int HOLD_PER_CATCH_UP = 4;
+
     /** A slow agent's late move of the alias, or making of an index, is no fence's concern, so it is put right now and then. */
     private static final Duration ALIAS_INTERVAL = Duration.ofSeconds(10);
 
@@ -102,7 +105,10 @@ final class IndexSwitch {
     /** The target first gets all that the other layout could have shown, acknowledged or not, while nobody searches. */
     private void handOver(Route wanted, IndexLayout target) throws InterruptedException {
         // Before the close too, which shortens the hold, and closes nothing if the target is down.
+        long began = System.nanoTime();
         catchUp(target);
+        long usualNanos = Math.min(HOLD_PER_CATCH_UP * (System.nanoTime() - began), LONGEST_HOLD.toNanos());
+        hold = Duration.ofNanos(Math.max(hold.toNanos(), usualNanos));
         Feed.Fence before = fence.fence();
         OptionalLong turn = isOpenAt(before, wanted) ? OptionalLong.empty() : fence.close(before, wanted.epoch());
         if (turn.isEmpty()) {

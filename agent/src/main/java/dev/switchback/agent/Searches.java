@@ -33,8 +33,8 @@ final class Searches {
     private static final Duration LONGEST_REST = Duration.ofSeconds(1);
     private static final Duration CLOSED_POLL = Duration.ofMillis(5);
 
-    /** A layout that is being switched away from may be dead, and its refresh may never come. */
-    private static final Duration FENCE_POLL = Duration.ofMillis(250);
+    /** The refresh of a layout that is being switched away from is of no use, and may never come. */
+    private static final Duration FENCE_POLL = Duration.ofMillis(50);
 
     private final Index index;
     private final Executor threads;

@@ -9,3 +9,6 @@ cluster.routing.allocation.disk.watermark.flood_stage: 100mb
 
 # This breaker counts garbage as used memory, and ZGC lets the heap fill with it.
 indices.breaker.total.use_real_memory: false
+
+# Searches wait for refreshes, each refresh closes many small files, and to unmap a file Java must stop by every thread.
+node.store.allow_mmap: false
