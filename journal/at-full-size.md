@@ -18,7 +18,7 @@ and the healthy run's 256 s. It steers by the time from the router onwards, and 
 | Gap | Seen | What would close it |
 |---|---|---|
 | Time to verified | Of 64 shards' 190 s, 120 went on the last tenth. The rate fell from 800,000 records a second to under 40,000, with a few shards held back by "too many writes have lately been near or over 20 ms". Their p99 hardly improved for it: one generator saw 15 to 27 ms in that tail, and 24 with no copy. | A throttle that gives up sooner when slowing down does not help. The bulk's rate would end in about 60 s. |
-| Write p99 | With no copy it was 10, 16 and 30 ms at 8, 16 and 64 shards, at an equal load for each shard, and reads were nearly as slow. Routers took about 1 ms of CPU for a request, and three of their machines were 88 to 96% busy, while the median machine was at 32%. | Fewer, busier routers, or more cores. Each served 167 requests a second over 64 connections, so nothing is batched. Not tried. |
+| Write p99 | With no copy it was 10, 16 and 30 ms at 8, 16 and 64 shards, at an equal load for each shard, and reads were nearly as slow. Routers took about 1 ms of CPU for a request, and three of their machines were 88 to 96% busy. | Fewer, busier routers, or more cores. Each served 167 requests a second over 64 connections, so nothing is batched. Not tried. |
 | The worst window | 145 to 250 ms at every size, far above the run's p99. Which window it was, and why, was not looked into. | |
 | A confirmation in 250 ms | A rollback takes about 400 ms and a cutover 800 to 1,000, with 4 routers as with 3,000. So the time is not in the routers. We suspect the agents' 200 ms cycle and the log's turns, and have not profiled it. | |
 | 64 shards on one machine | 5,000 writes a second overloaded 32 slow cores before any migration. At 80 writes a second for each shard, every group is one write, which costs the server about 400 µs more than its share of a group would. | A short wait for company when cores are short. Not built. |
