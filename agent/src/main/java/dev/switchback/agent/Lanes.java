@@ -49,11 +49,12 @@ final class Lanes {
         this.run = run;
     }
 
+    /** If this throws, as it does while the agent stops, the router sends the request elsewhere, so it must not be queued. */
     synchronized void submit(Pending pending) {
-        queue.add(pending);
         if (Collections.disjoint(busyKeys, pending.keys())) {
             openLane();
         }
+        queue.add(pending);
     }
 
     /** Answers the requests that have waited too long, as they do while the store hangs. */
@@ -79,8 +80,8 @@ final class Lanes {
 
     private void openLane() {
         if (running < width) {
-            running++;
             threads.execute(this::drain);
+            running++;
         }
     }
 

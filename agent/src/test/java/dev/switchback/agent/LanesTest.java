@@ -1,6 +1,7 @@
 package dev.switchback.agent;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.data.DataReply;
@@ -11,6 +12,8 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -23,9 +26,10 @@ class LanesTest {
     private final Deque<Runnable> opened = new ArrayDeque<>();
     private final List<String> groups = new ArrayList<>();
     private Predicate<Pending> answerLater = pending -> false;
+    private Executor threads = opened::add;
     private Runnable duringNextGroup = () -> {};
 
-    private final Lanes lanes = new Lanes(2, opened::add, group -> {
+    private final Lanes lanes = new Lanes(2, lane -> threads.execute(lane), group -> {
         groups.add(group.stream()
                 .map(pending -> pending.keys().stream().map(List::getFirst).collect(Collectors.joining("+")))
                 .collect(Collectors.joining(" ")));
@@ -108,6 +112,17 @@ class LanesTest {
         locked.answer(DONE);
         runLanes();
         assertThat(behind.reply()).isDone();
+    }
+
+    @Test
+    void aWriteThatAStoppingAgentRefusesIsNotSentByALaneThatStillRuns() {
+        write("a");
+        threads = _ -> {
+            throw new RejectedExecutionException();
+        };
+        assertThatThrownBy(() -> write("b")).isInstanceOf(RejectedExecutionException.class);
+        runLanes();
+        assertThat(groups).containsExactly("a");
     }
 
     @Test
