@@ -9,47 +9,65 @@ import java.util.function.Function;
 
 /** Builds a dataset's indexes on a move's new shard, one agent at a time. */
 final class Builder {
-    /** A third of the time for which {@link Session#begin} lets a transaction be idle. */
-    private static final Duration HEARTBEAT = Duration.ofSeconds(1);
+    /** Well within the time for which {@link Session#begin} lets a transaction be idle. Each index may wait this long. */
+    private static final Duration HEARTBEAT = Duration.ofMillis(200);
 
-    /** No query, because a concurrent build would wait for its snapshot. */
-    private static final String SIGN_OF_LIFE = "SET LOCAL client_min_messages = error";
+    private static final String IS_AWAITED = """
+            SELECT EXISTS (SELECT FROM pg_locks WHERE locktype = 'virtualxid'
+                           GROUP BY virtualxid HAVING bool_or(granted AND pid = pg_backend_pid()) AND NOT bool_and(granted))""";
 
     private Builder() {}
 
     /**
      * An index is built outside any transaction, and a pooler lends no session for longer than one. So a second connection holds
      * the lock, and the statements that the work returns count only if that still holds it at the end. An agent that falls silent
-     * loses it, and its work may then overlap the next one's. False if another has it.
+     * loses it, and its work may then overlap the next one's. False if another has it, or it was lost.
      */
     static boolean alone(Server server, Names names, Function<Session, String> work) {
         try (Session holder = server.brief()) {
-            if (!holder.begin("").isTrue(names.scope().fill("SELECT pg_try_advisory_xact_lock(${buildLock})"))) {
+            if (!lock(holder, names)) {
                 return false;
             }
             CountDownLatch ended = new CountDownLatch(1);
-            CompletableFuture<Void> heart =
-                    CompletableFuture.runAsync(() -> beat(holder, ended), Thread::startVirtualThread);
+            CompletableFuture<Boolean> kept =
+                    CompletableFuture.supplyAsync(() -> keep(holder, names, ended), Thread::startVirtualThread);
             String last;
+            boolean held;
             try (Session session = server.background()) {
                 last = work.apply(session);
             } finally {
                 ended.countDown();
-                // If the lock was lost, the commit fails too.
-                heart.exceptionally(_ -> null).join();
+                held = kept.exceptionally(_ -> false).join();
             }
-            holder.commit(last);
-            return true;
+            if (held) {
+                holder.commit(last);
+            }
+            return held;
         }
     }
 
-    private static void beat(Session holder, CountDownLatch ended) {
+    private static boolean lock(Session holder, Names names) {
+        return holder.begin("").isTrue(names.scope().fill("SELECT pg_try_advisory_xact_lock(${buildLock})"));
+    }
+
+    /**
+     * A concurrent build waits for the end of every transaction that it finds with a snapshot, and the holder's may have one at
+     * any time. The server cannot see that deadlock, so the holder gives way, and takes the lock again in a new transaction.
+     */
+    private static boolean keep(Session holder, Names names, CountDownLatch ended) {
         try {
-            do {
-                holder.execute(SIGN_OF_LIFE);
-            } while (!ended.await(HEARTBEAT.toMillis(), TimeUnit.MILLISECONDS));
+            while (!ended.await(HEARTBEAT.toMillis(), TimeUnit.MILLISECONDS)) {
+                if (holder.isTrue(IS_AWAITED)) {
+                    holder.commit("");
+                    if (!lock(holder, names)) {
+                        return false;
+                    }
+                }
+            }
+            return true;
         } catch (InterruptedException _) {
             Thread.currentThread().interrupt();
+            return false;
         }
     }
 

@@ -9,6 +9,7 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
 class BuilderTest {
     private static final Names NAMES = Names.of(Fixtures.DATASET);
@@ -24,7 +25,7 @@ class BuilderTest {
                 Cable cable = new Cable(URI.create(database.url()));
                 Server silent = new Server(cable.url());
                 Server other = new Server(database.url())) {
-            assertThatThrownBy(() -> Builder.alone(silent, NAMES, _ -> {
+            assertThat(Builder.alone(silent, NAMES, _ -> {
                         cable.pulled = true;
                         long deadline =
                                 System.nanoTime() + Duration.ofSeconds(30).toNanos();
@@ -35,13 +36,15 @@ class BuilderTest {
                         cable.pulled = false;
                         return signedBy("silent");
                     }))
-                    .isInstanceOf(StoreException.class);
+                    .isFalse();
 
             assertThat(database.texts("TABLE built")).containsExactly("other");
         }
     }
 
+    /** The holder has a snapshot all the while, which the build waits for. */
     @Test
+    @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
     void workThatOutlastsTheIdleLimitKeepsTheLock() throws SQLException {
         try (Database database = new Database(SCHEMA);
                 Server server = new Server(database.url())) {
