@@ -1,7 +1,6 @@
 package dev.switchback.stores.postgres;
 
 import com.zaxxer.hikari.HikariConfig;
-import com.zaxxer.hikari.HikariDataSource;
 import com.zaxxer.hikari.SQLExceptionOverride;
 import dev.switchback.protocol.ProblemException;
 import dev.switchback.stores.api.StoreException;
@@ -33,9 +32,9 @@ final class Server implements AutoCloseable {
 
     // Separate pools, so that traffic and couriers keep the sessions that have their plans cached, and never wait for
     // the copy's.
-    private final HikariDataSource foreground;
-    private final HikariDataSource courier;
-    private final HikariDataSource background;
+    private final Pool foreground;
+    private final Pool courier;
+    private final Pool background;
     private final Connections connections = new Connections();
     private final Warming warming = new Warming();
     private volatile boolean refusing;
@@ -70,13 +69,13 @@ final class Server implements AutoCloseable {
         return session;
     }
 
-    private Session borrow(HikariDataSource pool) {
+    private Session borrow(Pool pool) {
         for (int waits = 1; ; waits++) {
             if (refusing) {
                 knock(pool);
             }
             try {
-                return open(pool.getConnection());
+                return open(pool.connection());
             } catch (SQLException e) {
                 Throwable reason = Objects.requireNonNullElse(e.getCause(), e);
                 // A pool that is merely busy gives no cause.
@@ -106,13 +105,13 @@ final class Server implements AutoCloseable {
     }
 
     /** A pool would keep its callers waiting for a server that is down, and back off for seconds past its return. */
-    private void knock(HikariDataSource pool) {
+    private void knock(Pool pool) {
         Properties properties = new Properties();
-        properties.putAll(pool.getDataSourceProperties());
-        if (pool.getUsername() != null) {
-            properties.setProperty("user", pool.getUsername());
+        properties.putAll(pool.config().getDataSourceProperties());
+        if (pool.config().getUsername() != null) {
+            properties.setProperty("user", pool.config().getUsername());
         }
-        try (var _ = DriverManager.getConnection(pool.getJdbcUrl(), properties)) {
+        try (var _ = DriverManager.getConnection(pool.config().getJdbcUrl(), properties)) {
             refusing = false;
         } catch (SQLException e) {
             if (isNoServer(e)) {
@@ -127,7 +126,7 @@ final class Server implements AutoCloseable {
                 StoreException.Kind.UNREACHABLE, "store_unreachable", String.valueOf(reason.getMessage()), reason);
     }
 
-    private static HikariDataSource pool(String url, int size, Duration replyTimeout, Duration idleTimeout) {
+    private static Pool pool(String url, int size, Duration replyTimeout, Duration idleTimeout) {
         Matcher parts = LIBPQ_URL.matcher(url);
         if (!parts.matches()) {
             throw ProblemException.refused(
@@ -162,7 +161,7 @@ final class Server implements AutoCloseable {
         config.setConnectionTimeout(250);
         config.setValidationTimeout(1_000);
         config.setInitializationFailTimeout(-1);
-        return new HikariDataSource(config);
+        return new Pool(config);
     }
 
     private static void findPrimary(HikariConfig config, List<String> hosts, String database) {

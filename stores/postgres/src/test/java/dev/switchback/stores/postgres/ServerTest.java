@@ -2,7 +2,9 @@ package dev.switchback.stores.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
+import java.net.URI;
 import java.sql.Connection;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -18,6 +20,23 @@ class ServerTest {
                 Server server = new Server(database.url());
                 Session session = server.foreground()) {
             assertThat(session.texts("SHOW tcp_keepalives_idle")).containsExactly("60");
+        }
+    }
+
+    @Test
+    void aPoolWhoseFirstConnectionBreaksStillWorks() throws Exception {
+        try (Database database = new Database("");
+                Cable cable = new Cable(URI.create(database.url()));
+                Server server = new Server(cable.url())) {
+            cable.breakAt.set("SHOW TRANSACTION ISOLATION LEVEL");
+            for (int tries = 0; tries < 2; tries++) {
+                var _ = catchThrowable(() -> server.background().close());
+            }
+
+            try (Session session = server.background()) {
+                assertThat(session.number("SELECT 42")).isEqualTo(42);
+            }
+            assertThat(cable.breakAt).hasNullValue();
         }
     }
 
