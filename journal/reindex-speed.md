@@ -26,7 +26,8 @@ OpenSearch. My guess had been that making documents in SQL was the bottleneck. I
 1. **One hot record.** Writes took seconds while bulks took milliseconds. A record stayed taken until its writes were answered, four at a
    time, so it could have four writes for each trip to the index. By Zipf's law the hottest key gets about 300 a second, which needs a trip under 13 ms.
    Beyond that its queue grew until writes expired, and the throttle, seeing them, all but stopped the copy. Only a move can undo a write
-   and needs that wait. With an index the record is now free once it has committed.
+   and needs that wait. With an index the record is now free once it has committed. With that and the later changes,
+   write p99 with both layouts attached was 92 ms in one run, where it had been 4.3 to 8.1 s.
 2. **Writes helped with refreshes.** Lucene makes a thread that indexes flush what a refresh has marked. With
    `index.check_pending_flush.enabled` off, a live bulk's p99 fell from 138 to 17 ms with no copy, and from 156 to 36 beside two streams
    of 200. Searches paid: their p99 went from 863 to 1,136 ms, and from 1,457 to 1,835 beside one stream. The setting is fixed when an

@@ -40,6 +40,11 @@ The last column was the surprise. Each run has three switches, and they gave up 
 ordinary drain and refresh. The old side then reopened for a moment, and the same searches were held again. The limit is now at least four times what
 the catch-up before the close took. A search also looks at the fence every 50 ms, not 250, while it waits for a refresh that a switch may have made useless.
 
+## Result
+On B the goal holds at 100 writes a second, and is [missed from 250 up](../docs/benchmarks.md#figures-of-reindex). At 5,000 the longest search at a switch
+was within the range from before, on a host too noisy to show a small gain. While an ordinary search may wait for two refreshes and a rest, and a
+switch adds two more, 500 ms needs every refresh to end in about 100.
+
 ## Not tried
 A search that has seen the fence open since it arrived needs no refresh of the target: the switch's own began later. That would save one refresh for
 the searches that wait longest. It is a new rule, so it belongs in `spec/search.pml` first.
