@@ -33,13 +33,37 @@ had lost power three times, and three servers had 27 to 34 sessions from it, aga
 machine that keeps crashing could use up `max_connections`, for the application too. Our sessions now set `tcp_keepalives_idle` to a minute (`ServerTest`).
 After the same faults, no server then had more than 14 from it.
 
-**A silent agent kept a move's constraints from being built.** Seed 327 stayed in `BACKFILL` with "the new tables' constraints are not yet in place" and nothing
-under `waiting`, on both links to one server. Its timeline and logs were lost, so we cannot prove that this was its cause. The build lock was held by a transaction
-with no idle limit, and `BuilderTest` confirmed that an agent which falls silent there keeps every other from building. The holder now keeps the usual 3 s limit, and
-a thread touches it every second, with a `SET`, since a concurrent build would wait for a query's snapshot. That lets a deposed builder overlap its successor,
-and its `DROP INDEX` of an invalid leftover could then hit the finished index. So the leftover is renamed first, under the table's lock.
+**A move's constraints were never built, and our first fix missed.** Seed 327 stayed in `BACKFILL` with "the new tables' constraints are not yet in place" and nothing
+under `waiting`. Its logs were lost, so we guessed from the code: the build lock was held by a transaction with no idle limit, which a silent agent would keep. That
+was a real defect (`BuilderTest`), and the holder now keeps the usual 3 s limit and is touched by a heartbeat. A deposed builder may then overlap its successor, so an
+invalid leftover is renamed under the table's lock before it is dropped, or a late `DROP INDEX` could hit the finished index.
+
+Then seed 1013 stalled in the same way, with no agent ever silent. The server's log had autovacuum skipping the table for want of its lock, and at the end just one
+open transaction. Our reading: `CREATE INDEX CONCURRENTLY` was waiting for the lock's own holder. It waits for the *end* of every transaction that it finds with a
+snapshot, however briefly, and the server cannot see that deadlock. We had tried to keep the holder free of snapshots. Now it looks in `pg_locks`, and
+if it is awaited it commits and takes the lock again. That look keeps a snapshot, so the rare case is now the usual one. The stall was in 2 of 77 seeds before, and 0 of 100 after.
+
+**A write was applied, and its client was told 412.** Seeds 1009 and 1017, each within 100 ms of an agent's orderly restart. `Lanes.submit` queued the write and then
+asked for a thread. The stopping agent had none, and answered 503, "not applied", but a lane that was still running took the write from the queue. The router sent it
+to the other agent, where its condition no longer held. An unconditional write could have been applied twice. It is now queued last (`LanesTest`).
+
+**One broken connection spoiled a pool for good.** Seed 1042: a cutover stalled on "Transaction isolation level -1 not supported". If a pool's first connection breaks
+while HikariCP asks for its isolation level, the pool tries to set -1 on every later one. Naming a level would leave session state behind a pooler, so `Pool`
+replaces the spoiled one. `ServerTest` breaks that very statement, and gave the same message before.
 
 ## Open
+
+**A power loss just after a snapshot arrives keeps a controller down.** On separate machines, a controller that was rejoining lost power within about 3 s of being sent the leader's
+snapshot. The file was left empty beside its `.md5` and the later log, so Ratis evidently does not sync a snapshot that it receives. The controller then refused to
+start, with "format 0" and the wrong advice. When the others lost power two minutes later, control stopped. The fix to try: sync the file on arrival,
+and since that leaves a gap, treat a run whose snapshot fails its `.md5` as a lost disk.
+
+**The example's new service never served again.** Seed 2041: after a silent crash of its store, every request routed to it got 503 after 5 s or more, through two later
+cutovers and a contract. Its log ends with HikariCP evicting three connections twice each, as the `DataSource` wrapper's `Session.cut` can cause from a second thread.
+We suspect that the application's pool gave out no connection after that, but have no thread dump. The harness should take one when progress fails.
+
+**The harness can crash while it cleans up.** Seed 2032: a controller's backup was still running while the fleet's folder was deleted, and the report, which is printed
+after that, was lost. Its timeline has no violation, but we count it as failed.
 
 **A search cluster with an old disk is not noticed.** The promises name this as an assumption, and torture does not deal it. We looked for a cheap check, on paper,
 and built none:

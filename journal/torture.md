@@ -41,5 +41,11 @@ The drain after a handoff's close carries only writes that nobody has been told 
 
 | Run | Result |
 |---|---|
-| Seeds 300 to 329, `--duration 120s --rate 700`, 4 cores each | 27 passed. Seed 327 [stalled](bugs-found-by-torture.md#open). Two were stopped by us while still contracting, on a slow machine. The 28 that ended had 3.1 million operations and 717 faults, and no violation of P1 to P5. |
+| Seeds 300 to 329, `--duration 120s --rate 700`, 4 cores each | 27 passed. Seed 327 [stalled](bugs-found-by-torture.md#in-the-product). Two were stopped by us while still contracting, on a slow machine. The 28 that ended had 3.1 million operations and 717 faults, and no violation of P1 to P5. |
 | 15 virtual machines, TLS between nodes, seed 1 for 330 s at 300 requests a second | No violation in 103,792 operations, 114 cutovers, 96 rollbacks and 29 contracts. The 40 faults were 19 power losses that dropped unsynced writes (5 of all controllers at once), 13 partitions, 3 pauses and 5 spells of delay and loss. |
+
+## Runs on commit 9452d98
+
+Of seeds 1000 to 1099, run as above, 49 ended, with 5,429,064 operations and 1,253 faults. Four failed: 1009 and 1017 broke P1 (1017 also P2), and 1013 and 1042 stalled.
+We then stopped the other 51, of which one had not begun, to spend the machines on the fixed code. None of those had logged a violation yet.
+[The manual](../docs/torture.md#latest-results) has the runs after the fixes, on fresh seeds.
