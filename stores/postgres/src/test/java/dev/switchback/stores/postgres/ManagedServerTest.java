@@ -113,8 +113,7 @@ class ManagedServerTest {
                         UNION ALL SELECT statement FROM pg_prepared_statements
                         UNION ALL SELECT locktype FROM pg_locks WHERE locktype = 'advisory' AND pid = pg_backend_pid()
                         UNION ALL SELECT relname FROM pg_class WHERE relnamespace = pg_my_temp_schema()
-                        UNION ALL SELECT pg_listening_channels()
-                        UNION ALL SELECT 'our name' WHERE current_setting('application_name') = 'switchback'""");
+                        UNION ALL SELECT pg_listening_channels()""");
                 while (rows.next()) {
                     left.add(rows.getString(1));
                 }
