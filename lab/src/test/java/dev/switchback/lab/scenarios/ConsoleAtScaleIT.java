@@ -18,7 +18,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -81,13 +80,7 @@ class ConsoleAtScaleIT {
             assertThat(browser.text("#faults code")).contains(MARKUP);
             assertThat(browser.count("body script")).isZero();
             browser.screenshot("scale-backfill");
-            // On a busy machine the stand-in agent falls silent now and then, and status rightly says so.
-            AtomicReference<String> why = new AtomicReference<>();
-            Scenario.await("the agent is heard", () -> {
-                why.set(command("status", MIGRATION, "--why"));
-                return !why.get().contains("silent");
-            });
-            assertThat(why.get().lines())
+            assertThat(command("status", MIGRATION, "--why").lines())
                     .noneMatch(line -> line.contains("run: switchback approve"))
                     .containsSubsequence(
                             "waiting for: differences",

@@ -68,7 +68,11 @@ final class StandIns implements AutoCloseable {
                 controllers.stream().map(url -> agent.client(List.of(url))).toList();
         repeat(Duration.ZERO, () -> {
             AgentCall call = new AgentCall(agent.name(), agent.listen().toString(), List.of(), orders.revision());
-            orders = clients.getFirst().post(AgentCall.WATCH, call, Orders.class, Scenario.PATIENCE);
+            Orders next = clients.getFirst().post(AgentCall.WATCH, call, Orders.class, Scenario.PATIENCE);
+            // A view that is no later comes empty.
+            if (next.revision() > orders.revision()) {
+                orders = next;
+            }
         });
         clients.forEach(client -> repeat(
                 AgentReport.INTERVAL,
@@ -78,6 +82,7 @@ final class StandIns implements AutoCloseable {
 
     private void router(String name, ApiClient controller) {
         AtomicReference<RouterCall> next = new AtomicReference<>(new RouterCall(name, "stand-in", Map.of(), 0));
+        AtomicReference<RoutingTable> latest = new AtomicReference<>(new RoutingTable(0, Map.of(), Map.of(), Map.of()));
         repeat(Duration.ZERO, () -> {
             RouterCall call = next.get();
             RoutingTable table = controller.post(
@@ -85,9 +90,12 @@ final class StandIns implements AutoCloseable {
                     call,
                     RoutingTable.class,
                     Scenario.PATIENCE);
+            if (table.revision() > latest.get().revision()) {
+                latest.set(table);
+            }
             Map<String, Epoch> confirmed = new HashMap<>(call.confirmed());
             if (!stuckRouters.contains(name)) {
-                table.datasets().forEach((dataset, routes) -> confirmed.put(dataset, routes.epoch()));
+                latest.get().datasets().forEach((dataset, routes) -> confirmed.put(dataset, routes.epoch()));
             }
             next.set(new RouterCall(name, call.url(), confirmed, table.revision()));
         });
