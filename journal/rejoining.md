@@ -48,3 +48,7 @@ Approvals and verdicts are dropped, since the lost commands may have voided them
 A fleet of 17abcc6 was left with an approved split, a move at 50% and a verified rebuild. Its controllers were killed and started from the new
 build. The history had the same 40 entries, the old agents and command line carried out a rollback, and after their own upgrade all three
 migrations cut over. That was done once, by hand. `StoredTest` opens a folder from such a fleet and compares every field of the state.
+
+## An open stall
+Once, on a busy machine, `RejoinTest.everyDiskIsEmptiedInTurnAndNothingIsLost` waited 60 s in vain for an emptied controller to vote again. It logged no
+error, and 60 further runs, twelve at a time, all passed. The cause is unknown. The test is unchanged, and now logs each change of group.

@@ -114,6 +114,26 @@ The runs of 52.7 and 123.5 s were each the first on a new virtual disk, whose fi
 My guess had been that the aim for the p90 was the knob to tune. It hardly mattered. A log of every interval showed the debt nearly
 full before the first chunk ran: expand's own two stalls had spent it.
 
+## On the faster machine
+A move showed one more flaw: the cold sessions after expand were learned as the writes' own level, which then excused the whole copy. While the
+throttle excuses slow writes it now takes a break of 0.35 s every 2 s, to see whether they are still slow.
+
+| Rule | Warm-up | Seconds | p99, fleet (worst shard) |
+|---|---|---|---|
+| The chosen one | 14 s, and 20 s | 10.8, 12.7 | 14.4 (17.7), 12.6 (13.1) |
+| With the p90 at 60%; and that with 0.4% allowed | 14 s | 12.6; 12.7 | 13.3 (15.2); 14.7 (15.9) |
+| A full debt of 0.7% for 0.5%, which caps the share by its cube, not its square | 14 s | 7.5, 7.6, 7.7 | 18.0 (28.4), 19.1 (24.5), 17.3 (17.8) |
+| The chosen one, in the whole benchmark, some minutes later | 20 s | 16.1, 16.9, 18.0 | 16.2 (26.0), 12.5 (13.8), 14.6 (17.0) |
+
+The third row is twice as fast, but broke the target on a shard in two runs of three, so it was not taken. The last row broke it too, in its
+first window, and is slower than the first release's 10.4 s. Its plot shows why: the second after `start` has a p99 of 90 ms, and the
+rest of the copy runs at under 10 while it pays that off. **The stall when mirroring begins decides both the p99 and the time.**
+
+On the slower machine no statement of a write took over 26 ms in that moment, yet writes took 50 to 80 for some 300 ms. So much of it is outside the server.
+I suspected that the first change of epoch throws away compiled code. Turning off speculation in every JVM (`PerMethodTrapLimit=0`) gave a p99
+of 59 and 1,552 ms against 31, and leaving out the optimising compiler 1,743, so neither is a cure, and the guess is unconfirmed.
+
 ## What is left
+Rehearse an epoch's change in routers and agents at start-up, and warm a shard's sessions before mirroring begins, as a move does. Then try the third row again.
 Turning mirroring on still stalls writers for 15 ms on the first machine and 50 on the second, half of it to drop the old functions. They
 cannot be dropped later, because a call that waited for the lock must fail and not run the old code. The constants come from one workload.
