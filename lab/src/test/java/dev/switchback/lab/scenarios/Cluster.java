@@ -140,7 +140,8 @@ final class Cluster implements AutoCloseable {
             ProcessHandle process = process(name);
             process.descendants().forEach(ProcessHandle::destroyForcibly);
             process.destroyForcibly();
-            Scenario.await(name + " has ended", () -> pidOf(name).isEmpty());
+            // By its id: an `up` that is under way may put a successor under the name between two looks.
+            Scenario.await(name + " has ended", () -> !pidOf(name).equals(Optional.of(process.pid())));
         }
     }
 
