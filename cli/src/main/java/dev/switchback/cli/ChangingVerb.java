@@ -71,7 +71,7 @@ abstract class ChangingVerb extends Verb {
     }
 
     ExitCode print(Receipt receipt) {
-        output().result(() -> (dryRun ? "dry run, nothing changed: " : "") + receipt.message(), receipt);
+        output().outcome(dryRun, receipt.message(), receipt);
         return ExitCode.DONE;
     }
 

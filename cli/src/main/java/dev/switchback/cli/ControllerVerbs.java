@@ -11,7 +11,6 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.time.Instant;
-import java.util.Locale;
 import java.util.Map;
 import picocli.CommandLine;
 import picocli.CommandLine.Option;
@@ -36,8 +35,7 @@ final class ControllerVerbs extends Verb {
         Members members = controllers().get(Members.PATH, Members.class);
         Table table = new Table("CONTROLLER", "RAFT ADDRESS", "ROLE");
         members.controllers()
-                .forEach(member -> table.row(
-                        member.name(), member.address(), member.role().name().toLowerCase(Locale.ROOT)));
+                .forEach(member -> table.row(member.name(), member.address(), StatusText.word(member.role())));
         output().result(
                         () -> table.toString().stripTrailing() + "\n"
                                 + StatusText.blockers("trouble", members.troubles()),
@@ -52,8 +50,9 @@ final class ControllerVerbs extends Verb {
 
         final ExitCode send(String path, Object request) {
             CommandReply reply = controllers().post(path, request, !dryRun);
-            output().result(
-                            () -> (dryRun ? "dry run, nothing changed: " : "") + reply.message(),
+            output().outcome(
+                            dryRun,
+                            reply.message(),
                             new ChangingVerb.Receipt(reply.changed(), dryRun, reply.message(), reply.epoch()));
             return ExitCode.DONE;
         }

@@ -5,6 +5,7 @@ import dev.switchback.protocol.Problem;
 import dev.switchback.protocol.ProblemException;
 import dev.switchback.protocol.doctor.Checkup;
 import dev.switchback.protocol.operator.ClusterStatus;
+import dev.switchback.protocol.operator.ClusterStatus.DatasetStatus;
 import dev.switchback.protocol.operator.Command;
 import dev.switchback.protocol.operator.CommandReply;
 import dev.switchback.protocol.operator.CommandRequest;
@@ -19,6 +20,7 @@ import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -53,13 +55,11 @@ final class Controllers {
     }
 
     PlanPreview preview(String path, Object request) {
-        Duration timeout = forInspection();
-        return persist(false, () -> api.post(path, request, PlanPreview.class, timeout));
+        return inspect(path, request, PlanPreview.class);
     }
 
     PlanDraft draft(PlanDraft.Request request) {
-        Duration timeout = forInspection();
-        return persist(false, () -> api.post(PlanDraft.PATH, request, PlanDraft.class, timeout));
+        return inspect(PlanDraft.PATH, request, PlanDraft.class);
     }
 
     /** For a request that has no id, because repeating it finds its work done. */
@@ -68,8 +68,7 @@ final class Controllers {
     }
 
     Misfits misfits(Misfits.Request request) {
-        Duration timeout = forInspection();
-        return persist(false, () -> api.post(Misfits.PATH, request, Misfits.class, timeout));
+        return inspect(Misfits.PATH, request, Misfits.class);
     }
 
     Misfits misfits(String name) {
@@ -78,8 +77,7 @@ final class Controllers {
     }
 
     Checkup checkup(Checkup.OfCluster request) {
-        Duration timeout = forInspection();
-        return persist(false, () -> api.post(Checkup.OfCluster.PATH, request, Checkup.class, timeout));
+        return inspect(Checkup.OfCluster.PATH, request, Checkup.class);
     }
 
     ClusterStatus status() {
@@ -88,6 +86,18 @@ final class Controllers {
 
     MigrationStatus status(String migration) {
         return get(ClusterStatus.PATH + segment(migration), MigrationStatus.class);
+    }
+
+    Optional<DatasetStatus> dataset(String name) {
+        return status().datasets().stream()
+                .filter(dataset -> dataset.name().equals(name))
+                .findFirst();
+    }
+
+    Optional<MigrationStatus> index(String name) {
+        return status().indexes().stream()
+                .filter(index -> index.name().equals(name))
+                .findFirst();
     }
 
     MigrationDetail detail(String migration) {
@@ -114,6 +124,11 @@ final class Controllers {
     private Duration forInspection() {
         status();
         return INSPECTION_TIMEOUT;
+    }
+
+    private <T> T inspect(String path, Object request, Class<T> reply) {
+        Duration timeout = forInspection();
+        return persist(false, () -> api.post(path, request, reply, timeout));
     }
 
     <T> T get(String path, Class<T> reply) {

@@ -27,9 +27,7 @@ final class DatasetVerbs {
 
         final Optional<DatasetStatus> watch(Receipt receipt, String dataset) {
             return watch(receipt, () -> {
-                Optional<DatasetStatus> now = controllers().status().datasets().stream()
-                        .filter(status -> status.name().equals(dataset))
-                        .findFirst();
+                Optional<DatasetStatus> now = controllers().dataset(dataset);
                 return new Sighting<>(
                         now,
                         now.filter(DatasetStatus::busy).isPresent(),
@@ -84,18 +82,13 @@ final class DatasetVerbs {
 
         @Override
         ExitCode follow(Receipt receipt) {
-            boolean ofDataset = !index
-                    && !detach
-                    && controllers().status().indexes().stream()
-                            .noneMatch(status -> status.name().equals(name));
+            boolean ofDataset = !index && !detach && controllers().index(name).isEmpty();
             return ofDataset ? followDataset(receipt) : followIndex(receipt);
         }
 
         private ExitCode followIndex(Receipt receipt) {
             Optional<MigrationStatus> left = watch(receipt, () -> {
-                Optional<MigrationStatus> now = controllers().status().indexes().stream()
-                        .filter(status -> status.name().equals(name))
-                        .findFirst();
+                Optional<MigrationStatus> now = controllers().index(name);
                 return new Sighting<>(
                         now,
                         now.filter(MigrationStatus::busy).isPresent(),

@@ -119,7 +119,7 @@ final class Doctor extends Verb {
     private static String text(List<Finding> findings) {
         Table table = new Table("RESULT", "SUBJECT", "FINDING");
         for (Finding finding : findings) {
-            table.row(finding.level().name().toLowerCase(Locale.ROOT), finding.subject(), finding.message());
+            table.row(StatusText.word(finding.level()), finding.subject(), finding.message());
             if (!finding.fix().isEmpty()) {
                 table.row("", "", "fix: " + finding.fix());
             }

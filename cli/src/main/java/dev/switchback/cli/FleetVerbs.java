@@ -72,8 +72,9 @@ final class FleetVerbs {
                         + " fleet in " + dir() + ", with " + Figures.counted(spec.shards(), "shard") + ", "
                         + (spec.search() ? "a search server, " : "")
                         + Figures.counted(spec.routers(), "router") + " and " + spec.agents() + " agents";
-                output().result(
-                                () -> "dry run, nothing changed: " + message,
+                output().outcome(
+                                true,
+                                message,
                                 Map.of("dry_run", true, "message", message, "sizes", spec, "running", running()));
                 return ExitCode.DONE;
             }
@@ -129,8 +130,9 @@ final class FleetVerbs {
             String message = running.isEmpty()
                     ? "nothing is running in " + dir()
                     : (dryRun ? "would stop " : "stopped ") + running.size() + " of the fleet's processes in " + dir();
-            output().result(
-                            () -> (dryRun ? "dry run, nothing changed: " : "") + message,
+            output().outcome(
+                            dryRun,
+                            message,
                             Map.of(
                                     "changed",
                                     !running.isEmpty(),

@@ -2,7 +2,6 @@ package dev.switchback.cli;
 
 import dev.switchback.protocol.operator.Command;
 import dev.switchback.protocol.operator.Freeze;
-import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Option;
@@ -27,7 +26,7 @@ final class FreezeVerbs extends Verb {
             Freeze window = next.window();
             table.row(
                     window.name(),
-                    window.every() == null ? "-" : window.every().name().toLowerCase(Locale.ROOT),
+                    window.every() == null ? "-" : StatusText.word(window.every()),
                     window.from(),
                     window.until(),
                     window.zone(),

@@ -38,6 +38,11 @@ final class Output {
         out.flush();
     }
 
+    /** A result that says what a command did or, in a dry run, would do. */
+    void outcome(boolean dryRun, String message, Object asJson) {
+        result(() -> (dryRun ? "dry run, nothing changed: " : "") + message, asJson);
+    }
+
     /** One of a series of results. It replaces the last on a terminal, and in JSON it is one line. */
     void frame(String text, Object... parts) {
         if (json) {

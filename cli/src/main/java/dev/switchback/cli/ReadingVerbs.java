@@ -80,8 +80,7 @@ final class ReadingVerbs {
                             .preview(
                                     PlanPreview.IndexRequest.PATH,
                                     new PlanPreview.IndexRequest(read.plan(), toSend(read.store())));
-                    boolean rebuild = controllers().status().indexes().stream()
-                            .anyMatch(index -> index.name().equals(read.plan().index()));
+                    boolean rebuild = controllers().index(read.plan().index()).isPresent();
                     output().result(() -> PlanText.of(read.plan(), rebuild, preview) + next, preview);
                 }
             }

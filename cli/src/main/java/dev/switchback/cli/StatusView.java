@@ -31,7 +31,7 @@ record StatusView(String text, List<Object> parts, boolean last) {
             String text = StatusText.migration(status);
             // An index often has its dataset's name, and must not hide the dataset.
             Optional<DatasetStatus> namesake = status.index() != null && name.equals(status.dataset())
-                    ? dataset(controllers, name)
+                    ? controllers.dataset(name)
                     : Optional.empty();
             return namesake.map(dataset -> new StatusView(
                             "dataset " + StatusText.dataset(dataset) + text, List.of(dataset, status), false))
@@ -72,15 +72,9 @@ record StatusView(String text, List<Object> parts, boolean last) {
             if (failure.problem().status() != 404) {
                 throw failure;
             }
-            DatasetStatus dataset = dataset(controllers, name).orElseThrow(() -> failure);
+            DatasetStatus dataset = controllers.dataset(name).orElseThrow(() -> failure);
             return new StatusView(StatusText.dataset(dataset), List.of(dataset), false);
         }
-    }
-
-    private static Optional<DatasetStatus> dataset(Controllers controllers, String name) {
-        return controllers.status().datasets().stream()
-                .filter(status -> status.name().equals(name))
-                .findFirst();
     }
 
     private static boolean hasEnded(MigrationStatus status) {

@@ -37,25 +37,19 @@ final class Inspector {
         try {
             return switch (question) {
                 case Outcome.InspectDataset(Inspection.OfDataset dataset) ->
-                    new Findings(question, ask(Inspection.OfDataset.PATH, dataset, Slicing.class), null, null, null);
+                    Findings.ofDataset(question, ask(Inspection.OfDataset.PATH, dataset, Slicing.class));
                 case Outcome.InspectPlan(Inspection.OfPlan plan) ->
-                    new Findings(question, null, preview(plan).design(), null, null);
+                    Findings.ofPlan(question, preview(plan).design());
                 case Outcome.InspectAmendment(Inspection.OfAmendment tables) ->
-                    new Findings(
-                            question,
-                            null,
-                            null,
-                            null,
-                            null,
-                            ask(Inspection.OfAmendment.PATH, tables, Inspection.Amended.class));
+                    Findings.ofAmendment(question, ask(Inspection.OfAmendment.PATH, tables, Inspection.Amended.class));
                 case Outcome.InspectIndex(IndexInspection plan) ->
-                    new Findings(question, null, null, inspect(plan).design(), null);
+                    Findings.ofIndex(question, inspect(plan).design());
             };
         } catch (ProblemException failure) {
             if (failure.problem().status() >= 500) {
                 throw failure;
             }
-            return new Findings(question, null, null, null, failure.problem());
+            return Findings.refusing(question, failure.problem());
         }
     }
 

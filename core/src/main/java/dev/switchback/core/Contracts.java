@@ -33,8 +33,7 @@ final class Contracts {
                     && mirror.verifiedRound() >= dataset.running().verifyRound()
                     && mirror.faults().isEmpty();
         };
-        List<String> names =
-                dataset.shards().stream().filter(fitAgain).map(dataset::nameOf).toList();
+        List<String> names = dataset.namesOf(fitAgain);
         if (!names.isEmpty()) {
             Epoch epoch = draft.raise(
                     dataset.name(), fitAgain, (shard, raised) -> shard.intent().raised(raised));
@@ -65,17 +64,10 @@ final class Contracts {
     /** Ends a contract that only stranded shards keep from ending, and leaves their tables as they are. */
     static boolean giveUpStranded(Draft draft, Dataset dataset) {
         if (stranded(dataset).isEmpty()
-                || !dataset.shards().stream()
-                        .allMatch(shard -> isStranded(dataset, shard)
-                                || (dataset.moving()
-                                        ? shard.alone()
-                                        : shard.holdsOnly(dataset.running().layoutId())))) {
+                || !dataset.shards().stream().allMatch(shard -> isStranded(dataset, shard) || isDone(dataset, shard))) {
             return false;
         }
-        List<String> names = dataset.shards().stream()
-                .filter(shard -> isStranded(dataset, shard))
-                .map(dataset::nameOf)
-                .toList();
+        List<String> names = dataset.namesOf(shard -> isStranded(dataset, shard));
         draft.audit(
                 Draft.CONTROLLER,
                 "contract_abandoned",
@@ -89,6 +81,13 @@ final class Contracts {
             Milestones.end(draft, dataset, true);
         }
         return true;
+    }
+
+    /** Whether the shard has carried out the contract. */
+    static boolean isDone(Dataset dataset, Shard shard) {
+        return dataset.moving()
+                ? shard.alone()
+                : shard.holdsOnly(dataset.running().layoutId());
     }
 
     private static boolean isStranded(Dataset dataset, Shard shard) {

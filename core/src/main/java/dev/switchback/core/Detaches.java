@@ -80,9 +80,7 @@ public final class Detaches {
         if (earlier == null) {
             begin(draft, dataset, flagged.withDrainFirst(!command.detach()), then);
         } else {
-            Migration next = (dataset.shards().stream().allMatch(Shard::reported)
-                            ? flagged.withoutCancelling()
-                            : flagged)
+            Migration next = (dataset.everyShardReported() ? flagged.withoutCancelling() : flagged)
                     .withDrainFirst(flagged.move().drainFirst() && !command.detach())
                     .detached(new Migration.Detach(earlier.epoch(), Collections.max(List.of(earlier.then(), then))));
             if (next.equals(dataset.migration()) && doubts.isEmpty()) {

@@ -68,10 +68,10 @@ final class Draft {
         return raise(name, _ -> true, (shard, epoch) -> shard.intent().raised(epoch));
     }
 
-    /** Gives out the dataset's next epoch for an index's intent. No shard of the tables has to report it. */
+    /** Gives out the dataset's next epoch for a change to an index or a service. No shard has to report it. */
     Epoch nextEpoch(String name) {
         Epoch epoch = raise(name, _ -> false, (shard, _) -> shard.intent());
-        if (state.dataset(name).shards().stream().allMatch(Shard::reported)) {
+        if (state.dataset(name).everyShardReported()) {
             emit(new Event.EpochReported(name, epoch));
         }
         return epoch;

@@ -24,12 +24,24 @@ public record Findings(
         @Nullable Problem refusal,
         Inspection.@Nullable Amended amended) {
 
-    public Findings(
-            Outcome.Question question,
-            @Nullable Slicing slicing,
-            @Nullable MoveDesign design,
-            @Nullable IndexDesign indexDesign,
-            @Nullable Problem refusal) {
-        this(question, slicing, design, indexDesign, refusal, null);
+    public static Findings ofDataset(Outcome.Question question, Slicing slicing) {
+        return new Findings(question, slicing, null, null, null, null);
+    }
+
+    /** Only a move has a design. */
+    public static Findings ofPlan(Outcome.Question question, @Nullable MoveDesign design) {
+        return new Findings(question, null, design, null, null, null);
+    }
+
+    public static Findings ofIndex(Outcome.Question question, IndexDesign design) {
+        return new Findings(question, null, null, design, null, null);
+    }
+
+    public static Findings ofAmendment(Outcome.Question question, Inspection.Amended amended) {
+        return new Findings(question, null, null, null, null, amended);
+    }
+
+    public static Findings refusing(Outcome.Question question, Problem refusal) {
+        return new Findings(question, null, null, null, refusal, null);
     }
 }

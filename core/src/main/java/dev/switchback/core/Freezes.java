@@ -100,9 +100,7 @@ public final class Freezes {
     }
 
     static IndexOrders.Attached orders(State state, Index index, IndexOrders.Attached work) {
-        return holdsCopy(state, index, work.layout().id())
-                ? new IndexOrders.Attached(work.layout(), true, work.throttle(), work.verifyRound(), work.repair())
-                : work;
+        return holdsCopy(state, index, work.layout().id()) ? work.withPaused(true) : work;
     }
 
     static boolean holdsCopy(State state, Dataset dataset) {

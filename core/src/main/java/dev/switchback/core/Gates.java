@@ -11,6 +11,7 @@ import dev.switchback.protocol.ProblemException;
 import dev.switchback.protocol.orders.MirrorFacts;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.function.Predicate;
 
@@ -24,6 +25,12 @@ final class Gates {
         if (!blockers.isEmpty()) {
             throw new ProblemException(Problem.refused(blockers));
         }
+    }
+
+    /** Adds those whose codes are not listed yet, so that a fault which several gates find is told once. */
+    static void addOtherCodes(Collection<Blocker> listed, List<Blocker> more) {
+        List<String> codes = listed.stream().map(Blocker::code).toList();
+        more.stream().filter(blocker -> !codes.contains(blocker.code())).forEach(listed::add);
     }
 
     static List<Blocker> logBehind(Dataset dataset) {
@@ -72,8 +79,7 @@ final class Gates {
 
     /** The part of cutover's gate that is about the copy. */
     static List<Blocker> verified(Subject subject, Predicate<Shard> concerned) {
-        Reversible migration = subject.migration();
-        String next = migration.paused() ? "run: switchback resume " + migration.name() : WAIT;
+        String next = waitOrResume(subject.migration());
         List<Blocker> blockers = health(subject.dataset());
         blockers.addAll(faults(subject, concerned));
         blockers.addAll(unreported(subject, concerned));
@@ -103,7 +109,7 @@ final class Gates {
         blockers.addAll(newStoreLost(subject, _ -> true));
         long round = migration.verifyRound();
         if (migration.roundFollowsCutover()) {
-            String next = migration.paused() ? "run: switchback resume " + migration.name() : WAIT;
+            String next = waitOrResume(migration);
             blockers.addAll(ShardBlockers.where(
                     subject.dataset(),
                     shard -> subject.mirror(shard).verifiedRound() < round,
@@ -194,5 +200,9 @@ final class Gates {
                                 Blocker.of("intent_unreported", "the store has not yet reported epoch " + epoch, WAIT))
                         .stream()
                         .toList());
+    }
+
+    private static String waitOrResume(Reversible migration) {
+        return migration.paused() ? "run: switchback resume " + migration.name() : WAIT;
     }
 }

@@ -100,7 +100,7 @@ final class Handoffs {
         }
         int cutOver = dataset.slicesIntendedFor(flagged.layoutId());
         if (cutOver == 0 && !closing) {
-            boolean nothingToCancel = dataset.shards().stream().allMatch(Shard::reported);
+            boolean nothingToCancel = dataset.everyShardReported();
             return withoutHandoff(
                     draft,
                     dataset,

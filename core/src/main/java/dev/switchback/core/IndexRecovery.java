@@ -70,6 +70,6 @@ final class IndexRecovery {
                 .flatMap(seen -> seen.facts().layouts().stream())
                 .mapToLong(MirrorFacts::verifiedRound)
                 .reduce(work.verifyRound(), Math::max);
-        return new IndexOrders.Attached(work.layout(), work.paused(), work.throttle(), round + Recovery.STRIDE, false);
+        return work.withRound(round + Recovery.STRIDE, false);
     }
 }

@@ -77,10 +77,7 @@ final class IndexSteps {
         draft.emit(new Event.IndexMigrationEnded(
                 new EndedIndexMigration(work.layout().plan(), contracted, epoch, work.throttle())));
         Index next = index.withMigration(null);
-        return contracted
-                ? next.withOwn(new IndexOrders.Attached(
-                        work.layout(), false, work.throttle(), work.verifyRound(), work.repair()))
-                : next;
+        return contracted ? next.withOwn(work.withPaused(false)) : next;
     }
 
     private static void finishSwitch(Draft draft, Index index) {

@@ -27,24 +27,14 @@ final class Indexes {
     private Indexes() {}
 
     static Outcome pause(Draft draft, String name, boolean paused) {
-        return change(
-                draft,
-                name,
-                work -> new IndexOrders.Attached(
-                        work.layout(), paused, work.throttle(), work.verifyRound(), work.repair()),
-                _ -> Migrations.paceInWords(name, paused));
+        return change(draft, name, work -> work.withPaused(paused), _ -> Migrations.paceInWords(name, paused));
     }
 
     static Outcome throttle(Draft draft, Command.SetThrottle command) {
         return change(
                 draft,
                 command.migration(),
-                work -> new IndexOrders.Attached(
-                        work.layout(),
-                        work.paused(),
-                        Migrations.changed(work.throttle(), command),
-                        work.verifyRound(),
-                        work.repair()),
+                work -> work.withThrottle(Migrations.changed(work.throttle(), command)),
                 work -> Migrations.throttleInWords(command.migration(), work.throttle()));
     }
 
@@ -57,8 +47,7 @@ final class Indexes {
         return change(
                 draft,
                 name,
-                work -> new IndexOrders.Attached(
-                        work.layout(), work.paused(), work.throttle(), work.verifyRound() + 1, repair != null),
+                work -> work.withRound(work.verifyRound() + 1, repair != null),
                 work -> (repair == null ? "" : "repairing from the records, then ") + "verifying " + name + ", round "
                         + work.verifyRound());
     }

@@ -31,7 +31,7 @@ final class Milestones {
             }
             return;
         }
-        boolean reported = dataset.shards().stream().allMatch(Shard::reported);
+        boolean reported = dataset.everyShardReported();
         if (reported && dataset.epoch().isAfter(dataset.reported().epoch())) {
             draft.emit(new Event.EpochReported(dataset.name(), dataset.epoch()));
         }

@@ -100,8 +100,7 @@ final class Reports {
 
     private static void readmit(Draft draft, Dataset dataset) {
         Predicate<Shard> needy = shard -> needsReadmit(shard) && (!dataset.moving() || mayBeReadmitted(dataset, shard));
-        List<String> names =
-                dataset.shards().stream().filter(needy).map(dataset::nameOf).toList();
+        List<String> names = dataset.namesOf(needy);
         if (!names.isEmpty()) {
             boolean attaching = dataset.isIn(MigrationOrders.Stage.MIRRORING)
                     && dataset.moving()

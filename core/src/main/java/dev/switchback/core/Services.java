@@ -2,7 +2,6 @@ package dev.switchback.core;
 
 import dev.switchback.core.state.Dataset;
 import dev.switchback.core.state.Event;
-import dev.switchback.core.state.Shard;
 import dev.switchback.core.state.State;
 import dev.switchback.protocol.Blocker;
 import dev.switchback.protocol.Epoch;
@@ -17,7 +16,7 @@ import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** The HTTP paths that routers send to a backend. */
+/** The HTTP paths that routers send to a backend. Routers confirm epochs and nothing else, so each change gets one. */
 final class Services {
     private static final int MAX_SERVICES = 1000;
     private static final int MAX_BACKENDS = 64;
@@ -55,16 +54,14 @@ final class Services {
                 .distinct()
                 .toList());
         draft.emit(new Event.ServiceDefined(service));
-        return Commands.changed(message, askRoutersToConfirm(draft, dataset));
+        return Commands.changed(message, draft.nextEpoch(dataset.name()));
     }
 
     static Outcome remove(Draft draft, String name) {
         ServiceSpec service = draft.state().services().get(name);
         if (service != null) {
             draft.emit(new Event.ServiceRemoved(name));
-            return Commands.changed(
-                    "service " + name + " is no longer routed",
-                    askRoutersToConfirm(draft, draft.state().dataset(service.dataset())));
+            return Commands.changed("service " + name + " is no longer routed", draft.nextEpoch(service.dataset()));
         }
         // The audit log tells a repeated command from a mistyped name.
         if (!draft.state().audit().has(name, "remove_service")) {
@@ -87,15 +84,6 @@ final class Services {
                         "service " + service.name() + " is routed by " + dataset.name(),
                         "run: switchback route --remove " + service.name()))
                 .toList();
-    }
-
-    /** Routers confirm epochs and nothing else, so a change gets one. No slice is raised, and no store has to act. */
-    private static Epoch askRoutersToConfirm(Draft draft, Dataset dataset) {
-        Epoch epoch = draft.raise(dataset.name(), _ -> false, (shard, _) -> shard.intent());
-        if (dataset.shards().stream().allMatch(Shard::reported)) {
-            draft.emit(new Event.EpochReported(dataset.name(), epoch));
-        }
-        return epoch;
     }
 
     private static Stream<ServiceSpec> of(State state, Dataset dataset) {

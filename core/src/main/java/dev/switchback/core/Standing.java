@@ -11,8 +11,6 @@ import dev.switchback.protocol.orders.MirrorFacts;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Where a running migration stands, by committed facts alone. */
@@ -46,14 +44,13 @@ final class Standing {
         return switch (orders.stage()) {
             case MIRRORING -> ladder.storesAtWork();
             case CONTRACTING -> dataset.shards().stream().anyMatch(this::stillContracting);
-            case DISCARDING, DETACHED ->
-                migration.removing() || !dataset.shards().stream().allMatch(Shard::reported);
+            case DISCARDING, DETACHED -> migration.removing() || !dataset.everyShardReported();
         };
     }
 
     private boolean stillContracting(Shard shard) {
         MirrorFacts mirror = subject.mirror(shard);
-        return !(dataset.moving() ? shard.alone() : shard.holdsOnly(migration.layoutId()))
+        return !Contracts.isDone(dataset, shard)
                 && (mirror.faults().isEmpty() || (!orders.paused() && ladder.verifying(mirror)));
     }
 
@@ -77,7 +74,7 @@ final class Standing {
         if (orders.stage() == MigrationOrders.Stage.CONTRACTING) {
             blockers.addAll(Gates.oldLayoutInUse(subject));
         } else {
-            Set<String> listed = blockers.stream().map(Blocker::code).collect(Collectors.toSet());
+
             List<Blocker> gate = ladder.isCutOver()
                     ? Gates.contract(state, subject, now)
                     : Gates.cutover(
@@ -87,7 +84,7 @@ final class Standing {
                                             shard.intent().routes(),
                                             dataset.layout().id())
                                     > 0);
-            gate.stream().filter(blocker -> !listed.contains(blocker.code())).forEach(blockers::add);
+            Gates.addOtherCodes(blockers, gate);
         }
         return blockers;
     }

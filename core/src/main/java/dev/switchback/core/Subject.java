@@ -10,7 +10,6 @@ import dev.switchback.protocol.LayoutId;
 import dev.switchback.protocol.Route;
 import dev.switchback.protocol.orders.MirrorFacts;
 import dev.switchback.protocol.orders.ShardFacts;
-import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 
@@ -54,7 +53,7 @@ sealed interface Subject {
     Optional<Progress.Heard> heard(Progress progress, Shard shard);
 
     default MirrorFacts mirror(Shard shard) {
-        return held(shard).orElseGet(() -> new MirrorFacts(layoutId(), false, false, false, 0, List.of(), List.of()));
+        return held(shard).orElseGet(() -> MirrorFacts.untouched(layoutId()));
     }
 
     default Stream<MirrorFacts> mirrors() {

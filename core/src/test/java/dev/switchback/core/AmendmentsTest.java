@@ -41,7 +41,7 @@ class AmendmentsTest {
         CommandRequest request = scenario.request(AMEND);
         Outcome.InspectAmendment question = (Outcome.InspectAmendment) scenario.input(new Input.Operate(request, null));
         Inspection.Amended found = new Inspection.Amended(question.inspection().next(), "{}", changes);
-        assertThat(scenario.input(new Input.Operate(request, new Findings(question, null, null, null, null, found))))
+        assertThat(scenario.input(new Input.Operate(request, Findings.ofAmendment(question, found))))
                 .isInstanceOf(Outcome.Accepted.class);
     }
 }

@@ -98,7 +98,7 @@ class CommandsTest {
         Outcome.Question first = (Outcome.Question) scenario.input(new Input.Operate(slow, null));
         scenario.run(RELEASE).settle().run(ADOPT).settle();
 
-        assertThat(scenario.input(new Input.Operate(slow, new Findings(first, null, null, null, null))))
+        assertThat(scenario.input(new Input.Operate(slow, Findings.ofPlan(first, null))))
                 .isInstanceOf(Outcome.InspectPlan.class)
                 .isNotEqualTo(first);
     }

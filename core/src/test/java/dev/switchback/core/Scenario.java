@@ -148,7 +148,8 @@ final class Scenario {
         Outcome outcome = input(new Input.Operate(request, null));
         return outcome instanceof Outcome.Question question
                 ? input(new Input.Operate(
-                        request, new Findings(question, slicing(STORE), design(question), indexDesign(question), null)))
+                        request,
+                        new Findings(question, slicing(STORE), design(question), indexDesign(question), null, null)))
                 : outcome;
     }
 

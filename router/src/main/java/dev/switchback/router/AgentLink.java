@@ -172,7 +172,7 @@ final class AgentLink {
             }
             if (reply.length() + chunk.length() > Limits.REPLY_BYTES) {
                 finish(new Outcome.Answered(new DataReply.Failed(Limits.replyTooLarge())));
-            } else if (write ? share.takeForReply(chunk.length()) : share.takeForRequest(chunk.length())) {
+            } else if (share.takeForReply(chunk.length(), write)) {
                 reply = reply.length() == 0 ? chunk : reply.appendBuffer(chunk);
             } else {
                 finish(new Outcome.NoRoom());

@@ -82,7 +82,7 @@ final class BackendCall {
         }
         if (body.length() + chunk.length() > Limits.REPLY_BYTES) {
             abort(new Outcome.Dropped(new ProblemException(Limits.replyTooLarge())));
-        } else if (write ? share.takeForReply(chunk.length()) : share.takeForRequest(chunk.length())) {
+        } else if (share.takeForReply(chunk.length(), write)) {
             body.appendBuffer(chunk);
         } else {
             abort(new Outcome.Dropped(Budget.overloaded()));

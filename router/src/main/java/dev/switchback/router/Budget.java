@@ -40,9 +40,9 @@ final class Budget {
             return take(WEIGHT_OF_TEXT * bytes, capacityBytes);
         }
 
-        /** Replies have headroom over new work, because dropping a write's reply leaves its outcome unknown. */
-        boolean takeForReply(int bytes) {
-            return take(WEIGHT_OF_TEXT * bytes, 2 * capacityBytes);
+        /** A write's reply has headroom over new work, because dropping it leaves the outcome unknown. */
+        boolean takeForReply(int bytes, boolean ofWrite) {
+            return take(WEIGHT_OF_TEXT * bytes, ofWrite ? 2 * capacityBytes : capacityBytes);
         }
 
         void giveBack(long bytes) {

@@ -87,7 +87,7 @@ final class JsonBody {
         return Math.toIntExact(parser.currentTokenLocation().getCharOffset());
     }
 
-    private static String decode(byte[] bytes) {
+    static String decode(byte[] bytes) {
         try {
             String text = StandardCharsets.UTF_8
                     .newDecoder()

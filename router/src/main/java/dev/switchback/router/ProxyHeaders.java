@@ -13,7 +13,7 @@ import java.util.stream.Stream;
 
 /** Which headers pass between a service's caller and its backend. */
 final class ProxyHeaders {
-    /** {@code Authorization} holds the cluster's token, so a caller's own credentials come in this one. */
+    /** {@code Authorization} holds the token for the router, so a caller's own credentials come in this one. */
     private static final String CALLERS_AUTHORIZATION = "Switchback-Authorization";
 
     private static final Set<String> HOP_BY_HOP = Set.of(

@@ -8,9 +8,6 @@ import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.HttpServerRequest;
 import io.vertx.core.http.HttpServerResponse;
-import java.nio.ByteBuffer;
-import java.nio.charset.CharacterCodingException;
-import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -41,7 +38,7 @@ final class SearchExchange {
                     "consistency can only be 'eventual'; leave it out to see every acknowledged write");
         }
         String layout = parameters.remove("layout");
-        return new SearchRequest(index, parameters, text(body), consistency != null, layout);
+        return new SearchRequest(index, parameters, JsonBody.decode(body), consistency != null, layout);
     }
 
     static Buffer reply(SearchReply reply, HttpServerResponse response) {
@@ -63,17 +60,5 @@ final class SearchExchange {
         Map<String, String> parameters = new HashMap<>();
         given.forEach(parameter -> parameters.put(parameter.getKey(), parameter.getValue()));
         return parameters;
-    }
-
-    private static String text(byte[] body) {
-        try {
-            String text = StandardCharsets.UTF_8
-                    .newDecoder()
-                    .decode(ByteBuffer.wrap(body))
-                    .toString();
-            return text.startsWith("\uFEFF") ? text.substring(1) : text;
-        } catch (CharacterCodingException malformed) {
-            throw JsonBody.bad("the body must be UTF-8");
-        }
     }
 }

@@ -173,10 +173,9 @@ final class Operator {
     private Findings inspect(Outcome.Question question) {
         StoreDriver driver = world.stores.driver();
         return switch (question) {
-            case Outcome.InspectDataset dataset ->
-                new Findings(question, driver.inspect(dataset.inspection()), null, null, null);
+            case Outcome.InspectDataset dataset -> Findings.ofDataset(question, driver.inspect(dataset.inspection()));
             case Outcome.InspectPlan plan ->
-                new Findings(question, null, driver.rehearse(plan.inspection()).design(), null, null);
+                Findings.ofPlan(question, driver.rehearse(plan.inspection()).design());
             default -> throw new AssertionError(question);
         };
     }

@@ -92,6 +92,15 @@ public record Dataset(
                 .sum();
     }
 
+    /** Whether every shard has reported its latest intent. */
+    public boolean everyShardReported() {
+        return shards.stream().allMatch(Shard::reported);
+    }
+
+    public List<String> namesOf(Predicate<Shard> chosen) {
+        return shards.stream().filter(chosen).map(this::nameOf).toList();
+    }
+
     public boolean logIsBehind() {
         return shards.stream().anyMatch(Shard::aheadOfLog);
     }

@@ -63,9 +63,7 @@ public record Shard(int number, Intent intent, Sighting seen) {
     /** How far this new layout has come here. Facts about an earlier migration's layout count for nothing. */
     public MirrorFacts mirror(LayoutId layout) {
         MirrorFacts mirror = seen.facts() == null ? null : seen.facts().mirror();
-        return mirror != null && mirror.layout().equals(layout)
-                ? mirror
-                : new MirrorFacts(layout, false, false, false, 0, List.of(), List.of());
+        return mirror != null && mirror.layout().equals(layout) ? mirror : MirrorFacts.untouched(layout);
     }
 
     /** How many of the routes name this authority. */

@@ -21,4 +21,10 @@ public record MirrorFacts(
         boolean open,
         long verifiedRound,
         List<Blocker> faults,
-        List<Blocker> contractBlockers) {}
+        List<Blocker> contractBlockers) {
+
+    /** Of a layout that the shard has done nothing about. */
+    public static MirrorFacts untouched(LayoutId layout) {
+        return new MirrorFacts(layout, false, false, false, 0, List.of(), List.of());
+    }
+}

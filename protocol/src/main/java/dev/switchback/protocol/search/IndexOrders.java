@@ -37,5 +37,17 @@ public record IndexOrders(
      * @param verifyRound 1 at the start, and one more for each {@code verify} or {@code repair}
      * @param repair this round mends the differences, and tries the misfits again
      */
-    public record Attached(IndexLayout layout, boolean paused, Throttle throttle, long verifyRound, boolean repair) {}
+    public record Attached(IndexLayout layout, boolean paused, Throttle throttle, long verifyRound, boolean repair) {
+        public Attached withPaused(boolean next) {
+            return new Attached(layout, next, throttle, verifyRound, repair);
+        }
+
+        public Attached withThrottle(Throttle next) {
+            return new Attached(layout, paused, next, verifyRound, repair);
+        }
+
+        public Attached withRound(long round, boolean repairing) {
+            return new Attached(layout, paused, throttle, round, repairing);
+        }
+    }
 }

@@ -49,7 +49,7 @@ record MoveLooker(Site site, Move move, int link) {
                 return Optional.empty();
             }
             if (moving.isEmpty()) {
-                MirrorFacts nothing = new MirrorFacts(move.layout().id(), false, false, false, 0, List.of(), List.of());
+                MirrorFacts nothing = MirrorFacts.untouched(move.layout().id());
                 return Optional.of(new SideLook(
                         number.getAsLong(), boot, null, "", nothing, List.of(), 0, 0, 0, Duration.ZERO, false));
             }
