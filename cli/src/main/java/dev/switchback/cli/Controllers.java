@@ -46,12 +46,15 @@ final class Controllers {
     CommandReply send(Command command, boolean dryRun) {
         CommandRequest request =
                 new CommandRequest(UUID.randomUUID().toString(), System.getProperty("user.name"), dryRun, command);
-        Duration timeout = command instanceof Command.Adopt
-                        || command instanceof Command.Start
-                        || command instanceof Command.StartIndex
-                ? forInspection()
-                : REPLY_TIMEOUT;
+        Duration timeout = inspectsStores(command) ? forInspection() : REPLY_TIMEOUT;
         return persist(!dryRun, () -> api.post(CommandRequest.PATH, request, CommandReply.class, timeout));
+    }
+
+    private static boolean inspectsStores(Command command) {
+        return command instanceof Command.Adopt
+                || command instanceof Command.Start
+                || command instanceof Command.StartIndex
+                || command instanceof Command.Amend;
     }
 
     PlanPreview preview(String path, Object request) {

@@ -30,6 +30,14 @@ class FailuresTest extends CliFixture {
         assertThat(run.err()).isEqualTo("refused (misfits): 2 misfits\n  keys: 41, 42\n  to go on: repair them\n");
     }
 
+    /** The quick call comes only before a long timeout, which must not be spent on a frozen controller. */
+    @Test
+    void amendIsGivenTheTimeOfAnInspection() {
+        assertThat(run("amend split --no-wait").exitCode()).isZero();
+
+        assertThat(controller.paths).containsExactly(ClusterStatus.PATH, CommandRequest.PATH);
+    }
+
     @Test
     void aCommandKeepsItsIdThroughAnElection() {
         controller.on(

@@ -27,6 +27,8 @@ final class FakeController implements AutoCloseable {
     /** As a reply: closes the connection without one. */
     static final Object HANG_UP = new Object();
 
+    final List<String> paths = new CopyOnWriteArrayList<>();
+
     final List<CommandRequest> commands = new CopyOnWriteArrayList<>();
 
     /** The query string and the body of each search, where it stands in for a router too. */
@@ -76,6 +78,7 @@ final class FakeController implements AutoCloseable {
             return Problem.of(401, "unauthorized", "wrong token");
         }
         String path = exchange.getRequestURI().getRawPath();
+        paths.add(path);
         if (path.equals(CommandRequest.PATH)) {
             commands.add(Json.read(exchange.getRequestBody().readAllBytes(), CommandRequest.class));
         }
