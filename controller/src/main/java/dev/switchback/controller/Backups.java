@@ -24,7 +24,7 @@ public final class Backups {
     public static Instant restore(Path backup, Path dataDir, String actor) throws IOException {
         State saved = read(backup);
         try (DataFolder folder = new DataFolder(dataDir)) {
-            if (folder.best().isPresent()) {
+            if (!folder.read().equals(DataFolder.Contents.NOTHING)) {
                 throw ProblemException.refused(
                         "folder_in_use",
                         dataDir + " holds a log, which may be newer than the backup",

@@ -101,14 +101,17 @@ record Census(Presence self, List<Presence> all) {
                     String.join(", ", restored) + " had a backup restored, and another has a log of its own",
                     "restore the backup on every controller, or empty the folders that hold it"));
         }
-        Set<String> empty = namesOf(heard().stream()
-                .filter(other -> other.waits() && other.saved() == null)
+        Set<String> lost = namesOf(heard().stream()
+                .filter(other -> other.waits() && (other.saved() == null || other.damaged()))
                 .toList());
-        if (best.isPresent() && isMajority(empty, holders)) {
+        boolean firstStart = best.isEmpty() && heard().stream().noneMatch(Presence::damaged);
+        if (!firstStart && isMajority(lost, holders)) {
             return Optional.of(Blocker.of(
                     "disks_lost",
-                    String.join(" and ", empty) + " have empty folders, so the rest may lack confirmed commands",
-                    "start them with their own folders; if those are lost, " + OVERRIDE));
+                    "the folders of " + String.join(" and ", lost)
+                            + " are empty or damaged, so confirmed commands may be missing",
+                    "start them with their own folders; if those are lost, "
+                            + (bestDisk().isPresent() ? OVERRIDE : "restore a backup")));
         }
         return Optional.empty();
     }

@@ -7,18 +7,24 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
+import java.util.stream.Stream;
 import org.apache.ratis.util.FileUtils;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A controller's {@code --data}: a folder under {@code runs} for each Raft id that it has run as. An earlier one is
  * only ever read, and stays until a later one holds at least as much, so a crash in mid-rejoin loses nothing.
  */
 final class DataFolder implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(DataFolder.class);
+
     /** Up to format 3 there was one group, with its folder directly in {@code --data}. */
     private static final Generation FIRST =
             new Generation(0, UUID.nameUUIDFromBytes("switchback".getBytes(StandardCharsets.UTF_8)), Map.of());
@@ -39,25 +45,51 @@ final class DataFolder implements AutoCloseable {
         }
     }
 
-    /** The log that reaches furthest. The others are deleted. */
-    Optional<SavedLog> best() throws IOException {
-        Path bestDir = firstGroup;
-        SavedLog best = Files.isDirectory(firstGroup)
-                ? SavedLog.read(firstGroup, new Generation.Origin(FIRST, State.EMPTY))
-                : null;
-        for (Path run : SavedLog.filesIn(runs)) {
-            SavedLog saved = read(run);
-            if (saved != null
-                    && (best == null || SavedLog.Position.ORDER.compare(saved.position(), best.position()) > 0)) {
-                best = saved;
-                bestDir = run;
-            }
-        }
-        keepOnly(bestDir);
-        return Optional.ofNullable(best);
+    /**
+     * @param best the readable log that reaches furthest
+     * @param damaged whether another cannot be read, and so may have reached further
+     */
+    record Contents(@Nullable SavedLog best, boolean damaged) {
+        static final Contents NOTHING = new Contents(null, false);
     }
 
-    private static @Nullable SavedLog read(Path run) throws IOException {
+    /** Deletes the logs that the best one outranks. A damaged one stays, or the next start would not know of it. */
+    Contents read() throws IOException {
+        SavedLog best = null;
+        Path bestDir = null;
+        Set<Path> kept = new HashSet<>();
+        for (Path run : allRuns()) {
+            try {
+                SavedLog saved = read(run);
+                if (saved != null
+                        && (best == null || SavedLog.Position.ORDER.compare(saved.position(), best.position()) > 0)) {
+                    best = saved;
+                    bestDir = run;
+                }
+            } catch (DamagedException damage) {
+                LOG.warn("{}, so this disk counts as lost until the controller has caught up", damage.getMessage());
+                kept.add(run);
+            }
+        }
+        boolean damaged = !kept.isEmpty();
+        if (bestDir != null) {
+            // After a crash of the process alone, some of what was read may not be on the disk yet.
+            Sync.tree(bestDir);
+            kept.add(bestDir);
+        }
+        keepOnly(kept);
+        return new Contents(best, damaged);
+    }
+
+    private List<Path> allRuns() throws IOException {
+        return Stream.concat(Stream.of(firstGroup).filter(Files::isDirectory), SavedLog.filesIn(runs).stream())
+                .toList();
+    }
+
+    private @Nullable SavedLog read(Path run) throws IOException {
+        if (run.equals(firstGroup)) {
+            return SavedLog.read(firstGroup, new Generation.Origin(FIRST, State.EMPTY));
+        }
         if (!Files.exists(run.resolve(ORIGIN))) {
             return null;
         }
@@ -69,11 +101,7 @@ final class DataFolder implements AutoCloseable {
     Path begin(String id, Generation.Origin origin) throws IOException {
         Path run = Files.createDirectory(runs.resolve(id));
         WholeFile.write(run.resolve(ORIGIN), out -> out.write(Stored.write(origin)));
-        for (Path dir : List.of(run, runs, runs.resolve(".."))) {
-            try (FileChannel entries = FileChannel.open(dir)) {
-                entries.force(true);
-            }
-        }
+        Sync.each(runs, runs.resolve(".."));
         return run;
     }
 
@@ -87,18 +115,18 @@ final class DataFolder implements AutoCloseable {
     }
 
     void forgetAllBut(String id) throws IOException {
-        keepOnly(runs.resolve(id));
+        keepOnly(Set.of(runs.resolve(id)));
     }
 
-    private void keepOnly(Path kept) throws IOException {
+    private void keepOnly(Set<Path> kept) throws IOException {
         for (Path run : SavedLog.filesIn(runs)) {
-            if (!run.equals(kept)) {
+            if (!kept.contains(run)) {
                 // First, so that what a crash leaves of the folder is never read.
                 Files.deleteIfExists(run.resolve(ORIGIN));
                 FileUtils.deleteFully(run);
             }
         }
-        if (!kept.equals(firstGroup) && !Files.isRegularFile(firstGroup)) {
+        if (!kept.contains(firstGroup) && !Files.isRegularFile(firstGroup)) {
             FileUtils.deleteFully(firstGroup);
             Files.writeString(firstGroup, "This file stops an earlier release from taking the folder for empty.\n");
         }

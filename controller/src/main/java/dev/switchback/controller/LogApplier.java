@@ -3,9 +3,12 @@ package dev.switchback.controller;
 import dev.switchback.core.state.State;
 import java.io.File;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import org.apache.ratis.io.MD5Hash;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RoleInfoProto;
 import org.apache.ratis.protocol.Message;
@@ -14,6 +17,7 @@ import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.storage.FileInfo;
 import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.server.storage.RaftStorageDirectory;
 import org.apache.ratis.statemachine.StateMachineStorage;
 import org.apache.ratis.statemachine.TransactionContext;
 import org.apache.ratis.statemachine.impl.BaseStateMachine;
@@ -21,6 +25,7 @@ import org.apache.ratis.statemachine.impl.SimpleStateMachineStorage;
 import org.apache.ratis.statemachine.impl.SingleFileSnapshotInfo;
 import org.apache.ratis.util.LifeCycle;
 import org.apache.ratis.util.MD5FileUtil;
+import org.jspecify.annotations.Nullable;
 
 /** Ratis's state machine: it applies committed entries to the replica, and saves and loads snapshots. */
 final class LogApplier extends BaseStateMachine {
@@ -30,6 +35,7 @@ final class LogApplier extends BaseStateMachine {
     private final SimpleStateMachineStorage snapshots = new SimpleStateMachineStorage();
     private final CompletableFuture<Void> stopped = new CompletableFuture<>();
     private final Replica replica;
+    private volatile @Nullable RaftStorageDirectory folders;
 
     LogApplier(Replica replica) {
         this.replica = replica;
@@ -42,6 +48,8 @@ final class LogApplier extends BaseStateMachine {
     @Override
     public void initialize(RaftServer server, RaftGroupId group, RaftStorage storage) throws IOException {
         super.initialize(server, group, storage);
+        folders = storage.getStorageDir();
+        Sync.each(root().resolve(".."), root());
         getLifeCycle()
                 .startAndTransition(
                         () -> {
@@ -51,9 +59,17 @@ final class LogApplier extends BaseStateMachine {
                         IOException.class);
     }
 
-    /** Ratis calls this for each piece of a snapshot that the leader sends. */
+    /**
+     * Ratis calls this when the leader's snapshot has arrived in a temporary folder. Next it moves that into place, drops
+     * the log and acknowledges, without a sync of its own.
+     */
     @Override
     public void pause() {
+        try {
+            Sync.tree(Objects.requireNonNull(folders).getTmpDir().toPath());
+        } catch (IOException failure) {
+            throw new UncheckedIOException(failure);
+        }
         if (getLifeCycle().compareAndTransition(LifeCycle.State.RUNNING, LifeCycle.State.PAUSING)) {
             getLifeCycle().transition(LifeCycle.State.PAUSED);
         }
@@ -61,7 +77,12 @@ final class LogApplier extends BaseStateMachine {
 
     @Override
     public void reinitialize() throws IOException {
+        Sync.each(root());
         getLifeCycle().startAndTransition(this::loadSnapshot, IOException.class);
+    }
+
+    private Path root() {
+        return Objects.requireNonNull(folders).getRoot().toPath();
     }
 
     @Override
@@ -124,11 +145,17 @@ final class LogApplier extends BaseStateMachine {
     }
 
     static State readSnapshot(Path file) throws IOException {
-        State state = Stored.read(Files.readAllBytes(file), State.class, "snapshot " + file);
-        if (MD5FileUtil.readStoredMd5ForFile(file.toFile()) != null) {
-            MD5FileUtil.verifySavedMD5(file.toFile(), MD5FileUtil.computeMd5ForFile(file.toFile()));
+        byte[] stored = Files.readAllBytes(file);
+        // A crash can come between a snapshot and its checksum.
+        if (MD5FileUtil.getDigestFileForFile(file.toFile()).exists()) {
+            MD5Hash actual = MD5Hash.newInstance(MD5FileUtil.newMD5().digest(stored));
+            try {
+                MD5FileUtil.verifySavedMD5(file.toFile(), actual);
+            } catch (IOException differs) {
+                throw new DamagedException("snapshot " + file, differs);
+            }
         }
-        return state;
+        return Stored.read(stored, State.class, "snapshot " + file);
     }
 
     static Stored.Entry readEntry(LogEntryProto logged) {

@@ -83,7 +83,7 @@ record MemberCommands(NodeServer server, Seat seat, Peers peers, Membership memb
         if (census.heard().stream().allMatch(one -> one.waits() && one.saved() == null)) {
             throw ProblemException.refused(
                     "nothing_saved",
-                    "every controller that answers has an empty folder",
+                    "every controller that answers has an empty or damaged folder",
                     "start the others, or restore a backup");
         }
         String detail = "going on from the disks of "

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param members the Raft address of every controller, by name, as this one knows them
  * @param saved the best log on its disk, if it has any
+ * @param damaged whether its disk has a log that cannot be read
  * @param generation the group in which it runs Raft, or null while it waits
  * @param voters the ids of which a majority is needed: one set, or two during a change
  */
@@ -20,6 +21,7 @@ record Presence(
         URI url,
         Map<String, String> members,
         SavedLog.@Nullable Position saved,
+        boolean damaged,
         @Nullable Generation generation,
         List<Set<String>> voters,
         boolean leads,

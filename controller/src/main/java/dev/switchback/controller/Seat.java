@@ -1,5 +1,6 @@
 package dev.switchback.controller;
 
+import dev.switchback.controller.DataFolder.Contents;
 import dev.switchback.core.state.State;
 import dev.switchback.node.NodeConfig;
 import dev.switchback.protocol.ProblemException;
@@ -32,7 +33,7 @@ final class Seat implements AutoCloseable {
     private record Run(
             String id,
             Map<String, String> members,
-            @Nullable SavedLog saved,
+            Contents disk,
             @Nullable Generation generation,
             @Nullable RaftMember raft) {}
 
@@ -42,7 +43,7 @@ final class Seat implements AutoCloseable {
         this.folder = folder;
         this.replica = replica;
         this.entriesPerSnapshot = entriesPerSnapshot;
-        this.run = new Run(RaftIds.fresh(config.name()), members, folder.best().orElse(null), null, null);
+        this.run = new Run(RaftIds.fresh(config.name()), members, folder.read(), null, null);
     }
 
     String id() {
@@ -52,11 +53,13 @@ final class Seat implements AutoCloseable {
     Presence presence() {
         Run now = run;
         RaftMember raft = now.raft();
+        SavedLog saved = now.disk().best();
         return new Presence(
                 now.id(),
                 config.listen(),
                 membersOf(now),
-                now.saved() == null ? null : now.saved().position(),
+                saved == null ? null : saved.position(),
+                now.disk().damaged(),
                 now.generation(),
                 raft == null ? List.of() : raft.voters(),
                 raft != null && raft.leads(),
@@ -76,7 +79,7 @@ final class Seat implements AutoCloseable {
         Generation generation = origin.generation();
         LOG.info("{} starts Raft in generation {}", id, generation.number());
         // Before Raft starts, so that nobody is told that it waits once it may have voted.
-        run = new Run(id, waiting.members(), null, generation, null);
+        run = new Run(id, waiting.members(), Contents.NOTHING, generation, null);
         breakingOnFailure(() -> {
             replica.advance(origin.state());
             RaftMember raft = RaftMember.start(
@@ -88,7 +91,7 @@ final class Seat implements AutoCloseable {
                     entriesPerSnapshot,
                     config.tls());
             raft.whenStopped(() -> broken.complete(null));
-            run = new Run(id, waiting.members(), null, generation, raft);
+            run = new Run(id, waiting.members(), Contents.NOTHING, generation, raft);
         });
     }
 
@@ -99,17 +102,16 @@ final class Seat implements AutoCloseable {
         if (raft != null) {
             LOG.info("{} leaves its group", id);
             Map<String, String> members = membersOf(left);
-            run = new Run(id, members, null, left.generation(), null);
+            run = new Run(id, members, Contents.NOTHING, left.generation(), null);
             breakingOnFailure(() -> {
                 raft.close();
-                run = new Run(
-                        RaftIds.fresh(config.name()), members, folder.best().orElse(null), null, null);
+                run = new Run(RaftIds.fresh(config.name()), members, folder.read(), null, null);
             });
         }
     }
 
     State savedState(String id) {
-        SavedLog saved = require(id).saved();
+        SavedLog saved = require(id).disk().best();
         if (saved == null) {
             throw changed();
         }

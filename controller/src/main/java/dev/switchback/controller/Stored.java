@@ -4,6 +4,7 @@ import dev.switchback.core.state.Event;
 import dev.switchback.core.state.State;
 import dev.switchback.protocol.Json;
 import java.util.List;
+import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
 
 /** The forms in which log entries and snapshots are stored: JSON, with the format's version beside the content. */
@@ -30,9 +31,17 @@ final class Stored {
     }
 
     static <T> T read(byte[] stored, Class<T> type, String what) {
-        JsonNode envelope = Json.MAPPER.readTree(stored);
+        JsonNode envelope;
+        try {
+            envelope = Json.MAPPER.readTree(stored);
+        } catch (JacksonException notJson) {
+            throw new DamagedException(what, notJson);
+        }
         int format = envelope.path("format").asInt(0);
-        if (format < 1 || format > FORMAT) {
+        if (format < 1) {
+            throw new DamagedException(what, null);
+        }
+        if (format > FORMAT) {
             throw new IllegalStateException(what + " has format " + format
                     + ", and this release reads only formats 1 to " + FORMAT + "; run the release that wrote it");
         }

@@ -20,5 +20,6 @@ final class WholeFile {
             throw failed;
         }
         out.close();
+        Sync.each(file.resolveSibling("."));
     }
 }

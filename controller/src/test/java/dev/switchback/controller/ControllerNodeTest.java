@@ -27,17 +27,15 @@ import dev.switchback.protocol.spec.DatasetSpec;
 import dev.switchback.protocol.spec.Plan;
 import dev.switchback.protocol.spec.StoreSpec;
 import dev.switchback.protocol.spec.TableSpec;
-import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
+import org.apache.ratis.util.MD5FileUtil;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -208,12 +206,12 @@ class ControllerNodeTest {
     @Test
     void allRestartFromASnapshotAndTheLogAfterIt() throws IOException {
         defineStores(Trio.ENTRIES_PER_SNAPSHOT * 3);
-        eventually(() -> snapshots(0), found -> !found.isEmpty());
+        eventually(() -> trio.snapshots(0), found -> !found.isEmpty());
         History before = history();
         trio.close();
         // A clean stop takes a last snapshot, which a crash would not have.
         for (int member = 0; member < 3; member++) {
-            List<Path> snapshots = snapshots(member);
+            List<Path> snapshots = trio.snapshots(member);
             if (snapshots.size() > 1) {
                 Files.delete(snapshots.getLast());
             }
@@ -232,7 +230,7 @@ class ControllerNodeTest {
         int absent = (trio.leader() + 1) % 3;
         trio.stop(absent);
         defineStores(Trio.ENTRIES_PER_SNAPSHOT * 12);
-        eventually(() -> files(trio.leader(), "log_(inprogress_0|0-\\d+)"), List::isEmpty);
+        eventually(() -> trio.files(trio.leader(), "log_(inprogress_0|0-\\d+)"), List::isEmpty);
         History expected = history();
 
         trio.start(absent);
@@ -244,10 +242,11 @@ class ControllerNodeTest {
     @Test
     void aSnapshotOfAnUnknownFormatIsRefused() throws IOException {
         defineStores(Trio.ENTRIES_PER_SNAPSHOT * 2);
-        eventually(() -> snapshots(0), found -> !found.isEmpty());
+        eventually(() -> trio.snapshots(0), found -> !found.isEmpty());
         trio.stop(0);
-        Path snapshot = snapshots(0).getLast();
+        Path snapshot = trio.snapshots(0).getLast();
         Files.writeString(snapshot, Files.readString(snapshot).replaceFirst("\"format\":4", "\"format\":5"));
+        MD5FileUtil.computeAndSaveMd5ForFile(snapshot.toFile());
 
         assertThatThrownBy(() -> trio.start(0))
                 .hasMessageContaining("has format 5, and this release reads only formats 1 to 4");
@@ -332,25 +331,5 @@ class ControllerNodeTest {
 
     private History history() {
         return answered(() -> client.get(History.PATH, History.class, PATIENCE));
-    }
-
-    /** Oldest first. */
-    private List<Path> snapshots(int member) {
-        return files(member, "snapshot\\.\\d+_\\d+").stream()
-                .sorted(Comparator.comparingLong(
-                        file -> Long.parseLong(file.getFileName().toString().replaceFirst(".*_", ""))))
-                .toList();
-    }
-
-    /** Ratis keeps its files in GROUP/current and GROUP/sm, and may delete one while we look. */
-    private List<Path> files(int member, String name) {
-        return Stream.of(trio.data(member).resolve("runs").toFile().listFiles())
-                .flatMap(run -> Stream.of(run.listFiles(File::isDirectory)))
-                .flatMap(group ->
-                        Stream.of("current", "sm").map(folder -> group.toPath().resolve(folder)))
-                .flatMap(folder -> Stream.of(folder.toFile().list())
-                        .filter(file -> file.matches(name))
-                        .map(folder::resolve))
-                .toList();
     }
 }

@@ -19,6 +19,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.UUID;
+import java.util.stream.IntStream;
+import jdk.jfr.Recording;
+import jdk.jfr.consumer.RecordingFile;
 import org.apache.ratis.util.FileUtils;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -26,6 +29,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Controllers come back with disks that lack confirmed commands. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -130,6 +135,54 @@ class RejoinTest {
     }
 
     @Test
+    void aSnapshotFromTheLeaderIsSyncedBeforeItIsMovedIntoPlace() throws IOException {
+        defineUntilAllHaveASnapshot();
+        trio.stop(0);
+        Path events = dir.resolve("syncs.jfr");
+        try (Recording syncs = new Recording()) {
+            syncs.enable("jdk.FileForce").withoutThreshold().withoutStackTrace();
+            syncs.start();
+            trio.start(0);
+            trio.awaitReady(0);
+            syncs.dump(events);
+        }
+
+        assertThat(RecordingFile.readAllEvents(events))
+                .extracting(sync -> sync.getString("path"))
+                .anyMatch(path ->
+                        path.startsWith(trio.data(0).toString()) && path.matches(".*/tmp/[^/]+/snapshot\\.\\d+_\\d+"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", ".md5"})
+    void aDiskWithAnEmptySnapshotOrChecksumCountsAsLost(String suffix) throws IOException {
+        String[] stores = defineUntilAllHaveASnapshot();
+        trio.close();
+        Files.write(Path.of(trio.snapshots(0).getLast() + suffix), new byte[0]);
+
+        trio.startAll();
+
+        expectEverywhere(stores);
+    }
+
+    @Test
+    void disksThatAreAllDamagedAreNeverTakenForAFirstBoot() throws IOException {
+        defineUntilAllHaveASnapshot();
+        trio.close();
+        for (int member : List.of(0, 1, 2)) {
+            Path snapshot = trio.snapshots(member).getLast();
+            Files.writeString(snapshot, Files.readString(snapshot).replace("store-0", "store-x"));
+            // A start that comes to nothing must leave the evidence for the next.
+            trio.start(member);
+            trio.stop(member);
+        }
+
+        List.of(0, 1, 2).forEach(trio::start);
+
+        expectStalled(0, "disks_lost");
+    }
+
+    @Test
     void aMemberAtAnotherAddressVotesOnceAnOperatorHasSaidSo() throws IOException {
         define("early");
         trio.stop(2);
@@ -147,6 +200,16 @@ class RejoinTest {
 
         trio.start(0);
         expectEverywhere("early", "late");
+    }
+
+    private String[] defineUntilAllHaveASnapshot() {
+        List<String> stores = IntStream.rangeClosed(0, Trio.ENTRIES_PER_SNAPSHOT)
+                .mapToObj(number -> "store-" + number)
+                .toList();
+        stores.forEach(this::define);
+        List.of(0, 1, 2)
+                .forEach(member -> eventually(() -> trio.files(member, "snapshot.*md5"), md5 -> !md5.isEmpty()));
+        return stores.toArray(String[]::new);
     }
 
     private void expectStalled(int member, String code) {

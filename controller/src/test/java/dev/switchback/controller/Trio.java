@@ -4,6 +4,7 @@ import dev.switchback.node.NodeConfig;
 import dev.switchback.protocol.ApiClient;
 import dev.switchback.protocol.ProblemException;
 import dev.switchback.protocol.operator.ClusterStatus;
+import java.io.File;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -11,6 +12,7 @@ import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -23,6 +25,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Three real controllers on loopback, which a test can stop and start. */
 final class Trio implements AutoCloseable {
@@ -127,6 +130,26 @@ final class Trio implements AutoCloseable {
 
     Path data(int member) {
         return dir.resolve(name(member));
+    }
+
+    /** Oldest first. */
+    List<Path> snapshots(int member) {
+        return files(member, "snapshot\\.\\d+_\\d+").stream()
+                .sorted(Comparator.comparingLong(
+                        file -> Long.parseLong(file.getFileName().toString().replaceFirst(".*_", ""))))
+                .toList();
+    }
+
+    /** Ratis keeps its files in GROUP/current and GROUP/sm, and may delete one while we look. */
+    List<Path> files(int member, String name) {
+        return Stream.of(data(member).resolve("runs").toFile().listFiles())
+                .flatMap(run -> Stream.of(run.listFiles(File::isDirectory)))
+                .flatMap(group ->
+                        Stream.of("current", "sm").map(folder -> group.toPath().resolve(folder)))
+                .flatMap(folder -> Stream.of(folder.toFile().list())
+                        .filter(file -> file.matches(name))
+                        .map(folder::resolve))
+                .toList();
     }
 
     List<URI> urls() {
