@@ -98,7 +98,8 @@ class ControllerNodeTest {
                             .records())
                     .isEqualTo(7);
             run(START);
-            assertThat(reach(Phase.VERIFIED).copiedRecords()).isEqualTo(20);
+            // The phase comes from the leader's reports, and the figures from this controller's own.
+            eventually(this::status, status -> status.phase() == Phase.VERIFIED && status.copiedRecords() == 20);
 
             agent.faults = List.of(new Blocker("misfits", "1 record does not fit", List.of("42"), "repair it"));
             eventually(this::status, status -> !status.blockers().isEmpty());
