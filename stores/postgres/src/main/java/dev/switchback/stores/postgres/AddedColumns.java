@@ -57,11 +57,9 @@ record AddedColumns(Site site, Installed installed, LockAttempt attempt) {
     private boolean alter(Doomed added, String statements) {
         List<String> table = List.of(added.table());
         AtomicBoolean done = new AtomicBoolean();
-        site.step(table, LockMode.EVERYONE, session -> {
-            if (site.beginFrom(installed, session, "READ COMMITTED")) {
-                session.commit(site.lock(table, LockMode.EVERYONE, attempt) + statements);
-                done.set(true);
-            }
+        site.stepFrom(installed, table, LockMode.EVERYONE, session -> {
+            session.commit(site.lock(table, LockMode.EVERYONE, attempt) + statements);
+            done.set(true);
         });
         return done.get();
     }

@@ -16,7 +16,7 @@ record AddedValues(Site site, Installed installed, Carry carry) {
         Scope scope = keys.scope();
         List<String> versions = List.of(site.names().state() + ".versions");
         site.step(versions, LockMode.WRITERS, session -> {
-            if (!isNoting(session) && site.beginFrom(installed, session, "READ COMMITTED") && !isNoting(session)) {
+            if (!isNoting(session) && site.beginFrom(installed, session) && !isNoting(session)) {
                 session.commit(site.lock(versions, LockMode.WRITERS, attempt)
                         + scope.with("keyOfNew", Sql.columns("NEW.", keys.parts()))
                                 .render("amend#begin_noting"));
@@ -46,6 +46,6 @@ record AddedValues(Site site, Installed installed, Carry carry) {
     }
 
     private boolean isNoting(Session session) {
-        return session.isTrue("SELECT to_regclass(?) IS NOT NULL", site.names().code() + ".noted");
+        return session.hasRelation(site.names().code() + ".noted");
     }
 }

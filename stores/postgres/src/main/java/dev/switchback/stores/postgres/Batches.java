@@ -66,9 +66,7 @@ sealed interface Batches {
         }
 
         private String fill(MappedTable table, String keys) {
-            List<String> columns = Table.names(table.table().columns().stream()
-                    .filter(column -> !column.generated())
-                    .toList());
+            List<String> columns = Table.names(table.table().writable());
             return real.with("shadow", shadowOf(table))
                     .with("table", table.name())
                     .with("columns", Sql.columns("", columns))

@@ -138,8 +138,8 @@ record Destination(
                 null);
         List<Doomed> columns =
                 origin.doomed().stream().filter(each -> each.column() != null).toList();
-        Expansion expansion =
-                new Expansion(next.id(), List.of(), planned, List.of(), List.of(), List.of(), columns, List.of());
+        Expansion expansion = new Expansion(
+                next.id(), List.of(), planned, List.of(), List.of(), List.of(), columns, List.of(), List.of());
         return Blueprint.single(session, keys, 1, sampled, List.of(), List.of())
                 .beside(session, next, expansion, false);
     }
@@ -147,8 +147,8 @@ record Destination(
     /** The installer will drop what an abandoned move left here, so the rehearsal does too. */
     private void clearAbandonedMove() {
         Names names = Names.of(request.plan().dataset());
-        String move = Sql.identifier("switchbackmv_" + names.dataset());
-        List<String> objects = session.isTrue("SELECT to_regclass(?) IS NOT NULL", move + ".move")
+        String move = names.move();
+        List<String> objects = session.hasRelation(move + ".move")
                 ? session.texts("SELECT objects FROM " + move + ".move WHERE NOT is_old")
                 : List.of();
         if (!objects.isEmpty()) {

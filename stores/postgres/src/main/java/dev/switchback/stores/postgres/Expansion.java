@@ -40,19 +40,6 @@ record Expansion(
         replacements = Objects.requireNonNullElse(replacements, List.of());
     }
 
-    /** Of a move, where no name is contested. */
-    Expansion(
-            LayoutId layout,
-            List<CatalogChange.Added> objects,
-            Map<String, List<String>> recordKeys,
-            List<Doomed> addedColumns,
-            List<ForeignKey> heldBack,
-            List<String> unvacuumed,
-            List<Doomed> doomed,
-            List<String> strayChecks) {
-        this(layout, objects, recordKeys, addedColumns, heldBack, unvacuumed, doomed, strayChecks, List.of());
-    }
-
     /** When each kind of object can be dropped. Others go first. Functions and types use each other, so they go by age. */
     private static final Map<String, Integer> DROP_ORDER = Map.of(
             "table",

@@ -19,7 +19,7 @@ record FeedInstaller(Site site) {
     private static final LayoutId REHEARSED = new LayoutId(0);
 
     static boolean exists(Session session, Names names) {
-        return session.isTrue("SELECT to_regnamespace(?) IS NOT NULL", names.feed());
+        return session.hasSchema(names.feed());
     }
 
     void apply(IndexOrders orders, LockAttempt attempt) {
@@ -30,7 +30,7 @@ record FeedInstaller(Site site) {
         List<String> tables =
                 Stream.concat(installed.tables().stream(), Stream.of(versions)).toList();
         site.step(tables, LockMode.EVERYONE, session -> {
-            if (!site.beginFrom(installed, session, "READ COMMITTED")) {
+            if (!site.beginFrom(installed, session)) {
                 return;
             }
             Scope scope =

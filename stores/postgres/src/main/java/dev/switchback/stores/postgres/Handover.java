@@ -211,7 +211,7 @@ record Handover(
 
     private static void validate(Session session, Names names) {
         String pending = names.state() + ".unvalidated";
-        if (!session.isTrue("SELECT to_regclass(?) IS NOT NULL", pending)) {
+        if (!session.hasRelation(pending)) {
             return;
         }
         for (String validate : session.texts(names.scope().render("replace#unvalidated"))) {

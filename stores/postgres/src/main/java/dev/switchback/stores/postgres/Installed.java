@@ -68,6 +68,6 @@ record Installed(
     }
 
     static boolean exists(Session session, Names names) {
-        return session.isTrue("SELECT to_regnamespace(?) IS NOT NULL", names.state());
+        return session.hasSchema(names.state());
     }
 }

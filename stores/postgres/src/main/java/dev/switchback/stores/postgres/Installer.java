@@ -22,7 +22,6 @@ import org.slf4j.LoggerFactory;
  */
 final class Installer {
     private static final Logger LOG = LoggerFactory.getLogger(Installer.class);
-    private static final String READ_COMMITTED = "READ COMMITTED";
 
     private final Site site;
     private final Scope scope;
@@ -141,7 +140,7 @@ final class Installer {
                                 .with("limits", Sql.list(transplant.sequences(), each -> Long.toString(each.limit())))
                                 .render("move_fences#jump_sequences");
         site.step(installed.tables(), LockMode.WRITERS, session -> {
-            if (site.beginFrom(installed, session, READ_COMMITTED) && installed.generation() == found.generation()) {
+            if (site.beginFrom(installed, session) && installed.generation() == found.generation()) {
                 Blueprint blueprint = site.blueprint(session, installed, dataset.layout(), List.of());
                 code.prepare(session, blueprint);
                 session.commit(site.lock(installed.tables(), LockMode.WRITERS, attempt)
@@ -187,17 +186,15 @@ final class Installer {
     }
 
     private void release(Installed installed) {
-        site.step(installed.tables(), LockMode.EVERYONE, session -> {
-            if (site.beginFrom(installed, session, READ_COMMITTED)) {
-                session.commit(site.lockExisting(session, installed.tables(), LockMode.EVERYONE, attempt)
-                        + site.names().dropSchemas());
-            }
+        site.stepFrom(installed, installed.tables(), LockMode.EVERYONE, session -> {
+            session.commit(site.lockExisting(session, installed.tables(), LockMode.EVERYONE, attempt)
+                    + site.names().dropSchemas());
         });
     }
 
     private void followAlteredTables(Installed installed) {
         site.step(installed.tables(), LockMode.WRITERS, session -> {
-            if (site.beginFrom(installed, session, READ_COMMITTED)
+            if (site.beginFrom(installed, session)
                     && (session.isTrue("SELECT " + scope.render("shard#outdated"))
                             || Stamp.read(session, site.names()).isOfEarlierRelease())) {
                 Blueprint blueprint = site.blueprint(session, installed, dataset.layout(), List.of());
@@ -237,24 +234,22 @@ final class Installer {
     }
 
     private void startMirroring(Installed installed, Expansion expansion, MigrationOrders migration) {
-        site.step(installed.tables(), LockMode.WRITERS, session -> {
-            if (site.beginFrom(installed, session, READ_COMMITTED)) {
-                boolean keysFirst = Partitions.needKeysBeforeCopy(
-                        expansion.newTables().stream().map(name -> Table.require(session, name)), expansion);
-                Blueprint blueprint = site.blueprint(session, installed, dataset.layout(), List.of())
-                        .beside(session, migration.layout(), expansion, keysFirst);
-                PlanCheck.require(session, blueprint);
-                code.prepare(session, blueprint);
-                session.commit(scope.with("layout", expansion.layout())
-                                .fill("INSERT INTO ${state}.mirror (layout) VALUES (${layout});")
-                        + site.lock(blueprint.tableNames(), LockMode.WRITERS, attempt)
-                        + (keysFirst ? PostgresMirror.attachKeys(scope, expansion, true) : "")
-                        + code.activate(blueprint)
-                        + code.dropOld()
-                        + code.seal()
-                        + fences()
-                        + finish());
-            }
+        site.stepFrom(installed, installed.tables(), LockMode.WRITERS, session -> {
+            boolean keysFirst = Partitions.needKeysBeforeCopy(
+                    expansion.newTables().stream().map(name -> Table.require(session, name)), expansion);
+            Blueprint blueprint = site.blueprint(session, installed, dataset.layout(), List.of())
+                    .beside(session, migration.layout(), expansion, keysFirst);
+            PlanCheck.require(session, blueprint);
+            code.prepare(session, blueprint);
+            session.commit(scope.with("layout", expansion.layout())
+                            .fill("INSERT INTO ${state}.mirror (layout) VALUES (${layout});")
+                    + site.lock(blueprint.tableNames(), LockMode.WRITERS, attempt)
+                    + (keysFirst ? PostgresMirror.attachKeys(scope, expansion, true) : "")
+                    + code.activate(blueprint)
+                    + code.dropOld()
+                    + code.seal()
+                    + fences()
+                    + finish());
         });
     }
 
@@ -264,36 +259,33 @@ final class Installer {
             raiseFences(installed, "");
         }
         List<String> locked = Handover.toLock(site, installed.tables(), expansion);
-        site.step(locked, LockMode.EVERYONE, session -> {
-            if (site.beginFrom(installed, session, READ_COMMITTED)) {
-                String requireVerdict = scope.with("layout", next.id())
-                        .with("strays", expansion.strays())
-                        .render("shard#require_verdict");
-                // Asked first without the locks, so that a blocked contract does not keep stopping the application.
-                session.execute(requireVerdict);
-                Doomed.requireNoDependents(session, site.names(), expansion.dropped());
-                String drop = Doomed.drop(session, site.names(), expansion.dropped());
-                if (!expansion.replacements().isEmpty()) {
-                    Handover.run(session, site, locked, attempt, expansion, requireVerdict + dropCode() + drop);
-                    Blueprint blueprint = site.blueprint(session, installed, next, List.of());
-                    code.prepare(session, blueprint);
-                    // The orders are not yet carried out: the next rung validates the foreign keys.
-                    session.commit(
-                            code.activate(blueprint) + code.dropOld() + forgetMirror(next) + fences() + code.seal());
-                    return;
-                }
-                Blueprint blueprint = site.blueprint(session, installed, next, expansion.doomed());
+        site.stepFrom(installed, locked, LockMode.EVERYONE, session -> {
+            String requireVerdict = scope.with("layout", next.id())
+                    .with("strays", expansion.strays())
+                    .render("shard#require_verdict");
+            // Asked first without the locks, so that a blocked contract does not keep stopping the application.
+            session.execute(requireVerdict);
+            Doomed.requireNoDependents(session, site.names(), expansion.dropped());
+            String drop = Doomed.drop(session, site.names(), expansion.dropped());
+            if (!expansion.replacements().isEmpty()) {
+                Handover.run(session, site, locked, attempt, expansion, requireVerdict + dropCode() + drop);
+                Blueprint blueprint = site.blueprint(session, installed, next, List.of());
                 code.prepare(session, blueprint);
-                session.commit(site.lock(installed.tables(), LockMode.EVERYONE, attempt)
-                        + requireVerdict
-                        + code.activate(blueprint)
-                        + code.dropOld()
-                        + forgetMirror(next)
-                        + fences()
-                        + drop
-                        + code.seal()
-                        + finish());
+                // The orders are not yet carried out: the next rung validates the foreign keys.
+                session.commit(code.activate(blueprint) + code.dropOld() + forgetMirror(next) + fences() + code.seal());
+                return;
             }
+            Blueprint blueprint = site.blueprint(session, installed, next, expansion.doomed());
+            code.prepare(session, blueprint);
+            session.commit(site.lock(installed.tables(), LockMode.EVERYONE, attempt)
+                    + requireVerdict
+                    + code.activate(blueprint)
+                    + code.dropOld()
+                    + forgetMirror(next)
+                    + fences()
+                    + drop
+                    + code.seal()
+                    + finish());
         });
     }
 
@@ -310,31 +302,27 @@ final class Installer {
         if (unused.size() < expansion.addedColumns().size()) {
             LOG.warn("{}: keeping the added columns that hold data, of {}", dataset.name(), expansion.addedColumns());
         }
-        site.step(before.tables(), LockMode.EVERYONE, session -> {
-            if (site.beginFrom(before, session, READ_COMMITTED)) {
-                // The columns go first, under the lock, because an adopted record is whatever columns there are.
-                String locks = site.lockExisting(session, before.tables(), LockMode.EVERYONE, attempt);
-                if (!unused.isEmpty()) {
-                    session.execute(locks + dropCode() + expansion.dropObjects() + Doomed.dropStatements(unused));
-                    locks = "";
-                }
-                Blueprint blueprint = site.blueprint(session, before, old, List.of());
-                code.prepare(session, blueprint);
-                session.commit(locks
-                        + code.activate(blueprint)
-                        + code.dropOld()
-                        + expansion.dropObjects()
-                        + forgetMirror(old)
-                        + code.seal());
+        site.stepFrom(before, before.tables(), LockMode.EVERYONE, session -> {
+            // The columns go first, under the lock, because an adopted record is whatever columns there are.
+            String locks = site.lockExisting(session, before.tables(), LockMode.EVERYONE, attempt);
+            if (!unused.isEmpty()) {
+                session.execute(locks + dropCode() + expansion.dropObjects() + Doomed.dropStatements(unused));
+                locks = "";
             }
+            Blueprint blueprint = site.blueprint(session, before, old, List.of());
+            code.prepare(session, blueprint);
+            session.commit(locks
+                    + code.activate(blueprint)
+                    + code.dropOld()
+                    + expansion.dropObjects()
+                    + forgetMirror(old)
+                    + code.seal());
         });
     }
 
     private void raiseFences(Installed installed, String then) {
-        site.step(List.of(), LockMode.WRITERS, session -> {
-            if (site.beginFrom(installed, session, READ_COMMITTED)) {
-                session.commit("SET LOCAL lock_timeout = " + attempt.patience().toMillis() + ";" + fences() + then);
-            }
+        site.stepFrom(installed, List.of(), LockMode.WRITERS, session -> {
+            session.commit("SET LOCAL lock_timeout = " + attempt.patience().toMillis() + ";" + fences() + then);
         });
     }
 

@@ -71,6 +71,10 @@ record Keys(Names names, Slicing slicing, List<Column> columns) {
                 .toList();
     }
 
+    static String partList(Slicing slicing) {
+        return String.join(", ", parts(slicing));
+    }
+
     List<String> parts() {
         return parts(slicing);
     }
@@ -79,7 +83,7 @@ record Keys(Names names, Slicing slicing, List<Column> columns) {
         int width = columns.size();
         return names.scope()
                 .with("keyWidth", width)
-                .with("keyNames", String.join(", ", parts()))
+                .with("keyNames", partList(slicing))
                 .with("keyOfK", Sql.columns("k.", parts()))
                 .with("keyDefinition", Sql.each(", ", width, i -> "k" + (i + 1) + " " + typeOf(columns.get(i))))
                 .with("keyFromParts", Sql.each(", ", width, i -> "_parts[i + " + i + "]::" + typeOf(columns.get(i))))

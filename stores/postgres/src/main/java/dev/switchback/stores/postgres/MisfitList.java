@@ -88,7 +88,7 @@ final class MisfitList {
     }
 
     private static Scope inKeyOrder(Site site) {
-        return site.names().scope().with("order", String.join(", ", Keys.parts(site.slicing())));
+        return site.names().scope().with("order", Keys.partList(site.slicing()));
     }
 
     static Misfits joined(List<Misfits> shards) {

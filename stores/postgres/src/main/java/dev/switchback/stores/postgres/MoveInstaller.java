@@ -31,8 +31,7 @@ record MoveInstaller(Site site, Move move, LockAttempt attempt) {
         Installed installed = site.installed().orElseThrow();
         Scope scope = site.names().scope();
         site.step(installed.tables(), LockMode.WRITERS, session -> {
-            if (session.isTrue(scope.render("shard#disarmed"))
-                    && site.beginFrom(installed, session, "READ COMMITTED")) {
+            if (session.isTrue(scope.render("shard#disarmed")) && site.beginFrom(installed, session)) {
                 Blueprint blueprint = move.blueprint(
                         session, Keys.installed(session, site.names(), site.slicing()), installed, orders.layout());
                 session.commit(site.lock(installed.tables(), LockMode.WRITERS, attempt)
@@ -53,27 +52,25 @@ record MoveInstaller(Site site, Move move, LockAttempt attempt) {
             throw Installer.restoredFromBefore(installed, old);
         }
         CodeSwap code = new CodeSwap(site.names());
-        site.step(installed.tables(), LockMode.WRITERS, session -> {
-            if (site.beginFrom(installed, session, "READ COMMITTED")) {
-                Keys keys = Keys.installed(session, site.names(), site.slicing());
-                Blueprint blueprint = move.blueprint(session, keys, installed, old);
-                if (!definitions(blueprint.old().fields())
-                        .equals(definitions(move.transplant().record()))) {
-                    throw ProblemException.refused(
-                            "schema_changed",
-                            "the record's fields have changed since the plan was inspected",
-                            "start it afresh");
-                }
-                createState(session, keys, List.of(), strays(blueprint));
-                code.prepare(session, blueprint);
-                session.commit(site.lock(installed.tables(), LockMode.WRITERS, attempt)
-                        + move.transplant().guardOld()
-                        + code.activate(blueprint)
-                        + code.dropOld()
-                        + code.seal()
-                        + site.names().scope().render("move_fences#take_over_fences")
-                        + "\n" + site.names().scope().render("shard#unlog_writers"));
+        site.stepFrom(installed, installed.tables(), LockMode.WRITERS, session -> {
+            Keys keys = Keys.installed(session, site.names(), site.slicing());
+            Blueprint blueprint = move.blueprint(session, keys, installed, old);
+            if (!definitions(blueprint.old().fields())
+                    .equals(definitions(move.transplant().record()))) {
+                throw ProblemException.refused(
+                        "schema_changed",
+                        "the record's fields have changed since the plan was inspected",
+                        "start it afresh");
             }
+            createState(session, keys, List.of(), strays(blueprint));
+            code.prepare(session, blueprint);
+            session.commit(site.lock(installed.tables(), LockMode.WRITERS, attempt)
+                    + move.transplant().guardOld()
+                    + code.activate(blueprint)
+                    + code.dropOld()
+                    + code.seal()
+                    + site.names().scope().render("move_fences#take_over_fences")
+                    + "\n" + site.names().scope().render("shard#unlog_writers"));
         });
     }
 

@@ -15,8 +15,7 @@ final class MoveSteps {
             expand.add(on(to.shardName(shard), transplant.createOnShard().get(shard)));
         }
         expand.add(on(everyShard(from), transplant.guardOld()));
-        String drop = Doomed.dropStatements(
-                old.tableNames().stream().map(table -> new Doomed(table, null)).toList());
+        String drop = Doomed.dropStatements(Doomed.tables(old.tableNames()));
         return List.of(
                 step(
                         "expand",

@@ -20,7 +20,7 @@ record Moving(
         String strays) {
 
     static Optional<Moving> read(Session session, Names names) {
-        if (!session.isTrue("SELECT to_regnamespace(?) IS NOT NULL", names.move())) {
+        if (!session.hasSchema(names.move())) {
             return Optional.empty();
         }
         Installed.requireFormat(session, names.move(), "move", Move.FORMAT);

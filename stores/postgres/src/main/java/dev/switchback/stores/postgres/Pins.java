@@ -1,6 +1,5 @@
 package dev.switchback.stores.postgres;
 
-import dev.switchback.stores.postgres.Table.Column;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -60,7 +59,7 @@ record Pins(Blueprint blueprint) {
     }
 
     static List<String> namesOf(MappedTable table) {
-        return table.table().columns().stream().map(Column::name).toList();
+        return Table.names(table.table().columns());
     }
 
     private String viewOf(Mapping mapping) {

@@ -118,14 +118,12 @@ public final class PostgresDriver implements StoreDriver {
 
     @Override
     public Shard open(DatasetOrders dataset, int shard) {
-        return new PostgresShard(
-                new Site(server(dataset.store(), shard), Names.of(dataset.name()), dataset.slicing(), shard));
+        return new PostgresShard(site(dataset, dataset.store(), shard));
     }
 
     @Override
     public Feed openFeed(DatasetOrders dataset, int shard, String index) {
-        return new PostgresFeed(
-                new Site(server(dataset.store(), shard), Names.of(dataset.name()), dataset.slicing(), shard), index);
+        return new PostgresFeed(site(dataset, dataset.store(), shard), index);
     }
 
     @Override
@@ -159,9 +157,13 @@ public final class PostgresDriver implements StoreDriver {
     public Remnant openRemnant(DatasetOrders dataset, int shard) {
         Leftovers leftovers = Objects.requireNonNull(dataset.leftovers());
         return new PostgresRemnant(
-                new Site(server(leftovers.store(), shard), Names.of(dataset.name()), dataset.slicing(), shard),
+                site(dataset, leftovers.store(), shard),
                 moving -> moving.isOld() == leftovers.contracted()
                         && moving.layout().value() <= leftovers.move().value());
+    }
+
+    private Site site(DatasetOrders dataset, StoreSpec store, int shard) {
+        return new Site(server(store, shard), Names.of(dataset.name()), dataset.slicing(), shard);
     }
 
     private Server server(StoreSpec store, int shard) {

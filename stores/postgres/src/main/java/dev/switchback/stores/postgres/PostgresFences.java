@@ -30,8 +30,7 @@ final class PostgresFences implements Fences {
     @Override
     public Optional<Standing> read() {
         try (Session session = site.server().foreground()) {
-            boolean installed = session.isTrue(
-                    "SELECT to_regnamespace(?) IS NOT NULL", site.names().move());
+            boolean installed = session.hasSchema(site.names().move());
             return installed ? read(session) : Optional.empty();
         }
     }

@@ -117,10 +117,7 @@ final class PostgresOutbox implements Outbox {
     public void thin() {
         try (Session session = site.server().background()) {
             session.awaitRepliesFor(VACUUM_LIMIT);
-            session.execute(scope.with("outbox", site.names().move() + ".outbox")
-                    .with("ofReceiver", "link = " + link)
-                    .with("keyNames", String.join(", ", Keys.parts(site.slicing())))
-                    .render("upkeep#thin_outbox"));
+            session.execute(site.thinning(site.names().move() + ".outbox", "link = " + link));
         }
         compact();
     }

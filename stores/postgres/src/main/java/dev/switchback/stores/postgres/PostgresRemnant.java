@@ -23,8 +23,7 @@ record PostgresRemnant(Site site, Predicate<Moving> isMeant) implements Remnant 
         }
         Names names = site.names();
         site.step(installed.tables(), LockMode.EVERYONE, session -> {
-            if (Moving.read(session, names).filter(isMeant).isEmpty()
-                    || !site.beginFrom(installed, session, "READ COMMITTED")) {
+            if (Moving.read(session, names).filter(isMeant).isEmpty() || !site.beginFrom(installed, session)) {
                 return;
             }
             Moving moving = Moving.read(session, names).filter(isMeant).orElse(null);

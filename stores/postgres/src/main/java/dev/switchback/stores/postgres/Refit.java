@@ -28,11 +28,11 @@ record Refit(
     void run(LockAttempt attempt) {
         Installed installed = site.installed().orElseThrow();
         prepare(installed, attempt)
-                .ifPresent(stamp -> site.step(installed.tables(), LockMode.WRITERS, session -> {
-                    if (site.beginFrom(installed, session, "READ COMMITTED")) {
-                        swap(session, installed, stamp.lacks(amendment), attempt);
-                    }
-                }));
+                .ifPresent(stamp -> site.stepFrom(
+                        installed,
+                        installed.tables(),
+                        LockMode.WRITERS,
+                        session -> swap(session, installed, stamp.lacks(amendment), attempt)));
     }
 
     /** The part of {@link #run} that takes long, and that changes nothing for traffic. */
@@ -58,17 +58,15 @@ record Refit(
             // there.
             List<String> tables =
                     missing.stream().map(AddedColumn::table).distinct().toList();
-            site.step(tables, LockMode.EVERYONE, session -> {
-                if (site.beginFrom(installed, session, "READ COMMITTED")) {
-                    session.commit(
-                            site.lock(tables, LockMode.EVERYONE, attempt) + Sql.lines(missing, AddedColumn::statement));
-                }
+            site.stepFrom(installed, tables, LockMode.EVERYONE, session -> {
+                session.commit(
+                        site.lock(tables, LockMode.EVERYONE, attempt) + Sql.lines(missing, AddedColumn::statement));
             });
         }
         if (stamp.lacks(amendment)) {
             Carry carry;
             try (Session session = site.server().background()) {
-                if (!site.beginFrom(installed, session, "READ COMMITTED")) {
+                if (!site.beginFrom(installed, session)) {
                     return Optional.empty();
                 }
                 carry = new Carry(blueprint(session, installed), new Changes(session, site.names()).found());

@@ -127,9 +127,7 @@ record Rehearsal(
     }
 
     private static String fill(Mapping real, MappedTable table, String schema) {
-        List<Table.Column> writable = table.table().columns().stream()
-                .filter(column -> !column.generated())
-                .toList();
+        List<Table.Column> writable = table.table().writable();
         return new Scope()
                 .with("shadow", Shadows.nameOf(table.table(), schema))
                 .with("table", table.name())

@@ -68,12 +68,7 @@ record Resolver(Session session, Names names, List<String> keyFields, List<Doome
                             + spec.recordKey().size() + " columns",
                     "name one for each of " + keyFields);
         }
-        return new Found(
-                spec,
-                table,
-                spec.recordKey().stream()
-                        .map(typed -> table.column(typed).name())
-                        .toList());
+        return new Found(spec, table, table.recordKey(spec));
     }
 
     /** A plan's query need not spell out the array of a table that it keeps whole. */
@@ -127,9 +122,7 @@ record Resolver(Session session, Names names, List<String> keyFields, List<Doome
     }
 
     private MappedTable map(Found found, List<Column> record) {
-        List<Column> writable = found.table().columns().stream()
-                .filter(column -> !column.generated())
-                .toList();
+        List<Column> writable = found.table().writable();
         String rows = switch (found.spec().source()) {
             case QUERY -> Objects.requireNonNull(found.spec().rows());
             case COLUMNS ->

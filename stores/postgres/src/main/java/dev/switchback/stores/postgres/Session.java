@@ -149,6 +149,15 @@ final class Session implements AutoCloseable {
         return query(sql, row -> row.getBoolean(1), parameters).getFirst();
     }
 
+    /** The name is as SQL would spell it, as is that of {@link #hasSchema}. */
+    boolean hasRelation(String name) {
+        return isTrue("SELECT to_regclass(?) IS NOT NULL", name);
+    }
+
+    boolean hasSchema(String name) {
+        return isTrue("SELECT to_regnamespace(?) IS NOT NULL", name);
+    }
+
     /** Each row as a record whose components are named after the columns. */
     <T> List<T> records(String sql, Class<T> type, @Nullable Object... parameters) {
         return query(

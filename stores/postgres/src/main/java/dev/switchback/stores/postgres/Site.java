@@ -41,9 +41,8 @@ record Site(Server server, Names names, Slicing slicing, int index) {
 
     /** A way out must work even after someone has dropped one of the tables. */
     String lockExisting(Session session, List<String> tables, LockMode mode, LockAttempt attempt) {
-        List<String> existing = tables.stream()
-                .filter(table -> session.isTrue("SELECT to_regclass(?) IS NOT NULL", table))
-                .toList();
+        List<String> existing =
+                tables.stream().filter(table -> session.hasRelation(table)).toList();
         return existing.isEmpty() ? "" : lock(existing, mode, attempt);
     }
 
@@ -54,6 +53,15 @@ record Site(Server server, Names names, Slicing slicing, int index) {
         } catch (StoreException e) {
             throw e.kind() == StoreException.Kind.CONTENDED ? e.heldUpBy(holders(tables, mode)) : e;
         }
+    }
+
+    /** A step that does nothing if the shard has moved on, by {@link #beginFrom}. The work commits. */
+    void stepFrom(Installed expected, List<String> tables, LockMode mode, Consumer<Session> work) {
+        step(tables, mode, session -> {
+            if (beginFrom(expected, session)) {
+                work.accept(session);
+            }
+        });
     }
 
     List<Holder> holders(List<String> tables, LockMode mode) {
@@ -76,6 +84,10 @@ record Site(Server server, Names names, Slicing slicing, int index) {
      * Begins a transaction that has our state to itself, if nobody has changed that state since it was read. This is
      * what makes a late or repeated step do nothing.
      */
+    boolean beginFrom(Installed expected, Session session) {
+        return beginFrom(expected, session, "READ COMMITTED");
+    }
+
     boolean beginFrom(Installed expected, Session session, String isolation) {
         session.begin("ISOLATION LEVEL " + isolation).execute("SELECT FROM " + names.state() + ".state FOR UPDATE");
         return Installed.read(session, names).equals(Optional.of(expected));
@@ -90,5 +102,14 @@ record Site(Server server, Names names, Slicing slicing, int index) {
                 layout,
                 installed.fields(),
                 doomed);
+    }
+
+    /** The statement that keeps only each record's last entry, among those of an outbox that meet the condition. */
+    String thinning(String outbox, String ofReceiver) {
+        return names.scope()
+                .with("outbox", outbox)
+                .with("ofReceiver", ofReceiver)
+                .with("keyNames", Keys.partList(slicing))
+                .render("upkeep#thin_outbox");
     }
 }

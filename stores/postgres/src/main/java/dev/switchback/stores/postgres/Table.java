@@ -152,6 +152,10 @@ record Table(
         return spec.recordKey().stream().map(typed -> column(typed).name()).toList();
     }
 
+    List<Column> writable() {
+        return columns.stream().filter(column -> !column.generated()).toList();
+    }
+
     /** A statement, or nothing. */
     String indexIfMissing(List<String> key) {
         return isIndexedOn(key) ? "" : "CREATE INDEX ON " + name + " (" + Sql.columns("", key) + ");";

@@ -2,7 +2,6 @@ package dev.switchback.stores.postgres;
 
 import dev.switchback.protocol.Json;
 import dev.switchback.protocol.spec.MoveDesign;
-import dev.switchback.stores.api.StoreException;
 import java.util.List;
 
 /**
@@ -57,14 +56,11 @@ record Transplant(
     record Sequence(String name, long floor, long limit, boolean keepsDistance) {}
 
     static Transplant of(String structures) {
-        int format = Json.MAPPER.readTree(structures).path("format").asInt(0);
-        if (format != FORMAT) {
-            throw new StoreException(
-                    StoreException.Kind.FAILED,
-                    "unknown_format",
-                    "the move's design has format " + format + ", and this release knows only " + FORMAT,
-                    null);
-        }
+        Installed.requireFormat(
+                "the move's design",
+                Json.MAPPER.readTree(structures).path("format").asInt(0),
+                FORMAT,
+                FORMAT);
         return Json.read(structures, Transplant.class);
     }
 
