@@ -20,6 +20,8 @@ import picocli.CommandLine;
             Drive.class
         })
 public final class Bench {
+    private static final long BEGAN_NANOS = System.nanoTime();
+
     @CommandLine.Option(
             names = {"-h", "--help"},
             usageHelp = true,
@@ -38,6 +40,6 @@ public final class Bench {
     }
 
     static void progress(String line) {
-        System.err.println(line);
+        System.err.printf("%4d s  %s%n", (System.nanoTime() - BEGAN_NANOS) / 1_000_000_000, line);
     }
 }

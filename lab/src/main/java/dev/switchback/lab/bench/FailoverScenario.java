@@ -36,6 +36,9 @@ final class FailoverScenario implements Callable<Integer> {
     @CommandLine.Mixin
     private Setup setup = Setup.quillmark(25_000, 8);
 
+    @CommandLine.Mixin
+    private Climb climb;
+
     @CommandLine.Option(
             names = "--watch",
             converter = Setup.Positive.class,
@@ -54,8 +57,8 @@ final class FailoverScenario implements Callable<Integer> {
                     Job job = Job.adopt(rig)) {
                 Load load = job.load();
                 load.balance();
-                setup.warmUp(job);
-                Steps.Verified verified = job.start(List.of(), status -> {});
+                climb.warmUp(setup, job);
+                Steps.Verified verified = job.start(List.of(), new Commentary());
                 job.step("cutover");
                 Waiting.sleep(Duration.ofSeconds(watchSeconds).dividedBy(2));
                 load.mark(CALM);
@@ -67,8 +70,7 @@ final class FailoverScenario implements Callable<Integer> {
                 calm.add(load.figures(CALM::equals));
             }
         }
-        Report report = setup.report("failover")
-                .put("writes_per_second", setup.rate)
+        Report report = climb.addTo(setup.report("failover"), setup)
                 .job(runs)
                 .cost("calm_write_p99_ms", calm, Figures::writeP99)
                 .cost("calm_longest_wait_ms", calm, Figures::longestWait);

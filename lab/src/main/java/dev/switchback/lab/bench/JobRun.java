@@ -47,7 +47,8 @@ record JobRun(
                 load.figures("start"::equals),
                 load.figures(Steps.HANDOVERS::contains),
                 load.figures(STEPS::contains),
-                load.figures(undisturbed).failed(),
+                load.figures(undisturbed.and(step -> !step.startsWith(Climb.STEP)))
+                        .failed(),
                 violations);
     }
 

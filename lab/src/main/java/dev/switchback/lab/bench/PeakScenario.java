@@ -14,23 +14,26 @@ final class PeakScenario implements Callable<Integer> {
     @CommandLine.Mixin
     private Setup setup = Setup.quillmark(25_000, 8);
 
+    @CommandLine.Mixin
+    private Climb climb;
+
     @Override
     public Integer call() {
         List<JobRun> runs = new ArrayList<>();
         Memory memory = new Memory();
-        Report report = setup.report("peak").put("writes_per_second", setup.rate);
+        Report report = setup.report("peak");
         for (int run = 0; run < setup.runs; run++) {
             try (Rig rig = setup.rig(run);
                     Job job = Job.adopt(rig)) {
-                setup.warmUp(job);
+                climb.warmUp(setup, job);
                 Usage usage = new Usage(rig.fleet().processes());
-                Steps.Verified verified = job.start(List.of(), status -> {});
+                Steps.Verified verified = job.start(List.of(), new Commentary());
                 report.put("busy_cores", usage.cores());
                 Race.thereAndBack(job, verified);
                 runs.add(JobRun.finish(job, verified));
                 memory.note(rig);
             }
         }
-        return Race.finish(memory.addTo(report.job(runs)), runs);
+        return Race.finish(memory.addTo(climb.addTo(report, setup).job(runs)), runs);
     }
 }

@@ -78,7 +78,7 @@ final class Race {
     /** Warms up, starts, cuts over, rolls back and cuts over again. */
     Steps.Verified toLastCutover(Setup setup, Steps job) {
         setup.warmUp(job);
-        return fromStart(setup, job, status -> {});
+        return fromStart(setup, job, new Commentary());
     }
 
     /** The same after the warm-up. The watcher gets each status until the copy is verified. */

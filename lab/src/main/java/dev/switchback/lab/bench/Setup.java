@@ -96,8 +96,12 @@ final class Setup {
 
     /** Runs the load until the JVMs have compiled its path, then for half as long as the step {@link #BEFORE}. */
     void warmUp(Steps job) {
+        warmUp(job, rate);
+    }
+
+    void warmUp(Steps job, int writesPerSecond) {
         Duration warmUp = Duration.ofSeconds(warmUpSeconds);
-        job.warmUp(rate, warmUp);
+        job.warmUp(writesPerSecond, warmUp);
         job.load().mark(BEFORE);
         Waiting.sleep(warmUp.dividedBy(2));
     }

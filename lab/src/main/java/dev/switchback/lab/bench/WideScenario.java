@@ -15,17 +15,20 @@ final class WideScenario implements Callable<Integer> {
     @CommandLine.Mixin
     private Setup setup = Setup.quillmark(10_000, 300);
 
+    @CommandLine.Mixin
+    private Climb climb;
+
     @Override
     public Integer call() {
         List<JobRun> runs = new ArrayList<>();
         List<Confirmation> confirmations = new ArrayList<>();
         Memory memory = new Memory();
-        Report report = setup.report("wide").put("writes_per_second", setup.rate);
+        Report report = setup.report("wide");
         for (int run = 0; run < setup.runs; run++) {
             try (Rig rig = setup.rig(run);
                     Job job = Job.adopt(rig)) {
-                setup.warmUp(job);
-                Steps.Verified verified = job.start(List.of(), status -> {});
+                climb.warmUp(setup, job);
+                Steps.Verified verified = job.start(List.of(), new Commentary());
                 Usage usage = new Usage(rig.fleet().processes());
                 for (String verb : List.of("cutover", "rollback", "cutover", "rollback", "cutover")) {
                     job.load().mark(verb);
@@ -38,6 +41,8 @@ final class WideScenario implements Callable<Integer> {
             }
         }
         return Race.finish(
-                memory.addTo(Confirmation.addTo(report, confirmations).job(runs)), runs);
+                memory.addTo(Confirmation.addTo(climb.addTo(report, setup), confirmations)
+                        .job(runs)),
+                runs);
     }
 }

@@ -15,7 +15,8 @@ class BenchIT {
 
     @Test
     void failoverRuns() {
-        String flags = "--shards 2 --routers 2 --agents 2 --records 200 --rate 50 --runs 1 --warm-up 1 --watch 1";
+        String flags =
+                "--shards 2 --routers 2 --agents 2 --records 200 --rate 50 --runs 1 --warm-up 1 --watch 1 --insist";
         assertThat(run(new FailoverScenario(), flags)).isZero();
     }
 
