@@ -1,7 +1,8 @@
 -- Carrying an ALTER TABLE into both layouts of a running migration.
 
 -- name: stamp
-SELECT obj_description(to_regnamespace(${codeName}), 'pg_namespace')
+-- Not obj_description, which is planned anew at each call.
+SELECT (SELECT description FROM pg_description WHERE objoid = to_regnamespace(${codeName}) AND classoid = 'pg_namespace'::regclass)
 
 -- name: settle_stamp
 DO $switchback$ BEGIN
