@@ -79,7 +79,11 @@ final class MoveScenario implements Callable<Integer> {
     private Ours runJob(Rig rig) {
         long bytes = rig.shards().sum("SELECT pg_total_relation_size('employees')");
         try (Job job = Job.adoptToMove(rig, NEW_STORE)) {
-            Steps.Verified verified = race.toLastCutover(setup, job);
+            setup.warmUp(job);
+            Usage usage = new Usage(rig.fleet().processes());
+            Steps.Verified verified = race.start(setup, job, new Commentary());
+            Bench.progress("  busy cores: " + usage.cores());
+            Race.thereAndBack(job, verified);
             job.checkpoint(Layouts.BOTH);
 
             job.killNewStore(rig, NEW_STORE + "-0");

@@ -83,11 +83,15 @@ final class Race {
 
     /** The same after the warm-up. The watcher gets each status until the copy is verified. */
     Steps.Verified fromStart(Setup setup, Steps job, Consumer<MigrationStatus> watcher) {
-        List<String> flags = throttle == Feedback.OFF ? List.of("--off") : List.of();
-        long pace = Math.clamp(setup.records / SHORTEST_PACED_COPY_SECONDS, 1, (long) recordsPerWrite * setup.rate);
-        Steps.Verified verified = ratio ? job.startPaced(pace, flags, watcher) : job.start(flags, watcher);
+        Steps.Verified verified = start(setup, job, watcher);
         thereAndBack(job, verified);
         return verified;
+    }
+
+    Steps.Verified start(Setup setup, Steps job, Consumer<MigrationStatus> watcher) {
+        List<String> flags = throttle == Feedback.OFF ? List.of("--off") : List.of();
+        long pace = Math.clamp(setup.records / SHORTEST_PACED_COPY_SECONDS, 1, (long) recordsPerWrite * setup.rate);
+        return ratio ? job.startPaced(pace, flags, watcher) : job.start(flags, watcher);
     }
 
     static void thereAndBack(Steps job, Steps.Verified verified) {
