@@ -16,6 +16,7 @@ final class Environment {
     private static final int MOST_CONNECTIONS = 40;
     private static final int IDLE_CONNECTIONS = 5;
     private static final int CONNECTION_TIMEOUT_MILLIS = 1000;
+    private static final String REPLY_TIMEOUT_SECONDS = "10";
 
     private Environment() {}
 
@@ -33,10 +34,10 @@ final class Environment {
 
     /** A pool for each {@code postgresql://user:password@host:port/database}, in the order of the store's shards. */
     static List<DataSource> shards() {
-        return urls("DATABASE_URLS").stream().map(Environment::pool).toList();
+        return urls("DATABASE_URLS").stream().<DataSource>map(Environment::pool).toList();
     }
 
-    private static DataSource pool(URI url) {
+    static HikariDataSource pool(URI url) {
         String[] login = url.getUserInfo().split(":", 2);
         HikariDataSource pool = new HikariDataSource();
         pool.setJdbcUrl("jdbc:postgresql://" + url.getRawAuthority().replaceFirst(".*@", "") + url.getRawPath());
@@ -47,6 +48,9 @@ final class Environment {
         pool.setMinimumIdle(IDLE_CONNECTIONS);
         // While a store is down, a request should fail soon instead of queueing for the default 30 s.
         pool.setConnectionTimeout(CONNECTION_TIMEOUT_MILLIS);
+        // The driver would wait for ever for a server that has lost power, even during a login. One thread opens all of
+        // a pool's connections, so the pool would never get another.
+        pool.addDataSourceProperty("socketTimeout", REPLY_TIMEOUT_SECONDS);
         return pool;
     }
 
