@@ -2,6 +2,7 @@ package dev.switchback.core;
 
 import dev.switchback.core.state.Agent;
 import dev.switchback.core.state.Dataset;
+import dev.switchback.core.state.Index;
 import dev.switchback.core.state.State;
 import dev.switchback.protocol.Blocker;
 import dev.switchback.protocol.orders.ShardFacts;
@@ -11,7 +12,7 @@ import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
-/** The routers, agents and shards that are unwell, whether or not a migration is waiting for them. */
+/** The routers, agents, shards and indexes that are unwell, whether or not a migration is waiting for them. */
 public final class Troubles {
     private static final Set<String> OUTAGES =
             Set.of("store_unreachable", "store_refuses_writes", "old_store_refuses", Detaches.MIRROR_UNAVAILABLE);
@@ -32,6 +33,25 @@ public final class Troubles {
         troubles.addAll(agents(state));
         state.datasets().values().forEach(dataset -> troubles.addAll(shards(state, progress, dataset)));
         return troubles.stream().distinct().toList();
+    }
+
+    /** An index is written before each acknowledgement, so one that is out of reach stops its dataset's writes. */
+    private static List<Blocker> index(Progress progress, Dataset dataset, Index index) {
+        return ShardBlockers.of(
+                dataset,
+                _ -> true,
+                shard -> progress
+                        .ofIndex(index.name(), shard.number())
+                        .filter(Progress.Heard::recent)
+                        .map(heard -> heard.figures().waiting())
+                        .filter(blocker -> blocker.code().equals(Detaches.MIRROR_UNAVAILABLE))
+                        .map(blocker -> Blocker.of(
+                                blocker.code(),
+                                "its writes of " + dataset.name() + " wait for the index " + index.name()
+                                        + " in the store " + index.store() + ": " + blocker.message(),
+                                blocker.next()))
+                        .stream()
+                        .toList());
     }
 
     private static List<Blocker> agents(State state) {
@@ -80,6 +100,7 @@ public final class Troubles {
                     .filter(_ -> facts != null && !facts.admitted() && !dataset.lostSchema(shard) && !dataset.moving());
             return Stream.concat(outage, restart).limit(1).toList();
         }));
+        state.search().indexesOf(dataset.name()).forEach(index -> troubles.addAll(index(progress, dataset, index)));
         return troubles;
     }
 }
