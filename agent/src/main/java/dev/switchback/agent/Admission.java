@@ -26,18 +26,20 @@ final class Admission {
     CompletableFuture<SearchReply> admitSearch(int bodyBytes, Callable<SearchReply> search) {
         return admit(
                 bodyBytes,
-                () -> {
-                    CompletableFuture<SearchReply> reply = new CompletableFuture<>();
-                    Thread.startVirtualThread(() -> {
-                        try {
-                            reply.complete(search.call());
-                        } catch (Exception e) {
-                            reply.completeExceptionally(e);
-                        }
-                    });
-                    return reply;
-                },
+                () -> onOwnThread(search),
                 problem -> CompletableFuture.failedFuture(new ProblemException(problem)));
+    }
+
+    static <T> CompletableFuture<T> onOwnThread(Callable<T> call) {
+        CompletableFuture<T> reply = new CompletableFuture<>();
+        Thread.startVirtualThread(() -> {
+            try {
+                reply.complete(call.call());
+            } catch (Exception e) {
+                reply.completeExceptionally(e);
+            }
+        });
+        return reply;
     }
 
     private <T> CompletableFuture<T> admit(

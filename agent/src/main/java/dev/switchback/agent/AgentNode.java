@@ -18,6 +18,7 @@ import dev.switchback.stores.api.StoreDriver;
 import io.vertx.ext.web.Router;
 import io.vertx.ext.web.handler.BodyHandler;
 import java.util.List;
+import java.util.function.Function;
 
 /** An agent process. */
 public final class AgentNode implements AutoCloseable {
@@ -72,27 +73,19 @@ public final class AgentNode implements AutoCloseable {
         router.post(SearchRequest.PATH)
                 .handler(context -> NodeServer.reply(
                         context, shards.indexes().search(NodeServer.body(context, SearchRequest.class))));
-        router.post(IndexInspection.PATH)
-                .handler(server.blocking(context ->
-                        new IndexRehearsal(driver, search).run(NodeServer.body(context, IndexInspection.class))));
-        router.post(Checkup.OfStores.PATH)
-                .handler(server.blocking(context ->
-                        new StoreCheckup(driver, search).run(NodeServer.body(context, Checkup.OfStores.class))));
-        router.post(Inspection.OfDataset.PATH)
-                .handler(server.blocking(
-                        context -> driver.inspect(NodeServer.body(context, Inspection.OfDataset.class))));
-        router.post(Misfits.OfPlan.PATH)
-                .handler(server.blocking(context -> driver.misfits(NodeServer.body(context, Misfits.OfPlan.class))));
-        router.post(Misfits.Noted.PATH)
-                .handler(server.blocking(context -> driver.misfits(NodeServer.body(context, Misfits.Noted.class))));
-        router.post(PlanDraft.Question.PATH)
-                .handler(server.blocking(context -> driver.draft(NodeServer.body(context, PlanDraft.Question.class))));
-        router.post(Inspection.OfAmendment.PATH)
-                .handler(server.blocking(
-                        context -> driver.inspect(NodeServer.body(context, Inspection.OfAmendment.class))));
-        router.post(Inspection.OfPlan.PATH)
-                .handler(
-                        server.blocking(context -> driver.rehearse(NodeServer.body(context, Inspection.OfPlan.class))));
+        answer(router, IndexInspection.PATH, IndexInspection.class, new IndexRehearsal(driver, search)::run);
+        answer(router, Checkup.OfStores.PATH, Checkup.OfStores.class, new StoreCheckup(driver, search)::run);
+        answer(router, Inspection.OfDataset.PATH, Inspection.OfDataset.class, driver::inspect);
+        answer(router, Inspection.OfPlan.PATH, Inspection.OfPlan.class, driver::rehearse);
+        answer(router, Inspection.OfAmendment.PATH, Inspection.OfAmendment.class, driver::inspect);
+        answer(router, Misfits.OfPlan.PATH, Misfits.OfPlan.class, driver::misfits);
+        answer(router, Misfits.Noted.PATH, Misfits.Noted.class, driver::misfits);
+        answer(router, PlanDraft.Question.PATH, PlanDraft.Question.class, driver::draft);
+    }
+
+    /** For a controller's question about the stores, which may take long. */
+    private <T> void answer(Router router, String path, Class<T> question, Function<T, Object> work) {
+        router.post(path).handler(server.blocking(context -> work.apply(NodeServer.body(context, question))));
     }
 
     @Override

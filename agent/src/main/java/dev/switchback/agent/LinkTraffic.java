@@ -81,16 +81,10 @@ final class LinkTraffic implements Serving {
 
     /** For a call that blocks, and that changes nothing if it fails. */
     private CompletableFuture<DataReply> apart(Callable<DataReply> call) {
-        return admission.admit(0, () -> {
-            CompletableFuture<DataReply> reply = new CompletableFuture<>();
-            Thread.startVirtualThread(() -> {
-                try {
-                    reply.complete(call.call());
-                } catch (Exception e) {
-                    reply.complete(DataReply.failed(503, "store_unreachable", String.valueOf(e.getMessage())));
-                }
-            });
-            return reply;
-        });
+        return admission.admit(
+                0,
+                () -> Admission.onOwnThread(call)
+                        .exceptionally(
+                                e -> DataReply.failed(503, "store_unreachable", String.valueOf(e.getMessage()))));
     }
 }

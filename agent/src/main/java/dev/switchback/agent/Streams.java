@@ -57,8 +57,8 @@ final class Streams {
         run(name, work, chunk, _ -> 0, wanted);
     }
 
-    /** Each chunk is followed by one of as many records {@code behind} it, within its share but not its cap. */
-    void run(String name, Pace.Work work, IntUnaryOperator chunk, IntUnaryOperator behind, BooleanSupplier wanted)
+    /** After each chunk the same stream runs {@code follower} at the same size. That counts towards the share, and not the cap. */
+    void run(String name, Pace.Work work, IntUnaryOperator chunk, IntUnaryOperator follower, BooleanSupplier wanted)
             throws InterruptedException {
         AtomicReference<RuntimeException> failure = new AtomicReference<>();
         BooleanSupplier goOn = () -> failure.get() == null && wanted.getAsBoolean();
@@ -69,7 +69,7 @@ final class Streams {
                         .daemon()
                         .start(() -> {
                             try {
-                                stream(chunk, behind, goOn);
+                                stream(chunk, follower, goOn);
                             } catch (RuntimeException e) {
                                 failure.compareAndSet(null, e);
                             } catch (InterruptedException stopped) {
@@ -90,7 +90,7 @@ final class Streams {
         }
     }
 
-    private void stream(IntUnaryOperator chunk, IntUnaryOperator behind, BooleanSupplier goOn)
+    private void stream(IntUnaryOperator chunk, IntUnaryOperator follower, BooleanSupplier goOn)
             throws InterruptedException {
         for (int size = takeTurn(goOn); size > 0; size = takeTurn(goOn)) {
             int records = 0;
@@ -102,7 +102,7 @@ final class Streams {
                 }
                 chunkTook(size, records, Duration.ofNanos(System.nanoTime() - began));
                 if (records > 0) {
-                    attempt(behind, size);
+                    attempt(follower, size);
                 }
                 Thread.sleep(restAfter(Duration.ofNanos(System.nanoTime() - began)));
             } finally {

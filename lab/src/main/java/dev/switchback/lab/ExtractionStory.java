@@ -8,7 +8,6 @@ import dev.switchback.lab.job.Extraction;
 import dev.switchback.lab.job.Rig;
 import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
 
 /** The demo's second migration: leave requests go from the monolith to a service, whose store then dies. */
 record ExtractionStory(Narrator narrator, int writesPerSecond) {
@@ -47,7 +46,7 @@ record ExtractionStory(Narrator narrator, int writesPerSecond) {
         OperatorCall detach = job.detach();
         narrator.say(
                 "rollback --detach: the monolith serves every slice, after %d ms. It must have every acknowledged write"
-                        .formatted(TimeUnit.NANOSECONDS.toMillis(detach.done() - detach.sent())));
+                        .formatted(detach.millis()));
         job.checkpoint(Layouts.OLD);
         narrator.letWritesRun(job);
 

@@ -17,7 +17,6 @@ import dev.switchback.lab.load.SearchLoad;
 import dev.switchback.lab.load.Tokens;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 
 /** The part of the demo's first migration that runs beside the split: the employees' index gets a new tokenizer. */
 final class IndexStory implements AutoCloseable {
@@ -42,7 +41,7 @@ final class IndexStory implements AutoCloseable {
         IndexStory story = new IndexStory(narrator, rig, split);
         narrator.say(
                 "start index-employees: the first index serves after %.1f s. Clients also send %d searches a second"
-                        .formatted((start.done() - start.sent()) / 1e9, story.searchesPerSecond));
+                        .formatted(start.seconds(), story.searchesPerSecond));
         return story;
     }
 
@@ -81,7 +80,7 @@ final class IndexStory implements AutoCloseable {
             throw new IllegalStateException("after " + verb + " a search for Neill found " + found);
         }
         narrator.say("%s rebuild-index: switched after %d ms. A search for Neill finds %,d O'Neills"
-                .formatted(verb, TimeUnit.NANOSECONDS.toMillis(call.done() - call.sent()), found));
+                .formatted(verb, call.millis(), found));
         job.searches().awaitAnswers(searchesPerSecond);
     }
 

@@ -10,7 +10,6 @@ import dev.switchback.protocol.operator.MigrationStatus;
 import dev.switchback.protocol.operator.MigrationStatus.Phase;
 import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
 
 /** Takes the steps that both of the demo's migrations have, and tells of them. */
 final class Narrator {
@@ -53,7 +52,7 @@ final class Narrator {
                         status.slicesCutOver(),
                         status.slices(),
                         status.epoch(),
-                        TimeUnit.NANOSECONDS.toMillis(call.done() - call.sent())));
+                        call.millis()));
         letWritesRun(job);
     }
 

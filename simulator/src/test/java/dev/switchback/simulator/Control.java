@@ -62,7 +62,7 @@ final class Control {
     }
 
     boolean hasLeader() {
-        return run.calm || run.scheduler.nanos() >= leaderlessUntilNanos;
+        return run.isPast(leaderlessUntilNanos);
     }
 
     void awaitLeader() {

@@ -98,7 +98,8 @@ final class Host {
         while (true) {
             long held = revision;
             if (run.scheduler.await(
-                    () -> isPast(deafUntilNanos) && control.state().revisions().orders() > held,
+                    () -> run.isPast(deafUntilNanos)
+                            && control.state().revisions().orders() > held,
                     Duration.ofSeconds(2))) {
                 Orders orders = Views.orders(control.state());
                 run.travel();
@@ -111,7 +112,7 @@ final class Host {
     private void report(Node own, Agent reporter) throws InterruptedException {
         while (true) {
             AgentReport report = reporter.nextReport();
-            if (isPast(muteUntilNanos)) {
+            if (run.isPast(muteUntilNanos)) {
                 run.start(name, () -> {
                     run.travel();
                     List<Trial> wanted = control.hear(report);
@@ -122,9 +123,5 @@ final class Host {
                 });
             }
         }
-    }
-
-    private boolean isPast(long nanos) {
-        return run.calm || run.scheduler.nanos() >= nanos;
     }
 }

@@ -30,6 +30,6 @@ final class Machine {
     }
 
     boolean isReachableBy(String caller) {
-        return run.calm || run.scheduler.nanos() >= Math.max(downUntilNanos, cutUntilNanos.getOrDefault(caller, 0L));
+        return run.isPast(Math.max(downUntilNanos, cutUntilNanos.getOrDefault(caller, 0L)));
     }
 }

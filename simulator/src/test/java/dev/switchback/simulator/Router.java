@@ -52,7 +52,7 @@ final class Router {
     }
 
     private boolean isFrozen() {
-        return !run.calm && run.scheduler.nanos() < frozenUntilNanos;
+        return !run.isPast(frozenUntilNanos);
     }
 
     private void watch() {

@@ -36,6 +36,11 @@ final class Run {
         return START.plusNanos(scheduler.nanos());
     }
 
+    /** Whether a fault that was to last until then is over. */
+    boolean isPast(long nanos) {
+        return calm || scheduler.nanos() >= nanos;
+    }
+
     boolean chance(double probability) {
         return random.nextDouble() < probability;
     }

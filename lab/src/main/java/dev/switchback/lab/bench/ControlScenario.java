@@ -88,7 +88,7 @@ final class ControlScenario implements Callable<Integer> {
         operator.run("adopt", rig.file("dataset.yaml", Resources.example("quillmark/dataset.yaml")), "--wait");
         OperatorCall start = operator.run(
                 "start", rig.file("plan.yaml", Resources.example("quillmark/" + Job.MIGRATION + ".yaml")), "--wait");
-        return (start.done() - start.sent()) / 1e9;
+        return start.seconds();
     }
 
     private int measure(Rig rig, Operator operator, StandIns standIns, double secondsToVerified) {

@@ -3,9 +3,9 @@ package dev.switchback.lab.bench;
 import dev.switchback.fleet.FleetInfo;
 import dev.switchback.lab.history.Snapshot.Layouts;
 import dev.switchback.lab.job.Job;
+import dev.switchback.lab.job.Operator;
 import dev.switchback.lab.load.Figures;
 import dev.switchback.lab.load.Load;
-import dev.switchback.lab.load.Tokens;
 import dev.switchback.lab.load.Waiting;
 import dev.switchback.protocol.ApiClient;
 import dev.switchback.protocol.ProblemException;
@@ -13,7 +13,6 @@ import dev.switchback.protocol.operator.ClusterStatus;
 import dev.switchback.protocol.operator.MigrationStatus;
 import dev.switchback.protocol.operator.MigrationStatus.Phase;
 import java.io.IOException;
-import java.net.URI;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -61,8 +60,7 @@ final class Drive implements Callable<Integer> {
     @Override
     public Integer call() throws IOException {
         FleetInfo fleet = outside.fleet();
-        ApiClient controllers =
-                new ApiClient(fleet.controllers().stream().map(URI::create).toList(), Tokens.of(fleet));
+        ApiClient controllers = Operator.clientOf(fleet);
         long began = System.nanoTime();
         Instant beganAt = Instant.now();
         try (Load load = Load.onPart(fleet, outside.employees(), outside.part())) {

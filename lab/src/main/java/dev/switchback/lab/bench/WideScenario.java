@@ -1,7 +1,5 @@
 package dev.switchback.lab.bench;
 
-import dev.switchback.lab.job.Job;
-import dev.switchback.lab.job.Rig;
 import dev.switchback.lab.job.Steps;
 import dev.switchback.lab.load.Waiting;
 import java.util.ArrayList;
@@ -20,29 +18,19 @@ final class WideScenario implements Callable<Integer> {
 
     @Override
     public Integer call() {
-        List<JobRun> runs = new ArrayList<>();
         List<Confirmation> confirmations = new ArrayList<>();
-        Memory memory = new Memory();
         Report report = setup.report("wide");
-        for (int run = 0; run < setup.runs; run++) {
-            try (Rig rig = setup.rig(run);
-                    Job job = Job.adopt(rig)) {
-                climb.warmUp(setup, job);
-                Steps.Verified verified = job.start(List.of(), new Commentary());
-                Usage usage = new Usage(rig.fleet().processes());
-                for (String verb : List.of("cutover", "rollback", "cutover", "rollback", "cutover")) {
-                    job.load().mark(verb);
-                    confirmations.add(Confirmation.of(job.operator(), verb, job.migration(), setup.routers));
-                    Waiting.sleep(Race.BETWEEN_STEPS);
-                }
-                report.put("busy_cores", usage.cores());
-                runs.add(JobRun.finish(job, verified));
-                memory.note(rig);
+        List<JobRun> runs = Series.run(setup, climb, report, (rig, job) -> {
+            Steps.Verified verified = job.start(List.of(), new Commentary());
+            Usage usage = new Usage(rig.fleet().processes());
+            for (String verb : List.of("cutover", "rollback", "cutover", "rollback", "cutover")) {
+                job.load().mark(verb);
+                confirmations.add(Confirmation.of(job.operator(), verb, job.migration(), setup.routers));
+                Waiting.sleep(Race.BETWEEN_STEPS);
             }
-        }
-        return Race.finish(
-                memory.addTo(Confirmation.addTo(climb.addTo(report, setup), confirmations)
-                        .job(runs)),
-                runs);
+            report.put("busy_cores", usage.cores());
+            return verified;
+        });
+        return Race.finish(Confirmation.addTo(report, confirmations).job(runs), runs);
     }
 }

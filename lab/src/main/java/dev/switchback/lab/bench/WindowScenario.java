@@ -76,10 +76,7 @@ final class WindowScenario implements Callable<Integer> {
                     .put(
                             "max_stall_ms",
                             window.load().figures(Job.HANDOVERS::contains).longestWait());
-            System.out.println(compare(report, plainRuns, windowRuns)
-                    .put("violations", violations)
-                    .json());
-            return violations == 0 ? 0 : 1;
+            return Race.finish(compare(report, plainRuns, windowRuns), violations);
         }
     }
 

@@ -1,6 +1,7 @@
 package dev.switchback.lab.history;
 
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 
 /**
  * One run of the {@code switchback} command.
@@ -11,6 +12,14 @@ import java.util.List;
 public record OperatorCall(List<String> arguments, long sent, long done, int exitCode, String output, long epoch) {
     public String verb() {
         return arguments.getFirst();
+    }
+
+    public double seconds() {
+        return (done - sent) / 1e9;
+    }
+
+    public long millis() {
+        return TimeUnit.NANOSECONDS.toMillis(done - sent);
     }
 
     public boolean accepted() {

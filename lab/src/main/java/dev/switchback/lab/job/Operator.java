@@ -31,8 +31,20 @@ public final class Operator {
     public Operator(Path fleetFolder) {
         this.fleetFolder = fleetFolder;
         FleetInfo fleet = Fleet.info(fleetFolder);
-        controllers =
-                new ApiClient(fleet.controllers().stream().map(URI::create).toList(), Tokens.of(fleet));
+        controllers = clientOf(fleet);
+    }
+
+    public static ApiClient clientOf(FleetInfo fleet) {
+        return new ApiClient(fleet.controllers().stream().map(URI::create).toList(), Tokens.of(fleet));
+    }
+
+    /** The lowest of the dataset's epochs that any router has confirmed. */
+    public static long leastConfirmedEpoch(String dataset, ClusterStatus cluster) {
+        return cluster.routers().stream()
+                .mapToLong(router ->
+                        router.confirmed().getOrDefault(dataset, Epoch.NONE).value())
+                .min()
+                .orElse(Long.MAX_VALUE);
     }
 
     /** Runs the command, whatever comes of it. */
@@ -80,15 +92,7 @@ public final class Operator {
     private long epochAfter(String[] arguments) {
         return switch (arguments[0]) {
             case "cutover" -> status(arguments[1]).epoch().value();
-            case "contract" -> {
-                String dataset = status(arguments[1]).dataset();
-                yield cluster().routers().stream()
-                        .mapToLong(router -> router.confirmed()
-                                .getOrDefault(dataset, Epoch.NONE)
-                                .value())
-                        .min()
-                        .orElse(Long.MAX_VALUE);
-            }
+            case "contract" -> leastConfirmedEpoch(status(arguments[1]).dataset(), cluster());
             default -> 0;
         };
     }

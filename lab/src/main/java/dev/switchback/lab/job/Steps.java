@@ -123,7 +123,7 @@ public abstract class Steps implements AutoCloseable {
         OperatorCall call = command.join();
         load.mark("verified");
         return new Verified(
-                (call.done() - call.sent()) / 1e9,
+                call.seconds(),
                 (Math.min(copyEnd, call.done()) - call.sent()) / 1e9,
                 status().copiedRecords(),
                 writesAtCopyEnd - writesBefore);

@@ -1,7 +1,7 @@
 package dev.switchback.lab.torture;
 
 import dev.switchback.fleet.FleetInfo;
-import dev.switchback.lab.load.Tokens;
+import dev.switchback.lab.job.Operator;
 import dev.switchback.protocol.ApiClient;
 import dev.switchback.protocol.Problem;
 import dev.switchback.protocol.ProblemException;
@@ -10,7 +10,6 @@ import dev.switchback.protocol.operator.Command;
 import dev.switchback.protocol.operator.CommandReply;
 import dev.switchback.protocol.operator.CommandRequest;
 import dev.switchback.protocol.operator.MigrationStatus;
-import java.net.URI;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.Optional;
@@ -36,8 +35,7 @@ final class Commander {
 
     Commander(FleetInfo fleet, Patience patience) {
         this.patience = patience;
-        controllers =
-                new ApiClient(fleet.controllers().stream().map(URI::create).toList(), Tokens.of(fleet));
+        controllers = Operator.clientOf(fleet);
     }
 
     Answer give(Command command) {

@@ -5,7 +5,6 @@ import dev.switchback.lab.history.Diary;
 import dev.switchback.lab.history.OperatorCall;
 import dev.switchback.lab.job.Operator;
 import dev.switchback.protocol.Blocker;
-import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.operator.Command;
 import dev.switchback.protocol.operator.MigrationStatus;
 import dev.switchback.protocol.operator.MigrationStatus.Phase;
@@ -150,12 +149,7 @@ final class Pilot {
     }
 
     private long leastConfirmedEpoch() {
-        String dataset = commander.status(migration).dataset();
-        return commander.status().routers().stream()
-                .mapToLong(router ->
-                        router.confirmed().getOrDefault(dataset, Epoch.NONE).value())
-                .min()
-                .orElse(Long.MAX_VALUE);
+        return Operator.leastConfirmedEpoch(commander.status(migration).dataset(), commander.status());
     }
 
     private static Set<String> codes(List<Blocker> blockers) {

@@ -8,11 +8,10 @@ import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
-import java.util.concurrent.atomic.AtomicInteger;
 
 /** A service's backend on one store. {@code POST /employees/ID/pay} appends the period in its body. */
 final class PayService implements AutoCloseable {
-    private final AtomicInteger misdirected = new AtomicInteger();
+
     private final WrappedSql sql;
     private final Side side;
     private final HttpServer server;
@@ -30,10 +29,6 @@ final class PayService implements AutoCloseable {
 
     String url() {
         return "http://127.0.0.1:" + server.getAddress().getPort();
-    }
-
-    int misdirectedRequests() {
-        return misdirected.get();
     }
 
     @Override
@@ -54,7 +49,6 @@ final class PayService implements AutoCloseable {
             } catch (SqlSession.Failure failure) {
                 reply = failure.getMessage();
                 status = reply.startsWith(SqlTicket.NOT_AUTHORITY) ? 421 : 500;
-                misdirected.addAndGet(status == 421 ? 1 : 0);
             }
             byte[] body = reply.getBytes(StandardCharsets.UTF_8);
             exchange.sendResponseHeaders(status, body.length);

@@ -58,6 +58,11 @@ public final class StoreException extends RuntimeException {
         this.writersMessage = writersMessage;
     }
 
+    /** For a step that cannot go on until the stores, or later orders, have caught up. */
+    public static StoreException notReady(String why) {
+        return new StoreException(Kind.NOT_READY, "shard_not_ready", why, null);
+    }
+
     public StoreException heldUpBy(List<Holder> others) {
         return new StoreException(kind, code, getMessage(), this, others, writersMessage);
     }

@@ -91,12 +91,7 @@ final class PostgresFences implements Fences {
     private Standing step(String call, Object... parameters) {
         try (Session session = site.server().foreground()) {
             session.texts("SELECT " + site.names().code() + "." + call, parameters);
-            return read(session)
-                    .orElseThrow(() -> new StoreException(
-                            StoreException.Kind.NOT_READY,
-                            "shard_not_ready",
-                            "the store holds another move's layout",
-                            null));
+            return read(session).orElseThrow(() -> StoreException.notReady("the store holds another move's layout"));
         } catch (StoreException e) {
             throw e.kind() == StoreException.Kind.CONTENDED
                     ? e.heldUpBy(site.holders(List.of(), Site.LockMode.WRITERS))

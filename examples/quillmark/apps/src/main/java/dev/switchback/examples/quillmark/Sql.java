@@ -33,8 +33,7 @@ final class Sql {
     static Web.Reply replyTo(SQLException failure) {
         String state = String.valueOf(failure.getSQLState());
         if (state.equals("SB421")) {
-            // NotAuthorityException, or the store's own refusal. Nothing was done, and the router tries the other
-            // program.
+            // NotAuthorityException, or the store's own refusal. The router then tries the other program.
             return Web.Reply.failure(421, "not_authority");
         } else if (state.startsWith("22") || state.startsWith("23")) {
             return Web.Reply.failure(422, "invalid");
