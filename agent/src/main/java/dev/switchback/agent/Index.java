@@ -30,6 +30,7 @@ final class Index {
     private final Executor threads;
     private final Map<Integer, Feed> feeds = new ConcurrentHashMap<>();
     private final Map<CourierId, IndexCourier> couriers = new ConcurrentHashMap<>();
+    private final Searches searches;
     private volatile IndexOrders orders;
 
     Index(IndexOrders orders, Slicing slicing, SearchStore store, IntFunction<Feed> openFeed, Executor threads) {
@@ -38,6 +39,7 @@ final class Index {
         this.store = store;
         this.openFeed = openFeed;
         this.threads = threads;
+        this.searches = new Searches(this, threads);
     }
 
     void obey(IndexOrders next) {
@@ -57,6 +59,10 @@ final class Index {
 
     SearchStore store() {
         return store;
+    }
+
+    Searches searches() {
+        return searches;
     }
 
     Slicing slicing() {

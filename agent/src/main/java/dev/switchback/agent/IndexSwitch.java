@@ -66,7 +66,7 @@ final class IndexSwitch {
         Feed.Fence found = fence.fence();
         if (!isOpenAt(found, wanted)) {
             reopen(found, wanted);
-            handOver(wanted, target);
+            handOver(wanted, target, index.layout(found.serving()).orElse(null));
         }
         if (isOpenAt(fence.fence(), wanted) && (!wanted.equals(serving) || System.nanoTime() - aliasDueNanos > 0)) {
             index.store().pointAlias(target);
@@ -103,12 +103,15 @@ final class IndexSwitch {
     }
 
     /** The target first gets all that the other layout could have shown, acknowledged or not, while nobody searches. */
-    private void handOver(Route wanted, IndexLayout target) throws InterruptedException {
+    private void handOver(Route wanted, IndexLayout target, @Nullable IndexLayout leaving) throws InterruptedException {
         // Before the close too, which shortens the hold, and closes nothing if the target is down.
         long began = System.nanoTime();
         catchUp(target);
         long usualNanos = Math.min(HOLD_PER_CATCH_UP * (System.nanoTime() - began), LONGEST_HOLD.toNanos());
         hold = Duration.ofNanos(Math.max(hold.toNanos(), usualNanos));
+        if (leaving != null) {
+            index.searches().awaitLull(leaving, hold);
+        }
         Feed.Fence before = fence.fence();
         OptionalLong turn = isOpenAt(before, wanted) ? OptionalLong.empty() : fence.close(before, wanted.epoch());
         if (turn.isEmpty()) {
@@ -133,7 +136,7 @@ final class IndexSwitch {
 
     private void catchUp(IndexLayout target) {
         index.drain(target, IntStream.range(0, index.slicing().shards()), PATIENCE);
-        index.store().refresh(target);
+        index.searches().refreshes(target).refreshNow();
     }
 
     private void remove(List<IndexLayout> layouts, Consumer<IndexLayout> how) {

@@ -21,7 +21,7 @@ import java.util.function.BiFunction;
 /** The search indexes that this agent has orders for, and its work on them. */
 final class Indexes implements AutoCloseable {
 
-    private record Held(DatasetOrders dataset, Index index, Searches searches, Map<Integer, IndexWorker> workers) {
+    private record Held(DatasetOrders dataset, Index index, Map<Integer, IndexWorker> workers) {
 
         boolean fits(IndexOrders orders, DatasetOrders now) {
             return index.orders().store().equals(orders.store())
@@ -76,7 +76,7 @@ final class Indexes implements AutoCloseable {
                         search.open(index.store()),
                         shard -> tables.openFeed(dataset, shard, index.name()),
                         threads);
-                held = new Held(dataset, opened, new Searches(opened, threads), new ConcurrentHashMap<>());
+                held = new Held(dataset, opened, new ConcurrentHashMap<>());
             }
             held.index().obey(index);
             next.put(index.name(), held);
@@ -123,7 +123,7 @@ final class Indexes implements AutoCloseable {
             throw new ProblemException(503, "no_orders", "this agent has no orders for the index " + request.index());
         }
         return admission.admitSearch(
-                request.body().length(), () -> held.searches().search(request));
+                request.body().length(), () -> held.index().searches().search(request));
     }
 
     List<IndexReport> reports() {

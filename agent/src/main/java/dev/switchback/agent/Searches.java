@@ -12,14 +12,15 @@ import dev.switchback.stores.api.StoreException;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
-import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
 /** One index's searches. Each waits for a refresh that began after it came, and counts only if the fence stood still. */
@@ -29,9 +30,8 @@ final class Searches {
     private static final Duration PATIENCE = Duration.ofSeconds(7);
 
     private static final int AT_ONCE = 64;
-    private static final Duration SHORTEST_REST = Duration.ofMillis(50);
-    private static final Duration LONGEST_REST = Duration.ofSeconds(1);
     private static final Duration CLOSED_POLL = Duration.ofMillis(5);
+    private static final Duration LULL_POLL = Duration.ofMillis(2);
 
     /** The refresh of a layout that is being switched away from is of no use, and may never come. */
     private static final Duration FENCE_POLL = Duration.ofMillis(50);
@@ -39,7 +39,8 @@ final class Searches {
     private final Index index;
     private final Executor threads;
     private final Rounds<Feed.Fence> checks;
-    private final Map<LayoutId, Rounds<Done>> refreshes = new ConcurrentHashMap<>();
+    private final Map<LayoutId, Refreshes> refreshes = new ConcurrentHashMap<>();
+    private final Queue<Long> underWaySinceNanos = new ConcurrentLinkedQueue<>();
     private final Semaphore turns = new Semaphore(AT_ONCE, true);
     private volatile Feed.@Nullable Fence known;
 
@@ -52,7 +53,35 @@ final class Searches {
 
     /** It blocks, and fails with a {@link ProblemException}. */
     SearchReply search(SearchRequest request) throws InterruptedException {
-        long deadline = System.nanoTime() + PATIENCE.toNanos();
+        Long arrived = System.nanoTime();
+        underWaySinceNanos.add(arrived);
+        try {
+            return search(request, arrived);
+        } finally {
+            underWaySinceNanos.remove(arrived);
+        }
+    }
+
+    /**
+     * Waits for the moment at which closing the fence wastes least: the searches that were here have ended, and so have
+     * all that had their refresh. The rest came lately, and a switch's refresh takes the place of their own.
+     */
+    void awaitLull(IndexLayout serving, Duration patience) throws InterruptedException {
+        long began = System.nanoTime();
+        Refreshes done = refreshes(serving);
+        while (System.nanoTime() - began < patience.toNanos()
+                && underWaySinceNanos.stream().anyMatch(arrived -> began - arrived > 0 || done.cover(arrived))) {
+            Thread.sleep(LULL_POLL);
+        }
+    }
+
+    Refreshes refreshes(IndexLayout layout) {
+        refreshes.keySet().removeIf(id -> index.layout(id).isEmpty());
+        return refreshes.computeIfAbsent(layout.id(), _ -> new Refreshes(index.store(), layout, threads));
+    }
+
+    private SearchReply search(SearchRequest request, long arrived) throws InterruptedException {
+        long deadline = arrived + PATIENCE.toNanos();
         Feed.Fence seen = known;
         Feed.Fence fence = seen != null && seen.open() ? seen : check(deadline);
         while (true) {
@@ -66,7 +95,7 @@ final class Searches {
             }
             Optional<SearchReply> reply;
             try {
-                reply = run(request, fence, deadline);
+                reply = run(request, fence, arrived, deadline);
             } catch (StoreException e) {
                 if (check(deadline).equals(fence)) {
                     throw unavailable("search_unavailable", e.getMessage());
@@ -82,7 +111,7 @@ final class Searches {
     }
 
     /** Empty if the fence moved while it waited. */
-    private Optional<SearchReply> run(SearchRequest request, Feed.Fence fence, long deadline)
+    private Optional<SearchReply> run(SearchRequest request, Feed.Fence fence, long arrived, long deadline)
             throws InterruptedException {
         IndexLayout layout = request.layout() == null
                 ? index.layout(fence.serving())
@@ -96,7 +125,8 @@ final class Searches {
                         .findFirst()
                         .orElseThrow(() -> new ProblemException(
                                 404, "no_such_layout", "the index has no attached layout " + request.layout()));
-        if (!request.eventual() && !awaitRefresh(layout, fence, deadline)) {
+        Refreshes shared = refreshes(layout);
+        if (!request.eventual() && !shared.cover(arrived) && !awaitRefresh(shared, fence, deadline)) {
             return Optional.empty();
         }
         if (!turns.tryAcquire(deadline - System.nanoTime(), TimeUnit.NANOSECONDS)) {
@@ -110,39 +140,22 @@ final class Searches {
         }
     }
 
-    private boolean awaitRefresh(IndexLayout layout, Feed.Fence fence, long deadline) throws InterruptedException {
-        refreshes.keySet().removeIf(id -> index.layout(id).isEmpty());
-        Rounds<Done> rounds = refreshes.computeIfAbsent(layout.id(), _ -> refreshesOf(layout));
-        CompletableFuture<Done> refreshed = rounds.next(left(deadline));
+    private boolean awaitRefresh(Refreshes shared, Feed.Fence fence, long deadline) throws InterruptedException {
+        CompletableFuture<Done> refreshed = shared.next(left(deadline));
         while (true) {
             try {
                 refreshed.get(FENCE_POLL.toMillis(), TimeUnit.MILLISECONDS);
                 return true;
             } catch (ExecutionException late) {
-                throw unavailable("search_unavailable", rounds.trouble().orElse("the index was not refreshed in time"));
+                throw unavailable("search_unavailable", shared.trouble().orElse("the index was not refreshed in time"));
             } catch (TimeoutException slow) {
                 if (!check(deadline).equals(fence)) {
+                    // Or it would be made all the same, and slow the switch's own.
+                    refreshed.cancel(false);
                     return false;
                 }
             }
         }
-    }
-
-    /** The pause comes after the answer, so a lone search waits for one refresh and a crowd cannot cause more than so many. */
-    private Rounds<Done> refreshesOf(IndexLayout layout) {
-        Rounds<Done> rounds = new Rounds<>("the index " + layout.concreteIndex(), threads, round -> {
-            long began = System.nanoTime();
-            round.answer(round.deliver(() -> {
-                index.store().refresh(layout);
-                return new Done();
-            }));
-            // A server that is short of processors gets as long again for the searches themselves.
-            LockSupport.parkNanos(
-                    Math.clamp(System.nanoTime() - began, SHORTEST_REST.toNanos(), LONGEST_REST.toNanos()));
-        });
-        // Nothing depends on knowing that refreshes work again, so they are tried only for a search.
-        rounds.retire();
-        return rounds;
     }
 
     private Feed.Fence check(long deadline) throws InterruptedException {

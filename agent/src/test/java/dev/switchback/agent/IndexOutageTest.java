@@ -89,7 +89,7 @@ class IndexOutageTest {
     }
 
     /** Any other call finds the store down. */
-    private static <T> T fake(Class<T> type, Map<String, Function<Object[], Object>> answers) {
+    static <T> T fake(Class<T> type, Map<String, Function<Object[], Object>> answers) {
         return type.cast(Proxy.newProxyInstance(type.getClassLoader(), new Class<?>[] {type}, (_, method, values) -> {
             if (!answers.containsKey(method.getName())) {
                 throw new StoreException(StoreException.Kind.UNREACHABLE, "store_unreachable", "down", null);

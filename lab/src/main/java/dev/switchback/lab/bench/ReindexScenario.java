@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.function.Predicate;
+import java.util.function.ToDoubleFunction;
 import java.util.stream.Stream;
 import picocli.CommandLine;
 import picocli.CommandLine.Option;
@@ -28,7 +29,7 @@ import picocli.CommandLine.Option;
 final class ReindexScenario implements Callable<Integer> {
     private static final int DOCUMENTS_PER_WRITE = 6;
 
-    private record Searches(Figures before, Figures migrating, Figures handovers, long failed) {}
+    private record Searches(Figures before, Figures migrating, Figures handovers, SwitchWaits switches, long failed) {}
 
     @CommandLine.Mixin
     private Setup setup = new Setup(5_000_000, 5000, 4);
@@ -110,6 +111,7 @@ final class ReindexScenario implements Callable<Integer> {
                     sent.figures(Setup.BEFORE::equals),
                     sent.figures("start"::equals),
                     sent.figures(Steps.HANDOVERS::contains),
+                    SwitchWaits.of(sent.dueIn(_ -> true), sent.dueIn(Steps.HANDOVERS::contains)),
                     sent.figures(notThePeer).failed()));
             // Unlike verify, it always reads everything.
             double seconds = seconds(job.operator().run("repair", Documents.INDEX, "--wait"));
@@ -148,12 +150,14 @@ final class ReindexScenario implements Callable<Integer> {
                             run -> run.handovers().writeP99())
                     .cost("before_search_p99_ms", searches, run -> run.before().readP99())
                     .cost("search_p99_ms", searches, run -> run.migrating().readP99())
+                    .put("max_search_hold_ms", longest(run -> run.handovers().longestWait()))
+                    .put("max_switch_pause_ms", longest(run -> run.switches().pause()))
                     .put(
-                            "max_search_hold_ms",
-                            searches.stream()
-                                    .mapToDouble(run -> run.handovers().longestWait())
-                                    .max()
-                                    .orElseThrow())
+                            "max_search_across_switch_ms",
+                            longest(run -> run.switches().across()))
+                    .put(
+                            "max_search_beside_switch_ms",
+                            longest(run -> run.switches().beside()))
                     .put(
                             "failed_searches_at_switches",
                             searches.stream()
@@ -167,6 +171,10 @@ final class ReindexScenario implements Callable<Integer> {
             reportPeer(report);
         }
         return report;
+    }
+
+    private double longest(ToDoubleFunction<Searches> figure) {
+        return searches.stream().mapToDouble(figure).max().orElseThrow();
     }
 
     private void reportPeer(Report report) {

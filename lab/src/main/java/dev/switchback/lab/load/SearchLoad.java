@@ -109,6 +109,14 @@ public final class SearchLoad implements AutoCloseable {
         return List.copyOf(searches);
     }
 
+    /** Those of {@link #searches} that were due in these steps. */
+    public List<Exchange> dueIn(Predicate<String> steps) {
+        return searches.stream()
+                .map(Search::call)
+                .filter(call -> steps.test(load.timeline.stepAt(call.scheduled())))
+                .toList();
+    }
+
     /** Searches count as reads. */
     public Figures figures(Predicate<String> steps) {
         return Figures.of(
