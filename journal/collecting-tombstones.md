@@ -32,6 +32,21 @@ until that key is written again, and loses nothing.
 An index's tombstone documents stay. OpenSearch forgets a real delete's version after a minute, so deleting one would rest safety on a clock. A write alias for each
 epoch would turn away most late writes, but not one that the cluster has already routed.
 
-In a move a restore may bring back any earlier disk, so no tombstone is ever past need. Collecting there needs a horizon, with a fresh copy
-for a disk that is older, and so a change to the protocol and the model. That is not built. Nothing in the model changed: thinning an outbox
-leaves the same keys in it, at the same highest versions, and a forgotten undoing gives the answer that a restart gives.
+## In a move
+A restore may bring back any earlier disk, so no tombstone is ever past need, and at first none was collected. What replaces them is a horizon: a
+version up to which the store has everything, so that "absent" means "deleted". The options were weighed on paper, and only the last was built.
+
+| Option | Verdict |
+|---|---|
+| Refuse a disk that is older than the last collection | The old store cannot be copied afresh, so the link would stay closed for good. |
+| A new epoch each day, as within one store | In a move that is a handoff: it closes the link, and the new store may decline it. |
+| Delete the same keys in the authority, then in the mirror | After a crash in between and a handoff, the new authority counts on from a tombstone that the mirror has forgotten, and the mirror ignores the write. |
+| A floor under every write's counter | Chosen. It is an epoch that the controllers need not know of. It is kept in a sequence, which a `REPEATABLE READ` writer sees too. |
+
+The first sketch compared counters alone. But a disk that is restored twice can hold an abandoned write with a high counter in an old epoch, and it
+would have brought a deleted record back. So the horizon is a whole version, for each slice. [sweep.pml](../spec/sweep.pml) checks the rules, with a mutant for each.
+
+It has two costs. A readmit of an old disk reads all its keys. And a restarted old store can reject a write in flight only if it holds the counter
+just before it, which a record's first write after a jump cannot show; that rare readmit waits for the operator.
+
+Thinning an outbox changed nothing in the model: it leaves the same keys in it, at the same highest versions. A forgotten undoing gives the answer that a restart gives.

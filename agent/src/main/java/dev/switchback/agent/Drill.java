@@ -84,7 +84,9 @@ record Drill(Ends ends, Epoch readmit, MigrationOrders.@Nullable RepairSource re
             ends.settle();
             for (Ranges.Comparison each : look(inFlight.keySet())) {
                 Version lower = Collections.min(List.of(each.theirs(), each.ours()));
-                if (lower.compareTo(Objects.requireNonNull(inFlight.get(each.key()))) < 0) {
+                // Equal records, of which one has no version, are those of a tombstone that has been collected.
+                boolean collected = lower.counter() == 0 && each.kind() == null;
+                if (!collected && lower.compareTo(Objects.requireNonNull(inFlight.get(each.key()))) < 0) {
                     found.put(each.key(), BEHIND);
                 } else if (each.theirs().equals(each.ours()) && each.kind() != null) {
                     found.put(each.key(), each.kind());

@@ -119,6 +119,7 @@ final class LinkSteps {
         requireAt(ofOld, everySlice());
         if (ofOld.reconciling() && ofNew.reconciling()) {
             requireReadmit(ofOld);
+            LinkSweep.recall(ends, epoch);
             old.courier().drain();
             takeBack(next.courier()::drain);
             reconcile(old);

@@ -18,6 +18,7 @@ import dev.switchback.stores.api.SideLook;
 import dev.switchback.stores.api.Standing;
 import dev.switchback.stores.api.StoreException;
 import java.time.Duration;
+import java.time.InstantSource;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
@@ -41,6 +42,7 @@ final class LinkWork implements Workplace {
     private final Ends ends;
     private final LinkMirror mirror;
     private final MisfitRetry misfits;
+    private final LinkSweep sweep;
     private final boolean detached;
     private final IntFunction<Fences> oldFencesOfLink;
     private volatile boolean sequencesGathered;
@@ -54,6 +56,7 @@ final class LinkWork implements Workplace {
                 (key, most) -> ends.next().ranges().misfitsAfter(key, most),
                 keys -> ends.next().side().outbox().land(ends.old().ranges().pack(keys)));
         this.mirror = new LinkMirror(ends);
+        this.sweep = new LinkSweep(ends, InstantSource.system());
         this.detached = stage(orders) == MigrationOrders.Stage.DETACHED;
     }
 
@@ -241,6 +244,19 @@ final class LinkWork implements Workplace {
             }
         }
         misfits.tend(orders, latest);
+        if (maySweep(orders, latest.orElseThrow())) {
+            sweep.turn();
+        }
+    }
+
+    private boolean maySweep(DatasetOrders orders, Look look) {
+        MirrorFacts mirrored = look.facts().mirror();
+        return stage(orders) == MigrationOrders.Stage.MIRRORING
+                && !Objects.requireNonNull(orders.migration()).paused()
+                && !look.outdated()
+                && mirrored != null
+                && mirrored.verifiedRound() > 0
+                && trouble().isEmpty();
     }
 
     private void thinOldOutbox() {

@@ -12,6 +12,7 @@ import dev.switchback.stores.api.Ranges;
 import dev.switchback.stores.api.Shard;
 import dev.switchback.stores.api.Side;
 import dev.switchback.stores.api.SideLook;
+import dev.switchback.stores.api.Tombstones;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -36,6 +37,16 @@ record MemorySide(MemoryServer server, int shardIndex, int number, boolean isOld
     @Override
     public Ranges ranges() {
         return new MemoryRanges(this);
+    }
+
+    @Override
+    public Tombstones tombstones() {
+        return Calls.intercept(Tombstones.class, (method, _) -> {
+            if (!method.getName().equals("horizon")) {
+                throw new AssertionError("no run lasts until the first sweep");
+            }
+            return Tombstones.Horizon.NONE;
+        });
     }
 
     @Override

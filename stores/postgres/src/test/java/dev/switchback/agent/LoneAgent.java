@@ -10,7 +10,9 @@ import dev.switchback.protocol.orders.ShardReport;
 import dev.switchback.stores.api.StoreDriver;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
 
 /** An agent with no server, controllers or search store. Its caller gives it orders, and reads its reports. */
 public final class LoneAgent implements AutoCloseable {
@@ -45,6 +47,20 @@ public final class LoneAgent implements AutoCloseable {
 
     public DataReply serve(SettleRequest request) {
         return shards.serve(request).join();
+    }
+
+    /** One whole pass over the first link's tombstones, as an agent makes each day. False if it could not begin. */
+    public static boolean sweep(StoreDriver driver, DatasetOrders orders) {
+        Ends ends = Ends.open(driver, orders, 0, Thread::startVirtualThread);
+        AtomicReference<Instant> now = new AtomicReference<>(Instant.EPOCH);
+        LinkSweep sweep = new LinkSweep(ends, now::get);
+        now.set(Instant.EPOCH.plus(LinkSweep.FIRST));
+        int turns = 0;
+        while (sweep.turn()) {
+            turns++;
+        }
+        ends.both().forEach(end -> end.courier().retire());
+        return turns > 0;
     }
 
     @Override

@@ -15,6 +15,8 @@ public interface Side {
 
     Ranges ranges();
 
+    Tombstones tombstones();
+
     /**
      * Empty if the server holds nothing of ours for the dataset or, in the new store, only an earlier move's leftovers.
      *

@@ -4,7 +4,7 @@ import java.util.List;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 
-/** Fills in move_fences.sql, move_outbox.sql, move_ranges.sql and move_warming.sql. */
+/** Fills in move_fences.sql, move_outbox.sql, move_ranges.sql, move_tombstones.sql and move_warming.sql. */
 record MoveCode(Blueprint blueprint, Move move, LayoutCode layouts) {
 
     private static final String IN_LINK = " AND link = _link";
@@ -21,7 +21,8 @@ record MoveCode(Blueprint blueprint, Move move, LayoutCode layouts) {
         List<String> sequences = move.transplant().sequences().stream()
                 .map(Transplant.Sequence::name)
                 .toList();
-        return base.with("fences", keys.names().move() + ".fences")
+        return withFloor(base, keys.names())
+                .with("fences", keys.names().move() + ".fences")
                 .with("sliceOfK", move.sliceOf(placement))
                 .with("linkOfK", move.ownLinkOf(placement))
                 .with("buckets", move.links().bucketsPerShard())
@@ -32,6 +33,12 @@ record MoveCode(Blueprint blueprint, Move move, LayoutCode layouts) {
                 .with("sequences", Sql.textArray(sequences))
                 .with("hasSequences", !sequences.isEmpty())
                 .with("landing", Sql.literal(Transplant.LANDING));
+    }
+
+    /** Adds {@code floor}, which every write's counter is above. */
+    static Scope withFloor(Scope base, Names names) {
+        Scope named = base.with("floorName", Sql.literal(names.move() + ".floor"));
+        return named.with("floor", named.render("move_tombstones#floor"));
     }
 
     String fences() {
@@ -86,7 +93,8 @@ record MoveCode(Blueprint blueprint, Move move, LayoutCode layouts) {
         String records = "(" + blueprint.pins().records(blueprint.old()) + ")";
         String record =
                 "ROW(" + Sql.columns("t.", Table.names(blueprint.old().fields())) + ")::" + names.code() + ".record";
-        return scope().with("rootKeyAfterSkip", keyAfterSkip(blueprint.pins().table(root), root.key()))
+        Scope scope = scope().with(
+                        "rootKeyAfterSkip", keyAfterSkip(blueprint.pins().table(root), root.key()))
                 .with("versionKeyAfterSkip", keyAfterSkip(names.state() + ".versions", keys.parts()))
                 .with("recordsBetween", keys.between(record, records, keyFields, inLink(keyFields)))
                 .with("hashOfT", hash())
@@ -120,8 +128,8 @@ record MoveCode(Blueprint blueprint, Move move, LayoutCode layouts) {
                         "rangesJoinUp",
                         new Scope()
                                 .with("ranges", names.move() + ".ranges WHERE link = _link")
-                                .render("verify#ranges_join_up"))
-                .render("move_ranges#functions");
+                                .render("verify#ranges_join_up"));
+        return scope.render("move_ranges#functions") + "\n" + scope.render("move_tombstones#functions");
     }
 
     /** Where a record is one row of one table as it stands, the rows cannot differ from the records. */

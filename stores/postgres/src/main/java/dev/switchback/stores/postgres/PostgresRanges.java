@@ -4,7 +4,6 @@ import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.Version;
 import dev.switchback.stores.api.Parcel;
 import dev.switchback.stores.api.Ranges;
-import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -16,22 +15,21 @@ import org.jspecify.annotations.Nullable;
 record PostgresRanges(Site site, int link) implements Ranges {
 
     private static final int VERSIONS_AT_ONCE = 20_000;
-    private static final Duration REPLY_LIMIT = Duration.ofMinutes(2);
 
     @Override
     public Survey survey() {
-        return call("SELECT * FROM ${code}.survey()", row -> new Survey(row.getLong(1), row.getString(2)))
+        return calls().call("SELECT * FROM ${code}.survey()", row -> new Survey(row.getLong(1), row.getString(2)))
                 .getFirst();
     }
 
     @Override
     public void divide(Epoch readmit, Survey survey) {
-        run("divide(?, ?, ?, ?::json)", link, readmit.value(), survey.records(), survey.bounds());
+        calls().run("divide(?, ?, ?, ?::json)", link, readmit.value(), survey.records(), survey.bounds());
     }
 
     @Override
     public List<Range> unfinished(Pass pass) {
-        try (Session session = session()) {
+        try (Session session = calls().session()) {
             return session.records(
                     site.names()
                             .scope()
@@ -44,23 +42,23 @@ record PostgresRanges(Site site, int link) implements Ranges {
 
     @Override
     public Chunk copyOut(Range range, int size) {
-        return chunk("copy_out(?, ?::text[], ?::text[], ?)", link, range.from(), range.upto(), size);
+        return calls().chunk("copy_out(?, ?::text[], ?::text[], ?)", link, range.from(), range.upto(), size);
     }
 
     @Override
     public boolean copyIn(Range range, Chunk chunk) {
-        return ask(
-                "copy_in(?, ?, ?::text[], ?::text[], " + Parcels.ARGUMENT + ")",
-                link,
-                range.id(),
-                range.from(),
-                chunk.ends(),
-                chunk.parcel());
+        return calls().ask(
+                        "copy_in(?, ?, ?::text[], ?::text[], " + Parcels.ARGUMENT + ")",
+                        link,
+                        range.id(),
+                        range.from(),
+                        chunk.ends(),
+                        chunk.parcel());
     }
 
     @Override
     public Digest digest(@Nullable List<String> from, @Nullable List<String> upto, int size) {
-        return call(
+        return calls().call(
                         "SELECT * FROM ${code}.digest(?, ?::text[], ?::text[], ?)",
                         row -> new Digest(Parcels.texts(row, 1), row.getInt(2), row.getObject(3, Long.class)),
                         link,
@@ -72,7 +70,8 @@ record PostgresRanges(Site site, int link) implements Ranges {
 
     @Override
     public Map<List<String>, Optional<Long>> hashes(@Nullable List<String> from, @Nullable List<String> upto) {
-        return call(
+        return calls()
+                .call(
                         "SELECT * FROM ${code}.hashes(?, ?::text[], ?::text[])",
                         row -> Map.entry(Parcels.key(row), Optional.ofNullable(row.getObject(2, Long.class))),
                         link,
@@ -84,7 +83,12 @@ record PostgresRanges(Site site, int link) implements Ranges {
 
     @Override
     public List<List<String>> misfits(@Nullable List<String> from, @Nullable List<String> upto) {
-        return call("SELECT * FROM ${code}.misfits_between(?, ?::text[], ?::text[])", Parcels::key, link, from, upto);
+        return calls().call(
+                        "SELECT * FROM ${code}.misfits_between(?, ?::text[], ?::text[])",
+                        Parcels::key,
+                        link,
+                        from,
+                        upto);
     }
 
     @Override
@@ -94,120 +98,94 @@ record PostgresRanges(Site site, int link) implements Ranges {
 
     @Override
     public Parcel pack(Collection<List<String>> keys) {
-        return parcel("pack_keys(?, ?::text[])", link, Parcels.parts(keys));
+        return calls().parcel("pack_keys(?, ?::text[])", link, Parcels.parts(keys));
     }
 
     @Override
     public List<Comparison> compare(Parcel fromOld) {
-        return call(
-                "SELECT * FROM ${code}.compare(?, " + Parcels.ARGUMENT + ")",
-                row -> new Comparison(
-                        Parcels.key(row),
-                        Version.parse(row.getString(2)),
-                        Version.parse(row.getString(3)),
-                        row.getString(4)),
-                link,
-                fromOld);
+        return calls().call(
+                        "SELECT * FROM ${code}.compare(?, " + Parcels.ARGUMENT + ")",
+                        row -> new Comparison(
+                                Parcels.key(row),
+                                Version.parse(row.getString(2)),
+                                Version.parse(row.getString(3)),
+                                row.getString(4)),
+                        link,
+                        fromOld);
     }
 
     @Override
     public void saveRows(Collection<List<String>> keys) {
-        run("save_rows(?::text[])", Parcels.parts(keys));
+        calls().run("save_rows(?::text[])", Parcels.parts(keys));
     }
 
     @Override
     public void resend(Collection<List<String>> keys) {
-        run("resend(?::text[])", Parcels.parts(keys));
+        calls().run("resend(?::text[])", Parcels.parts(keys));
     }
 
     @Override
     public void takeBack(Parcel fromMirror) {
-        run("take_back(" + Parcels.ARGUMENT + ")", fromMirror);
+        calls().run("take_back(" + Parcels.ARGUMENT + ")", fromMirror);
     }
 
     @Override
     public void beginRound(long round, String oldFingerprint) {
-        run("begin_round(?, ?, ?)", link, round, oldFingerprint);
+        calls().run("begin_round(?, ?, ?)", link, round, oldFingerprint);
     }
 
     @Override
     public boolean noteVerified(Range range, Digest chunk, Map<List<String>, String> differences) {
-        return ask(
-                "note_verified(?, ?, ?, ?, ?::text[], ?::text[], ?, ?::text[], ?::text[])",
-                link,
-                range.id(),
-                range.round(),
-                range.readmit().value(),
-                range.from(),
-                chunk.ends(),
-                chunk.size(),
-                Parcels.parts(differences.keySet()),
-                List.copyOf(differences.values()));
+        return calls().ask(
+                        "note_verified(?, ?, ?, ?, ?::text[], ?::text[], ?, ?::text[], ?::text[])",
+                        link,
+                        range.id(),
+                        range.round(),
+                        range.readmit().value(),
+                        range.from(),
+                        chunk.ends(),
+                        chunk.size(),
+                        Parcels.parts(differences.keySet()),
+                        List.copyOf(differences.values()));
     }
 
     @Override
     public void finishRound() {
-        run("finish_round(?)", link);
+        calls().run("finish_round(?)", link);
     }
 
     @Override
     public void voidVerdict() {
-        call(site.names().scope().render("move_ranges#void_verdict"), _ -> true, link);
+        calls().call(site.names().scope().render("move_ranges#void_verdict"), _ -> true, link);
     }
 
     @Override
     public Chunk listVersions(Epoch readmit, Epoch since, @Nullable List<String> from) {
-        return chunk(
-                "list_versions(?, ?, ?, ?::text[], ?)", link, readmit.value(), since.value(), from, VERSIONS_AT_ONCE);
+        return calls().chunk(
+                        "list_versions(?, ?, ?, ?::text[], ?)",
+                        link,
+                        readmit.value(),
+                        since.value(),
+                        from,
+                        VERSIONS_AT_ONCE);
     }
 
     @Override
     public List<List<String>> behindOn(Epoch readmit, Parcel versions) {
-        return call(
-                "SELECT * FROM ${code}.behind_on(?, ?, " + Parcels.ARGUMENT + ")",
-                Parcels::key,
-                link,
-                readmit.value(),
-                versions);
+        return calls().call(
+                        "SELECT * FROM ${code}.behind_on(?, ?, " + Parcels.ARGUMENT + ")",
+                        Parcels::key,
+                        link,
+                        readmit.value(),
+                        versions);
     }
 
     @Override
     public Parcel packToReconcile(Epoch readmit, List<List<String>> keys) {
-        return parcel("pack_to_reconcile(?, ?, ?::text[])", link, readmit.value(), Parcels.parts(keys));
+        return calls().parcel("pack_to_reconcile(?, ?, ?::text[])", link, readmit.value(), Parcels.parts(keys));
     }
 
-    private Chunk chunk(String function, @Nullable Object... values) {
-        return call(
-                        "SELECT ends, (parcel).* FROM ${code}." + function,
-                        row -> new Chunk(Parcels.texts(row, 1), Parcels.read(row, 2)),
-                        values)
-                .getFirst();
-    }
-
-    private Parcel parcel(String function, @Nullable Object... values) {
-        return call("SELECT * FROM ${code}." + function, row -> Parcels.read(row, 1), values)
-                .getFirst();
-    }
-
-    private boolean ask(String function, @Nullable Object... values) {
-        return call("SELECT ${code}." + function, row -> row.getBoolean(1), values)
-                .getFirst();
-    }
-
-    private void run(String function, @Nullable Object... values) {
-        call("SELECT ${code}." + function, _ -> true, values);
-    }
-
-    private <T> List<T> call(String sql, Session.Row<T> reader, @Nullable Object... values) {
-        try (Session session = session()) {
-            return session.query(
-                    new Scope().with("code", site.names().code()).fill(sql), reader, Parcels.parameters(values));
-        }
-    }
-
-    private Session session() {
-        Session session = site.server().background();
-        session.awaitRepliesFor(REPLY_LIMIT);
-        return session;
+    private LinkCalls calls() {
+        return new LinkCalls(site, link);
     }
 }

@@ -9,6 +9,7 @@ import dev.switchback.stores.api.Ranges;
 import dev.switchback.stores.api.Shard;
 import dev.switchback.stores.api.Side;
 import dev.switchback.stores.api.SideLook;
+import dev.switchback.stores.api.Tombstones;
 import java.util.List;
 import java.util.Optional;
 
@@ -33,6 +34,11 @@ record PostgresSide(Site site, Move move, int link) implements Side {
     @Override
     public Ranges ranges() {
         return new PostgresRanges(site, link);
+    }
+
+    @Override
+    public Tombstones tombstones() {
+        return new PostgresTombstones(new LinkCalls(site, link));
     }
 
     @Override

@@ -338,7 +338,8 @@ BEGIN
   RETURN QUERY
     SELECT ${code}.parts_of(ROW(${keyOfK})::${code}.key)
     FROM unnest(_parcel.keys::${code}.key[], _parcel.epochs::bigint[], _parcel.counters::bigint[]) k(${keyNames}, epoch, counter)
-    WHERE NOT EXISTS (SELECT FROM ${state}.versions t WHERE ${versionMatches} AND (t.epoch, t.counter) >= (k.epoch, k.counter) OFFSET 0);
+    WHERE NOT EXISTS (SELECT FROM ${state}.versions t WHERE ${versionMatches} AND (t.epoch, t.counter) >= (k.epoch, k.counter) OFFSET 0)
+      AND NOT ${code}.is_spent(ROW(${keyOfK}), k.epoch, k.counter);
 END $switchback$;
 
 CREATE FUNCTION ${code}.pack_to_reconcile(_link integer, _epoch bigint, _parts text[]) RETURNS ${code}.parcel LANGUAGE plpgsql STABLE AS $switchback$

@@ -37,9 +37,9 @@ END $switchback$;
 CREATE FUNCTION ${code}.bump(_keys ${code}.key[], _step integer) RETURNS void LANGUAGE plpgsql AS $switchback$
 BEGIN
   INSERT INTO ${state}.versions AS v
-  SELECT k.*, _step * (SELECT epoch FROM ${fences} WHERE slice = ${sliceOfK}), _step, ${mirror} FROM unnest(_keys) k
+  SELECT k.*, _step * (SELECT epoch FROM ${fences} WHERE slice = ${sliceOfK}), _step * (${floor} + 1), ${mirror} FROM unnest(_keys) k
   ON CONFLICT (${keyNames}) DO UPDATE
-  SET epoch = greatest(v.epoch, excluded.epoch), counter = v.counter + _step, mirrored = excluded.mirrored;
+  SET epoch = greatest(v.epoch, excluded.epoch), counter = greatest(v.counter + _step, excluded.counter), mirrored = excluded.mirrored;
 END $switchback$;
 
 -- The round-trip law's "identical". Text decides, because = finds 1.10 and 1.1 equal; equal bytes are the short cut.

@@ -106,7 +106,7 @@ ${beforeWrite}
              ROW(${keyOfK}), CASE WHEN kind = 'PATCH' THEN ${loadOld} END, body) END) FILTER (WHERE applies)
     INTO _refused, _applied, _keys, _given
     FROM (SELECT *, outcome IN ('CREATED', 'UPDATED', 'DELETED') AS applies
-          FROM (SELECT k.*, coalesce(v.counter, 0) AS counter,
+          FROM (SELECT k.*, greatest(v.counter, ${floor}) AS counter,
                        CASE WHEN k.stale THEN 'STALE'
                             WHEN NOT s.present AND k.kind <> 'PUT' THEN 'NOT_FOUND'
                             WHEN NOT (s.present AND k.if_match && s.tags) AND k.if_match IS NOT NULL THEN 'PRECONDITION_FAILED'
@@ -133,7 +133,7 @@ ${beforeWrite}
     INSERT INTO ${state}.versions AS v
     SELECT ${keyNames}, epoch, counter, ${mirror} FROM unnest(_keys, _applied)
     ON CONFLICT (${keyNames}) DO UPDATE SET epoch = excluded.epoch, counter = excluded.counter, mirrored = excluded.mirrored
-    WHERE v.counter = excluded.counter - 1;
+    WHERE greatest(v.counter, ${floor}) = excluded.counter - 1;
     GET DIAGNOSTICS _bumped = ROW_COUNT;
     IF _bumped <> cardinality(_keys) THEN
       RAISE serialization_failure USING MESSAGE = 'another writer came first';

@@ -116,6 +116,16 @@ final class MoveRig implements AutoCloseable {
         old.alter("UPDATE " + Names.of(Fixtures.DATASET).state() + ".boot SET token = 'again', admitted = false");
     }
 
+    /** False if the sweep could not begin, and an agent would try again later. */
+    boolean trySweep() {
+        return LoneAgent.sweep(driver, orders);
+    }
+
+    MoveRig sweep() {
+        await(_ -> trySweep());
+        return this;
+    }
+
     /** Returns once the intent is out. */
     MoveRig readmit() {
         awaitFacts(facts -> facts.mirror() != null && !facts.admitted());

@@ -1,0 +1,109 @@
+package dev.switchback.agent;
+
+import dev.switchback.protocol.Epoch;
+import dev.switchback.protocol.Version;
+import dev.switchback.stores.api.Ranges;
+import dev.switchback.stores.api.Standing;
+import dev.switchback.stores.api.Tombstones;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.InstantSource;
+import java.util.ArrayDeque;
+import java.util.Collections;
+import java.util.Deque;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+
+/** Once a day, advances both horizons of a link and collects the tombstones behind them, a chunk at a turn. */
+final class LinkSweep {
+    static final Duration FIRST = Duration.ofHours(1);
+    private static final Duration BETWEEN = Duration.ofDays(1);
+    private static final Duration RETRY = Duration.ofSeconds(30);
+
+    /** A key that is written more often than this between two sweeps keeps its tombstone for longer. */
+    private static final long FLOOR_STEP = 100;
+
+    private final Ends ends;
+    private final InstantSource clock;
+    private final Deque<End> unswept = new ArrayDeque<>();
+    private List<String> after = List.of();
+    private Instant due;
+
+    LinkSweep(Ends ends, InstantSource clock) {
+        this.ends = ends;
+        this.clock = clock;
+        this.due = clock.instant().plus(FIRST);
+    }
+
+    /** Says whether a pass is under way. */
+    synchronized boolean turn() {
+        End end = unswept.peek();
+        if (end != null) {
+            after = end.side().tombstones().collect(after).orElse(List.of());
+            if (after.isEmpty()) {
+                unswept.remove();
+            }
+        } else if (!clock.instant().isBefore(due)) {
+            due = clock.instant().plus(RETRY);
+            if (advanceHorizons()) {
+                due = clock.instant().plus(BETWEEN);
+                unswept.addAll(ends.both());
+            }
+        }
+        return !unswept.isEmpty();
+    }
+
+    /** At a readmit: gives each store back the tombstones that the other one's disk is too old to have taken. */
+    static void recall(Ends ends, Epoch readmit) {
+        for (End end : ends.both()) {
+            Tombstones own = end.side().tombstones();
+            Tombstones other = ends.other(end).side().tombstones();
+            if (own.horizon().isPast(other.horizon())) {
+                List<String> from = null;
+                do {
+                    Ranges.Chunk page = other.listRecords(readmit, from);
+                    own.recall(readmit, page.parcel());
+                    from = page.ends();
+                } while (from != null);
+            }
+        }
+    }
+
+    /** Puts every later write above the horizon, and settles every earlier one. */
+    private boolean advanceHorizons() {
+        Standing ofOld = mirrored(ends.old()).orElse(null);
+        Standing ofNew = mirrored(ends.next()).orElse(null);
+        if (ofOld == null || ofNew == null) {
+            return false;
+        }
+        Tombstones old = ends.old().side().tombstones();
+        Tombstones next = ends.next().side().tombstones();
+        long floor = Math.max(old.horizon().floor(), next.horizon().floor()) + FLOOR_STEP;
+        if (!old.raiseFloor(floor) || !next.raiseFloor(floor)) {
+            return false;
+        }
+        ends.settle();
+        List<Version> slices = IntStream.range(0, ofOld.fences().size())
+                .mapToObj(bucket -> new Version(
+                        Collections.min(List.of(
+                                ofOld.fences().get(bucket).epoch(),
+                                ofNew.fences().get(bucket).epoch())),
+                        floor))
+                .toList();
+        // An empty outbox says nothing if its store was restored, or detached, meanwhile.
+        return isStill(ends.old(), ofOld)
+                && next.advanceHorizon(ofNew.readmit(), slices)
+                && old.advanceHorizon(ofOld.readmit(), slices);
+    }
+
+    private static boolean isStill(End end, Standing before) {
+        return mirrored(end)
+                .filter(now -> now.readmit().equals(before.readmit()))
+                .isPresent();
+    }
+
+    private static Optional<Standing> mirrored(End end) {
+        return end.fences().read().filter(held -> held.valid() && !held.reconciling() && !held.alone());
+    }
+}

@@ -1,0 +1,91 @@
+-- Forgetting deleted records during a move. Up to its horizon a store has every write of both stores, so it needs no tombstone there.
+
+-- name: functions
+-- These are stored, but are made here so that a move which an earlier release began gets them with its next functions.
+-- The floor is a sequence because a writer must see it whatever its snapshot.
+CREATE SEQUENCE IF NOT EXISTS ${move}.floor;
+CREATE TABLE IF NOT EXISTS ${move}.horizons (slice integer PRIMARY KEY, epoch bigint NOT NULL, counter bigint NOT NULL);
+
+CREATE FUNCTION ${code}.raise_floor(_floor bigint) RETURNS boolean LANGUAGE plpgsql AS $switchback$
+BEGIN
+  PERFORM ${code}.lock_fences(20);
+  PERFORM setval(${floorName}, greatest(_floor, ${floor}));
+  RETURN true;
+EXCEPTION WHEN lock_not_available THEN
+  RETURN false;
+END $switchback$;
+
+CREATE FUNCTION ${code}.advance_horizon(_link integer, _readmit bigint, _epochs bigint[], _counters bigint[]) RETURNS boolean LANGUAGE plpgsql AS $switchback$
+BEGIN
+  INSERT INTO ${move}.horizons AS h
+  SELECT slice, _epochs[bucket + 1], _counters[bucket + 1] FROM ${code}.valid_fences JOIN ${move}.links USING (link)
+  WHERE link = _link AND readmit = _readmit AND NOT reconciling AND NOT alone
+    AND (${isOld} OR verified_round > 0 AND (SELECT bool_and(copied) FROM ${move}.ranges WHERE link = _link)
+                     AND NOT EXISTS (SELECT FROM ${move}.differences WHERE link = _link))
+  ORDER BY slice
+  ON CONFLICT (slice) DO UPDATE SET (epoch, counter) = (SELECT * FROM (VALUES (h.epoch, h.counter), (excluded.epoch, excluded.counter)) v ORDER BY 1 DESC, 2 DESC LIMIT 1);
+  RETURN FOUND;
+END $switchback$;
+
+-- Whether this version is of a record that has been deleted since. A misfit is here, though it has no rows.
+CREATE FUNCTION ${code}.is_spent(k ${code}.key, _epoch bigint, _counter bigint) RETURNS boolean LANGUAGE plpgsql STABLE AS $switchback$
+BEGIN
+  RETURN EXISTS (SELECT FROM ${move}.horizons h WHERE h.slice = ${sliceOfK} AND (_epoch, _counter) <= (h.epoch, h.counter))
+     AND NOT EXISTS (SELECT FROM ${root} t WHERE ${rootMatches})
+     AND NOT EXISTS (SELECT FROM ${move}.misfits t WHERE ${versionMatches});
+END $switchback$;
+
+-- Gives the last key that it passed, or null at the end. It needs no fence lock: whoever writes the key next gets a counter above the floor.
+CREATE FUNCTION ${code}.collect_tombstones(_link integer, _from text[], _size integer) RETURNS text[] LANGUAGE plpgsql ${pinned} SET lock_timeout = '2s' AS $switchback$
+#variable_conflict use_column
+DECLARE
+  _ignored text := pg_advisory_xact_lock_shared(${structureLock})::text || set_config('synchronous_commit', 'off', true);
+  _after ${code}.key := ${code}.key_of(_from);
+  _skip bigint := _size;
+  _upto ${code}.key;
+BEGIN
+  _upto := (SELECT ROW(t.*)::${code}.key FROM (${versionKeyAfterSkip}) t);
+  DELETE FROM ${state}.versions WHERE ctid = ANY (ARRAY(
+    SELECT held.ctid FROM (SELECT (key).*, epoch, counter FROM unnest(${code}.versions_between(_link, _after, _upto))
+                           WHERE ${code}.is_spent(key, epoch, counter) OFFSET 0) k,
+      LATERAL (SELECT ctid FROM ${state}.versions t WHERE ${versionMatches} AND (t.epoch, t.counter) = (k.epoch, k.counter) FOR UPDATE SKIP LOCKED) held
+    WHERE NOT EXISTS (SELECT FROM ${move}.outbox t WHERE link = _link AND ${versionMatches} OFFSET 0)));
+  RETURN ${code}.parts_of(_upto);
+END $switchback$;
+
+CREATE FUNCTION ${code}.list_records(_link integer, _epoch bigint, _from text[], _size integer, OUT ends text[], OUT parcel ${code}.parcel)
+LANGUAGE plpgsql STABLE ${pinned} SET lock_timeout = '2s' AS $switchback$
+#variable_conflict use_column
+DECLARE
+  _after ${code}.key := ${code}.key_of(_from);
+  _skip bigint := _size;
+  _upto ${code}.key;
+BEGIN
+  PERFORM ${code}.require_reconciling(_link, _epoch);
+  _upto := (SELECT ${rootKey} FROM (${rootKeyAfterSkip}) t);
+  ends := ${code}.parts_of(_upto);
+  SELECT count(*), NULL, array_agg(ROW(${keyOfK})::${code}.key), array_agg(coalesce(v.epoch, 0)), array_agg(coalesce(v.counter, 0)) INTO parcel
+  FROM (SELECT * FROM unnest(${code}.keys_between(_after, _upto, NULL)) UNION SELECT ${keyNames} FROM (${misfitsBetween}) m) k
+  LEFT JOIN LATERAL (SELECT epoch, counter FROM ${state}.versions t WHERE ${versionMatches} OFFSET 0) v ON true
+  WHERE ${linkOfK} = _link;
+END $switchback$;
+
+CREATE FUNCTION ${code}.recall_deletes(_link integer, _epoch bigint, _parcel ${code}.parcel) RETURNS void LANGUAGE plpgsql ${pinned} SET lock_timeout = '2s' AS $switchback$
+#variable_conflict use_column
+BEGIN
+  PERFORM pg_advisory_xact_lock_shared(${structureLock}), pg_advisory_xact_lock_shared(${fenceLock});
+  PERFORM ${code}.require_reconciling(_link, _epoch);
+  -- A tombstone that is still here gets the new version too, or a late collection could take it before it is sent.
+  INSERT INTO ${state}.versions AS v
+  SELECT ${keyOfK}, _epoch, k.counter + 1, 0
+  FROM unnest(_parcel.keys::${code}.key[], _parcel.epochs::bigint[], _parcel.counters::bigint[]) k(${keyNames}, epoch, counter)
+  WHERE ${code}.is_spent(ROW(${keyOfK}), k.epoch, k.counter) ORDER BY ${keyOfK}
+  ON CONFLICT (${keyNames}) DO UPDATE SET epoch = excluded.epoch, counter = greatest(v.counter, excluded.counter)
+  WHERE ${code}.is_spent(ROW(${keyOfV}), v.epoch, v.counter);
+END $switchback$;
+
+-- name: floor
+coalesce(pg_sequence_last_value(${floorName}), 0)
+
+-- name: horizon
+SELECT ${floor}, ARRAY(SELECT concat(h.epoch, '.', h.counter) FROM ${move}.horizons h JOIN ${move}.fences USING (slice) WHERE link = ? ORDER BY slice)
