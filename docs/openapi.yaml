@@ -297,6 +297,13 @@ components:
             layouts:
               type: array
               items: {type: object, properties: {name: {type: string}, concrete_index: {type: string}, serving: {type: boolean}}}
+        shadow_reads:
+          type: [object, "null"]
+          properties:
+            reads: {type: integer}
+            differences: {type: integer}
+            old_layout: &latency {type: object, properties: {p50_millis: {type: number}, p99_millis: {type: number}}}
+            new_layout: *latency
     Cluster:
       type: object
       required: [leader, troubles, datasets, migrations, indexes, routers, agents, services]

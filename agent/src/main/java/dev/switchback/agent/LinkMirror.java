@@ -4,6 +4,7 @@ import dev.switchback.protocol.orders.DatasetOrders;
 import dev.switchback.protocol.orders.MigrationOrders;
 import dev.switchback.stores.api.LockAttempt;
 import dev.switchback.stores.api.Mirror;
+import dev.switchback.stores.api.Parcel;
 import dev.switchback.stores.api.Ranges;
 import dev.switchback.stores.api.Standing;
 import dev.switchback.stores.api.StoreException;
@@ -11,6 +12,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
@@ -106,5 +108,26 @@ final class LinkMirror implements Mirror {
     @Override
     public void finishRound() {
         next.finishRound();
+    }
+
+    /** The stores are read at different moments, so only a record at equal versions is compared. */
+    @Override
+    public Optional<ShadowRead> shadowRead(List<String> key) {
+        long began = System.nanoTime();
+        Parcel fromOld = old.pack(List.of(key));
+        long between = System.nanoTime();
+        // Only to be timed: comparing reads the record too, but does more than a client's read would.
+        next.pack(List.of(key));
+        long ended = System.nanoTime();
+        Ranges.Comparison found = next.compare(fromOld).getFirst();
+        if (!found.theirs().equals(found.ours())) {
+            return Optional.empty();
+        }
+        boolean differs = found.kind() != null;
+        if (differs) {
+            next.voidVerdict();
+        }
+        return Optional.of(
+                new ShadowRead(differs, Duration.ofNanos(between - began), Duration.ofNanos(ended - between)));
     }
 }

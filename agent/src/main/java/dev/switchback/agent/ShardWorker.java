@@ -29,6 +29,7 @@ final class ShardWorker implements AutoCloseable {
     private final Workplace shard;
     private final Mirror mirror;
     private final Sampler sampler;
+    private final ShadowReads shadowReads;
     private final Signal news;
     private final Chores chores;
     private final Streams streams = new Streams();
@@ -46,12 +47,19 @@ final class ShardWorker implements AutoCloseable {
     /** The round of the orders that the sighting was made under. An earlier look cannot tell that an amendment is due. */
     private volatile long sightedRound;
 
-    private ShardWorker(DatasetOrders orders, int index, Workplace shard, WriteLatency latency, Signal news) {
+    private ShardWorker(
+            DatasetOrders orders,
+            int index,
+            Workplace shard,
+            WriteLatency latency,
+            ShadowReads shadowReads,
+            Signal news) {
         this.orders = orders;
         this.index = index;
         this.shard = shard;
         this.mirror = shard.mirror();
         this.sampler = new Sampler(shard::probe, latency);
+        this.shadowReads = shadowReads;
         this.news = news;
         chores = new Chores(name(), this::asked);
         applying = chores.newTrouble();
@@ -60,8 +68,14 @@ final class ShardWorker implements AutoCloseable {
         building = chores.newTrouble();
     }
 
-    static ShardWorker start(DatasetOrders orders, int index, Workplace shard, WriteLatency latency, Signal news) {
-        ShardWorker worker = new ShardWorker(orders, index, shard, latency, news);
+    static ShardWorker start(
+            DatasetOrders orders,
+            int index,
+            Workplace shard,
+            WriteLatency latency,
+            ShadowReads shadowReads,
+            Signal news) {
+        ShardWorker worker = new ShardWorker(orders, index, shard, latency, shadowReads, news);
         worker.startLoops();
         return worker;
     }
@@ -106,7 +120,8 @@ final class ShardWorker implements AutoCloseable {
                 streams.working() ? rate.perSecond() : 0,
                 sampler.p99Millis(),
                 streams.slowed().orElse(null),
-                waiting);
+                waiting,
+                shadowReads.figures(orders).orElse(null));
         return Optional.of(new ShardReport(
                 orders.name(),
                 index,
@@ -196,6 +211,9 @@ final class ShardWorker implements AutoCloseable {
             streams.run(name(), Pace.Work.VERIFY, filling.following(mirror::verify), wanted);
             mirror.finishRound();
         } else {
+            if (facts.built() && facts.faults().isEmpty() && look.facts().admitted()) {
+                shadowReads.repeatLatest(current, mirror);
+            }
             return;
         }
         chores.awaitFreshLook();

@@ -68,7 +68,7 @@ final class Shards implements AutoCloseable {
         }
     }
 
-    private record Opened(Workplace workplace, Serving serving, WriteLatency latency) {}
+    private record Opened(Workplace workplace, Serving serving, Traffic.Shared shared) {}
 
     private final String agent;
     private final StoreDriver driver;
@@ -219,8 +219,9 @@ final class Shards implements AutoCloseable {
         next.values().forEach(this::work);
         indexes.work(
                 orders,
-                (dataset, shard) ->
-                        open(Objects.requireNonNull(next.get(dataset)), shard).latency());
+                (dataset, shard) -> open(Objects.requireNonNull(next.get(dataset)), shard)
+                        .shared()
+                        .latency());
     }
 
     private void work(Held held) {
@@ -230,7 +231,13 @@ final class Shards implements AutoCloseable {
                 Opened store = open(held, shard);
                 workers.computeIfAbsent(
                                 new Id(dataset.name(), shard),
-                                id -> ShardWorker.start(dataset, id.shard(), store.workplace(), store.latency(), news))
+                                id -> ShardWorker.start(
+                                        dataset,
+                                        id.shard(),
+                                        store.workplace(),
+                                        store.shared().latency(),
+                                        store.shared().shadowReads(),
+                                        news))
                         .obey(dataset);
             }
         }
@@ -271,7 +278,8 @@ final class Shards implements AutoCloseable {
                     threads,
                     admission,
                     metrics.counter("switchback.agent.stale.rejections", "dataset", dataset.name()),
-                    new WriteLatency(hops));
+                    new WriteLatency(hops),
+                    new ShadowReads());
             if (held.shape().move() != null) {
                 Ends ends = Ends.open(driver, dataset, index, threads);
                 return new Opened(
@@ -280,7 +288,7 @@ final class Shards implements AutoCloseable {
                                 ends,
                                 link -> driver.openSide(dataset, link, true).fences()),
                         new LinkTraffic(ends, dataset, shared),
-                        shared.latency());
+                        shared);
             }
             Shard whole = driver.open(dataset, index);
             IndexConfirmer confirmer = new IndexConfirmer(() -> indexes.couriers(dataset.name(), index));
@@ -288,7 +296,7 @@ final class Shards implements AutoCloseable {
             return new Opened(
                     new WholeShard(dataset, index, whole, driver::openRemnant, stillAdopting, traffic::refusedWrites),
                     new WholeTraffic(traffic, confirmer),
-                    shared.latency());
+                    shared);
         });
     }
 

@@ -49,12 +49,18 @@ final class Traffic {
     private final Semaphore readingApart = new Semaphore(4, true);
     private final Semaphore lists = new Semaphore(2, true);
     private final WriteLatency latency;
+    private final ShadowReads shadowReads;
     private final Confirmer confirmer;
     private volatile @Nullable Blocker refusedWrites;
     private volatile long readApartUntilNanos = System.nanoTime();
 
     /** What it has from its agent, and shares with the other end of a link. */
-    record Shared(Executor threads, Admission admission, Counter staleRejections, WriteLatency latency) {}
+    record Shared(
+            Executor threads,
+            Admission admission,
+            Counter staleRejections,
+            WriteLatency latency,
+            ShadowReads shadowReads) {}
 
     Traffic(Authority authority, Confirmer confirmer, Slicing slicing, int shard, Shared shared) {
         this.authority = authority;
@@ -64,6 +70,7 @@ final class Traffic {
         this.admission = shared.admission();
         this.staleRejections = shared.staleRejections();
         this.latency = shared.latency();
+        this.shadowReads = shared.shadowReads();
         this.writes = new Lanes(WRITE_LANES, shared.threads(), this::write);
         this.reads = new Lanes(READ_LANES, shared.threads(), this::read);
     }
@@ -77,6 +84,9 @@ final class Traffic {
                         .anyMatch(each -> slicing.sliceOf(each.key()).shard() != shard)) {
             throw new ProblemException(
                     400, "bad_request", "a request is one read, or some writes, of this shard's records");
+        }
+        if (read) {
+            shadowReads.noteRead(operations.getFirst().key());
         }
         Optional<DataReply> refusal = read ? Optional.empty() : confirmer.refusalOfWrites();
         if (refusal.isPresent()) {

@@ -76,6 +76,7 @@ class ShardWorkerTest {
                 0,
                 new WholeShard(orders, 0, shard, null, _ -> true, Optional::empty),
                 new WriteLatency(new Hops()),
+                new ShadowReads(),
                 new Signal());
     }
 
@@ -173,6 +174,11 @@ class ShardWorkerTest {
         @Override
         public int verify(int size) {
             return NOTHING_FREE;
+        }
+
+        @Override
+        public Optional<ShadowRead> shadowRead(List<String> key) {
+            throw new UnsupportedOperationException();
         }
 
         @Override

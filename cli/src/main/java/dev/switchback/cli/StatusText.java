@@ -7,6 +7,7 @@ import dev.switchback.protocol.operator.ClusterStatus.AgentStatus;
 import dev.switchback.protocol.operator.ClusterStatus.DatasetStatus;
 import dev.switchback.protocol.operator.ClusterStatus.RouterStatus;
 import dev.switchback.protocol.operator.MigrationStatus;
+import dev.switchback.protocol.orders.ShadowFigures;
 import dev.switchback.protocol.orders.Throttle;
 import dev.switchback.protocol.spec.ServiceSpec;
 import java.time.Duration;
@@ -65,8 +66,14 @@ final class StatusText {
         if (status.windowEndsAt() != null) {
             text.append("window ends " + status.windowEndsAt().truncatedTo(ChronoUnit.SECONDS) + "\n");
         }
+        if (status.shadowReads() != null) {
+            text.append(shadowReads(status.shadowReads()));
+        }
         if (whole) {
             status.notes().forEach(note -> text.append("note: " + note + "\n"));
+        }
+        if (status.phase() == MigrationStatus.Phase.WINDOW && !status.blockers().isEmpty()) {
+            text.append("the cutover is done; these stand in the way of contract:\n");
         }
         text.append(blockers("blocker", status.blockers()));
         if (status.next() != null) {
@@ -131,6 +138,15 @@ final class StatusText {
             }
         }
         return text.toString();
+    }
+
+    private static String shadowReads(ShadowFigures shadow) {
+        return "shadow reads " + Figures.count(shadow.reads()) + "  differences " + Figures.count(shadow.differences())
+                + "  old " + latency(shadow.oldLayout()) + "  new " + latency(shadow.newLayout()) + "\n";
+    }
+
+    private static String latency(ShadowFigures.Latency latency) {
+        return String.format(Locale.ROOT, "%.2f ms (p99 %.2f)", latency.p50Millis(), latency.p99Millis());
     }
 
     private static String line(DatasetStatus status) {

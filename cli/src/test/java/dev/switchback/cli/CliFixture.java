@@ -116,6 +116,7 @@ abstract class CliFixture {
                 busy ? null : "switchback cutover split",
                 List.of(),
                 List.of(),
+                null,
                 null);
     }
 }

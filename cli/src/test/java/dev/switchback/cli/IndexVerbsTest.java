@@ -202,7 +202,8 @@ class IndexVerbsTest extends CliFixture {
                 null,
                 List.of(),
                 List.of(),
-                new IndexSummary("finder", "search", "finder", "v2", List.of(layouts)));
+                new IndexSummary("finder", "search", "finder", "v2", List.of(layouts)),
+                null);
     }
 
     /** Each hit is {@code id=score}. */

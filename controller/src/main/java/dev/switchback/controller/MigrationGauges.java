@@ -2,6 +2,7 @@ package dev.switchback.controller;
 
 import dev.switchback.protocol.operator.MigrationDetail;
 import dev.switchback.protocol.operator.MigrationStatus;
+import dev.switchback.protocol.orders.ShadowFigures;
 import dev.switchback.protocol.orders.ShardProgress;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.MultiGauge;
@@ -26,6 +27,8 @@ final class MigrationGauges {
         MIGRATION_LAGGING_ROUTERS("Routers that have not confirmed the present epoch"),
         MIGRATION_WINDOW_END_TIMESTAMP_SECONDS("When the window for rollback has run"),
         MIGRATION_TARGET_P99_SECONDS("The write p99 that the throttle aims to stay within"),
+        MIGRATION_SHADOW_READS("Shadow reads since the last verification, by whether the layouts agreed"),
+        MIGRATION_SHADOW_READ_SECONDS("How long the latest shadow reads took on the slowest shard"),
         SHARD_WRITE_P99_SECONDS("The write p99 of the last tenth of a second, as the throttle sees it"),
         BLOCKER("1 for each blocker of a migration, index or dataset that calls for an operator"),
         TROUBLE("1 for each way in which a node or a shard is unwell");
@@ -87,12 +90,24 @@ final class MigrationGauges {
                     tags,
                     status.windowEndsAt().getEpochSecond());
         }
+        ShadowFigures shadow = status.shadowReads();
+        if (shadow != null) {
+            add(Metric.MIGRATION_SHADOW_READS, tags.and("result", "same"), shadow.reads() - shadow.differences());
+            add(Metric.MIGRATION_SHADOW_READS, tags.and("result", "different"), shadow.differences());
+            add(tags.and("layout", "old"), shadow.oldLayout());
+            add(tags.and("layout", "new"), shadow.newLayout());
+        }
         for (MigrationDetail.ShardDetail shard : detail.shards()) {
             ShardProgress figures = shard.figures();
             if (figures != null) {
                 add(Metric.SHARD_WRITE_P99_SECONDS, tags.and("shard", shard.name()), figures.writeP99Millis() / 1000);
             }
         }
+    }
+
+    private void add(Tags tags, ShadowFigures.Latency latency) {
+        add(Metric.MIGRATION_SHADOW_READ_SECONDS, tags.and("percentile", "50"), latency.p50Millis() / 1000);
+        add(Metric.MIGRATION_SHADOW_READ_SECONDS, tags.and("percentile", "99"), latency.p99Millis() / 1000);
     }
 
     private void add(Metric metric, Tags tags, @Nullable Number value) {

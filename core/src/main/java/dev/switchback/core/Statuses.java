@@ -145,7 +145,8 @@ public final class Statuses {
                 next,
                 standing.unwrappedWriters(),
                 standing.notes(),
-                null);
+                null,
+                work.shadowReads());
     }
 
     /** A move that has ended stays in its last phase until its shards have finished with the other store. */
@@ -185,6 +186,7 @@ public final class Statuses {
                 stall.map(Work.Stall::next).orElse(null),
                 List.of(),
                 List.of(),
+                null,
                 null);
     }
 
@@ -234,7 +236,8 @@ public final class Statuses {
                 null,
                 List.of(),
                 facts == null ? List.of() : facts.notes(),
-                facts == null ? null : facts.summary());
+                facts == null ? null : facts.summary(),
+                null);
     }
 
     private MigrationStatus status(String name, Index index, IndexStatuses.Position position) {
@@ -278,7 +281,8 @@ public final class Statuses {
                 next,
                 List.of(),
                 facts.notes(),
-                facts.summary());
+                facts.summary(),
+                null);
     }
 
     /** All the work that is left while a freeze holds the copy, so that no wait, a rollback's least, outlasts it. */

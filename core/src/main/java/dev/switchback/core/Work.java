@@ -5,6 +5,7 @@ import dev.switchback.core.state.Migration;
 import dev.switchback.core.state.Shard;
 import dev.switchback.protocol.Blocker;
 import dev.switchback.protocol.orders.MigrationOrders;
+import dev.switchback.protocol.orders.ShadowFigures;
 import dev.switchback.protocol.orders.ShardProgress;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -124,6 +125,15 @@ final class Work {
                 .map(Progress.Heard::figures)
                 .mapToLong(figure)
                 .sum();
+    }
+
+    @Nullable
+    ShadowFigures shadowReads() {
+        return dataset.shards().stream()
+                .flatMap(
+                        shard -> ofMigration(shard).map(heard -> heard.figures().shadowReads()).stream())
+                .reduce(ShadowFigures::plus)
+                .orElse(null);
     }
 
     long recordsPerSecond() {

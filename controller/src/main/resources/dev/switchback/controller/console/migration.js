@@ -103,7 +103,13 @@ function figures(status, secondsLeft) {
     secondsLeft === null
       ? ['Window', '–', 'starts at cutover']
       : ['Window', secondsLeft > 0 ? `${span(secondsLeft)} left` : 'has run', `${secondsLeft > 0 ? 'until' : 'at'} ${moment(status.window_ends_at)}`],
+    ...(status.shadow_reads ? shadowReads(status.shadow_reads) : []),
   ];
+}
+
+function shadowReads({ reads, differences, old_layout: old, new_layout: next }) {
+  const time = (label, { p50_millis: p50, p99_millis: p99 }) => [label, `${p50.toFixed(2)} ms`, `p99 ${p99.toFixed(2)} ms`];
+  return [['Shadow reads', count(reads), counted(differences, 'difference')], time('Read, old layout', old), time('Read, new layout', next)];
 }
 
 /** The advice of a later gate would be wrong for now, so only what stops the next step is spelt out, and once. */

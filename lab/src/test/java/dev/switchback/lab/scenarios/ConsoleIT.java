@@ -70,6 +70,8 @@ class ConsoleIT extends QuillmarkScenario {
 
         sql.run(update(ANN, history(1)));
         browser.awaitText("[data-gate=cutover] .pill", "open");
+        browser.awaitText("#figures", "0 differences");
+        browser.screenshot("verified");
         cutOver("25", "8 of 32 slices");
         browser.awaitCount(".shards .slice.new", 8);
         assertThat(status().slicesCutOver()).isEqualTo(8);

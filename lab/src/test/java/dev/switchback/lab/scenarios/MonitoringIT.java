@@ -45,6 +45,7 @@ class MonitoringIT extends QuillmarkScenario {
                 .contains("waiting for: misfits", "cutover: blocked by misfits", "keys: " + ANN);
         sql.run(update(ANN, history(1)));
         awaitRestAt(Phase.VERIFIED);
+        prometheus.awaitSeen("switchback_migration_shadow_reads{result='same'} > 0");
         run("cutover");
         cluster.kill("agent-1");
         prometheus.awaitSeen("ALERTS{alertname='SwitchbackTrouble', code='agent_silent'}");

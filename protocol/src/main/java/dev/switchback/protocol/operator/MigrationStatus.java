@@ -2,6 +2,7 @@ package dev.switchback.protocol.operator;
 
 import dev.switchback.protocol.Blocker;
 import dev.switchback.protocol.Epoch;
+import dev.switchback.protocol.orders.ShadowFigures;
 import dev.switchback.protocol.orders.Throttle;
 import java.time.Instant;
 import java.util.List;
@@ -18,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param unwrappedWriters in a move, who has just written the old store by SQL that bypasses the routers and the wrapper
  * @param notes which writes are, for now, acknowledged before both stores have them
  * @param index present for an index, and for a migration of one. Searches switch as a whole, so there is one slice.
+ * @param shadowReads absent until one has been made since the last verification
  */
 public record MigrationStatus(
         String name,
@@ -42,7 +44,8 @@ public record MigrationStatus(
         @Nullable String next,
         List<String> unwrappedWriters,
         List<String> notes,
-        @Nullable IndexSummary index) {
+        @Nullable IndexSummary index,
+        @Nullable ShadowFigures shadowReads) {
 
     /** An earlier release sends neither list. */
     public MigrationStatus {

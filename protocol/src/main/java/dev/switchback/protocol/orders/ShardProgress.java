@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param slowed why the throttle is holding back, if it is
  * @param waiting what the current step waits for: {@code held_up} by transactions, {@code store_unreachable}, or
  *     {@code step_failed} for an error that will not pass by itself
+ * @param shadowReads absent until one has been made
  */
 public record ShardProgress(
         long totalRecords,
@@ -20,4 +21,18 @@ public record ShardProgress(
         long recordsPerSecond,
         double writeP99Millis,
         @Nullable String slowed,
-        @Nullable Blocker waiting) {}
+        @Nullable Blocker waiting,
+        @Nullable ShadowFigures shadowReads) {
+
+    /** With no shadow reads. */
+    public ShardProgress(
+            long totalRecords,
+            long copiedRecords,
+            long verifiedRecords,
+            long recordsPerSecond,
+            double writeP99Millis,
+            @Nullable String slowed,
+            @Nullable Blocker waiting) {
+        this(totalRecords, copiedRecords, verifiedRecords, recordsPerSecond, writeP99Millis, slowed, waiting, null);
+    }
+}

@@ -4,10 +4,13 @@ import dev.switchback.protocol.orders.DatasetOrders;
 import dev.switchback.stores.api.LockAttempt;
 import dev.switchback.stores.api.Mirror;
 import dev.switchback.stores.api.Ranges.Pass;
+import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 
-/** Follows backfill.sql and verify.sql. A chunk is one transaction, so it always copies what the record is now. */
+/** Follows backfill.sql, verify.sql and shadow_read.sql. A chunk is one transaction, so it always copies what the record is now. */
 record MemoryMirror(MemoryServer server) implements Mirror {
     @Override
     public void divide() {
@@ -69,6 +72,18 @@ record MemoryMirror(MemoryServer server) implements Mirror {
     @Override
     public void finishRound() {
         split().progress.finishRound();
+    }
+
+    @Override
+    public Optional<ShadowRead> shadowRead(List<String> key) {
+        Map<Integer, String> mirrored = split().rows;
+        int id = Integer.parseInt(key.getFirst());
+        if (server.disk.misfits.containsKey(id)) {
+            return Optional.empty();
+        }
+        boolean differs = !Objects.equals(mirrored.get(id), server.disk.rows.get(id));
+        split().progress.verdictVoid |= differs;
+        return Optional.of(new ShadowRead(differs, Duration.ZERO, Duration.ZERO));
     }
 
     private Progress.Range firstUnfinished(Pass pass) {

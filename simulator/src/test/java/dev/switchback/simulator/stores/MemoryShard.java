@@ -49,7 +49,7 @@ record MemoryShard(MemoryServer server, int index) implements Shard {
                         split.built,
                         disk.open,
                         progress.verifiedRound,
-                        Disk.faults(disk.misfits.keySet(), progress.differences.keySet(), false),
+                        Disk.faults(disk.misfits.keySet(), progress.differences.keySet(), progress.verdictVoid),
                         List.of());
         ShardFacts facts = new ShardFacts(
                 disk.boot,

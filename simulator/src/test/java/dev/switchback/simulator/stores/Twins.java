@@ -42,6 +42,8 @@ public final class Twins implements Stores {
             "Blocker.keys",
             "Blocker.next",
             "Problem.detail",
+            "ShadowRead.inOld",
+            "ShadowRead.inNew",
             "Stale.routes",
             "Transaction.id");
 

@@ -1,6 +1,9 @@
 package dev.switchback.stores.api;
 
 import dev.switchback.protocol.orders.DatasetOrders;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
 
 /**
  * A new layout's way from empty to verified, in the order of these methods, though verification may follow the copy
@@ -30,4 +33,13 @@ public interface Mirror {
 
     /** Gives the round its verdict if it has covered every range. */
     void finishRound();
+
+    /** One record as read from both layouts, and how long each took. */
+    record ShadowRead(boolean differs, Duration inOld, Duration inNew) {}
+
+    /**
+     * Reads a record from both layouts, once they are verified. A difference voids the verdict. Empty if they cannot be
+     * compared now: a write is on its way from one to the other, or the record is a misfit.
+     */
+    Optional<ShadowRead> shadowRead(List<String> key);
 }

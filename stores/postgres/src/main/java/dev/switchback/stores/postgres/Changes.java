@@ -54,7 +54,7 @@ record Changes(Session session, Names names) {
         return verdictVoid
                 ? Optional.of(Blocker.of(
                         "verdict_void",
-                        "since verification began, one of our triggers was disabled or changed, a store lost records, or our functions were upgraded",
+                        "since verification began, a shadow read found a difference, one of our triggers was disabled or changed, a store lost records, or our functions were upgraded",
                         "run verify"))
                 : Optional.empty();
     }

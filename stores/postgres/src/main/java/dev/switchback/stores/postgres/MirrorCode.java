@@ -6,13 +6,14 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Function;
 
-/** Fills in mirror.sql, backfill.sql and verify.sql. */
+/** Fills in mirror.sql, backfill.sql, verify.sql and shadow_read.sql. */
 record MirrorCode(Blueprint blueprint, LayoutCode layouts) {
     /** How many records of one statement are mirrored at a time, which bounds the memory that it needs. */
     private static final int BATCH_SIZE = 500;
 
     String functions() {
-        return String.join("\n", mirroring(), backfill(), verification());
+        return String.join(
+                "\n", mirroring(), backfill(), verification(), blueprint.scope().render("shadow_read#functions"));
     }
 
     private String mirroring() {

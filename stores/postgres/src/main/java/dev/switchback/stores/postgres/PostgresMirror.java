@@ -7,12 +7,15 @@ import dev.switchback.stores.api.Mirror;
 import dev.switchback.stores.api.StoreException;
 import dev.switchback.stores.postgres.Site.LockMode;
 import dev.switchback.stores.postgres.Table.ForeignKey;
+import java.time.Duration;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
-/** Calls the functions of backfill.sql and verify.sql, and builds the new tables' constraints. */
+/** Calls the functions of backfill.sql, verify.sql and shadow_read.sql, and builds the new tables' constraints. */
 final class PostgresMirror implements Mirror {
     private final Site site;
     private final Scope scope;
@@ -120,6 +123,26 @@ final class PostgresMirror implements Mirror {
     @Override
     public void finishRound() {
         call("SELECT ${code}.finish_round()");
+    }
+
+    @Override
+    public Optional<ShadowRead> shadowRead(List<String> key) {
+        try (Session session = site.server().brief()) {
+            Optional<ShadowRead> read = session
+                    .query(
+                            scope.fill("SELECT * FROM ${code}.shadow_read(?::text[])"),
+                            row -> new ShadowRead(
+                                    row.getBoolean(1),
+                                    Duration.of(row.getLong(2), ChronoUnit.MICROS),
+                                    Duration.of(row.getLong(3), ChronoUnit.MICROS)),
+                            Parcels.parameters(key))
+                    .stream()
+                    .findFirst();
+            if (read.filter(ShadowRead::differs).isPresent()) {
+                session.execute(scope.render("shadow_read#void_verdict"));
+            }
+            return read;
+        }
     }
 
     /** While the new tables are {@code empty}, their keys are valid at no cost. */
