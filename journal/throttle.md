@@ -125,15 +125,12 @@ throttle excuses slow writes it now takes a break of 0.35 s every 2 s, to see wh
 | A full debt of 0.7% for 0.5%, which caps the share by its cube, not its square | 14 s | 7.5, 7.6, 7.7 | 18.0 (28.4), 19.1 (24.5), 17.3 (17.8) |
 | The chosen one, in the whole benchmark, some minutes later | 20 s | 16.1, 16.9, 18.0 | 16.2 (26.0), 12.5 (13.8), 14.6 (17.0) |
 
-The third row is twice as fast, but broke the target on a shard in two runs of three, so it was not taken. The last row broke it too, in its
+The third row is twice as fast, but broke the target on a shard in two runs of three, so it was not taken then. The last row broke it too, in its
 first window, and is slower than the first release's 10.4 s. Its plot shows why: the second after `start` has a p99 of 90 ms, and the
 rest of the copy runs at under 10 while it pays that off. **The stall when mirroring begins decides both the p99 and the time.**
 
-On the slower machine no statement of a write took over 26 ms in that moment, yet writes took 50 to 80 for some 300 ms. So much of it is outside the server.
-I suspected that the first change of epoch throws away compiled code. Turning off speculation in every JVM (`PerMethodTrapLimit=0`) gave a p99
-of 59 and 1,552 ms against 31, and leaving out the optimising compiler 1,743, so neither is a cure, and the guess is unconfirmed.
+That stall had [two causes](first-second.md), neither of them the throttle's. With both gone, the third row's rule held the target in both
+trial runs, and is the one in use. Its figures are in the manual's benchmarks.
 
 ## What is left
-Rehearse an epoch's change in routers and agents at start-up, and warm a shard's sessions before mirroring begins, as a move does. Then try the third row again.
-Turning mirroring on still stalls writers for 15 ms on the first machine and 50 on the second, half of it to drop the old functions. They
-cannot be dropped later, because a call that waited for the lock must fail and not run the old code. The constants come from one workload.
+The constants come from one workload.

@@ -154,7 +154,7 @@ final class Pace {
 
     /** It falls slowly at first, for a small debt is no cause to slow down. */
     private double affordedShare() {
-        return STREAMS * Math.pow(LEAST_SHARE / STREAMS, slowWrites.spent() * slowWrites.spent());
+        return STREAMS * Math.pow(LEAST_SHARE / STREAMS, Math.pow(slowWrites.spent(), 3));
     }
 
     private boolean isOff() {

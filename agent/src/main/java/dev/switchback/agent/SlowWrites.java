@@ -10,7 +10,7 @@ final class SlowWrites {
     /** With a full debt on top, a window still has under 1%, though clients meet some stalls that the agent does not. */
     private static final double ALLOWED = 0.002;
 
-    private static final double FULL_DEBT = 0.005;
+    private static final double FULL_DEBT = 0.007;
 
     /** One stall may be anyone's doing. It takes several to stop the work. */
     private static final double MOST_FROM_ONE_INTERVAL = FULL_DEBT / 3;

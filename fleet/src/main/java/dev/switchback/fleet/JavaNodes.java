@@ -18,6 +18,14 @@ final class JavaNodes implements Launcher {
     /** With fewer, seven nodes' optimising compilers take a third of the machine for minutes, and requests time out. */
     private static final int FEWEST_CORES_TO_OPTIMISE = 5;
 
+    /** The same as in bin/setup.sh, which gives the reason. */
+    private static final List<String> STEADY_CODE = List.of(
+            "-XX:PerMethodTrapLimit=0",
+            "-XX:PerBytecodeTrapLimit=0",
+            "-XX:MaxInlineLevel=3",
+            "-XX:FreqInlineSize=80",
+            "-XX:InlineSmallCode=600");
+
     private final Folder folder;
     private final FleetFile fleet;
 
@@ -86,6 +94,8 @@ final class JavaNodes implements Launcher {
                 });
         if (Runtime.getRuntime().availableProcessors() < FEWEST_CORES_TO_OPTIMISE) {
             options.add("-XX:TieredStopAtLevel=1");
+        } else if (role != Role.CONTROLLER) {
+            options.addAll(STEADY_CODE);
         }
         ManagementFactory.getRuntimeMXBean().getInputArguments().stream()
                 .filter(option -> option.startsWith("-XX:AOTCache="))

@@ -143,12 +143,16 @@ final class Installer {
             if (site.beginFrom(installed, session) && installed.generation() == found.generation()) {
                 Blueprint blueprint = site.blueprint(session, installed, dataset.layout(), List.of());
                 code.prepare(session, blueprint);
-                session.commit(site.lock(installed.tables(), LockMode.WRITERS, attempt)
-                        + restore
-                        + code.activate(blueprint)
-                        + code.dropOld()
-                        + scope.fill("DROP SCHEMA ${move} CASCADE;")
-                        + code.seal());
+                site.commitSwap(
+                        session,
+                        installed.tables(),
+                        LockMode.WRITERS,
+                        attempt,
+                        restore
+                                + code.activate(blueprint)
+                                + code.dropOld()
+                                + scope.fill("DROP SCHEMA ${move} CASCADE;")
+                                + code.seal());
             }
         });
         return true;
@@ -199,10 +203,12 @@ final class Installer {
                             || Stamp.read(session, site.names()).isOfEarlierRelease())) {
                 Blueprint blueprint = site.blueprint(session, installed, dataset.layout(), List.of());
                 code.prepare(session, blueprint);
-                session.commit(site.lock(installed.tables(), LockMode.WRITERS, attempt)
-                        + code.activate(blueprint)
-                        + code.dropOld()
-                        + code.seal());
+                site.commitSwap(
+                        session,
+                        installed.tables(),
+                        LockMode.WRITERS,
+                        attempt,
+                        code.activate(blueprint) + code.dropOld() + code.seal());
             }
         });
     }
@@ -241,15 +247,19 @@ final class Installer {
                     .beside(session, migration.layout(), expansion, keysFirst);
             PlanCheck.require(session, blueprint);
             code.prepare(session, blueprint);
-            session.commit(scope.with("layout", expansion.layout())
-                            .fill("INSERT INTO ${state}.mirror (layout) VALUES (${layout});")
-                    + site.lock(blueprint.tableNames(), LockMode.WRITERS, attempt)
-                    + (keysFirst ? PostgresMirror.attachKeys(scope, expansion, true) : "")
-                    + code.activate(blueprint)
-                    + code.dropOld()
-                    + code.seal()
-                    + fences()
-                    + finish());
+            session.execute(scope.with("layout", expansion.layout())
+                    .fill("INSERT INTO ${state}.mirror (layout) VALUES (${layout});"));
+            site.commitSwap(
+                    session,
+                    blueprint.tableNames(),
+                    LockMode.WRITERS,
+                    attempt,
+                    (keysFirst ? PostgresMirror.attachKeys(scope, expansion, true) : "")
+                            + code.activate(blueprint)
+                            + code.dropOld()
+                            + code.seal()
+                            + fences()
+                            + finish());
         });
     }
 
@@ -277,15 +287,19 @@ final class Installer {
             }
             Blueprint blueprint = site.blueprint(session, installed, next, expansion.doomed());
             code.prepare(session, blueprint);
-            session.commit(site.lock(installed.tables(), LockMode.EVERYONE, attempt)
-                    + requireVerdict
-                    + code.activate(blueprint)
-                    + code.dropOld()
-                    + forgetMirror(next)
-                    + fences()
-                    + drop
-                    + code.seal()
-                    + finish());
+            site.commitSwap(
+                    session,
+                    installed.tables(),
+                    LockMode.EVERYONE,
+                    attempt,
+                    requireVerdict
+                            + code.activate(blueprint)
+                            + code.dropOld()
+                            + forgetMirror(next)
+                            + fences()
+                            + drop
+                            + code.seal()
+                            + finish());
         });
     }
 

@@ -64,13 +64,17 @@ record MoveInstaller(Site site, Move move, LockAttempt attempt) {
             }
             createState(session, keys, List.of(), strays(blueprint));
             code.prepare(session, blueprint);
-            session.commit(site.lock(installed.tables(), LockMode.WRITERS, attempt)
-                    + move.transplant().guardOld()
-                    + code.activate(blueprint)
-                    + code.dropOld()
-                    + code.seal()
-                    + site.names().scope().render("move_fences#take_over_fences")
-                    + "\n" + site.names().scope().render("shard#unlog_writers"));
+            site.commitSwap(
+                    session,
+                    installed.tables(),
+                    LockMode.WRITERS,
+                    attempt,
+                    move.transplant().guardOld()
+                            + code.activate(blueprint)
+                            + code.dropOld()
+                            + code.seal()
+                            + site.names().scope().render("move_fences#take_over_fences")
+                            + "\n" + site.names().scope().render("shard#unlog_writers"));
         });
     }
 

@@ -31,12 +31,14 @@ final class PostgresAuthority implements Authority {
     private static final String UNSETTLED = "UNSETTLED";
 
     private final Site site;
+    private final Standstill standstill;
     private final String read;
     private final String list;
     private final String write;
 
     PostgresAuthority(Site site) {
         this.site = site;
+        standstill = site.server().standstill(site.names());
         Scope scope = site.names().scope();
         read = ReplyLimit.query(scope.fill("${code}.read(?::text[], ?)"));
         list = ReplyLimit.query(scope.fill("${code}.list(?::text[], ?, ?, ?)"));
@@ -138,7 +140,7 @@ final class PostgresAuthority implements Authority {
 
     private List<Row> callOnce(String sql, @Nullable Object... parameters) {
         try (Session session = site.server().foreground()) {
-            List<Row> rows = session.query(sql, Row::read, parameters);
+            List<Row> rows = standstill.call(() -> session.query(sql, Row::read, parameters));
             rows.sort(Comparator.comparingInt(Row::number));
             return rows;
         }

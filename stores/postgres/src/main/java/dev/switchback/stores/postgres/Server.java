@@ -11,8 +11,10 @@ import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Properties;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.postgresql.jdbcurlresolver.PgPassParser;
@@ -37,6 +39,7 @@ final class Server implements AutoCloseable {
     private final Pool background;
     private final Connections connections = new Connections();
     private final Warming warming = new Warming();
+    private final Map<Names, Standstill> standstills = new ConcurrentHashMap<>();
     private volatile boolean refusing;
 
     Server(String url) {
@@ -60,6 +63,10 @@ final class Server implements AutoCloseable {
 
     Warming warming() {
         return warming;
+    }
+
+    Standstill standstill(Names dataset) {
+        return standstills.computeIfAbsent(dataset, _ -> new Standstill());
     }
 
     /** For a quick question, which must not wait hours for TCP to miss a dead host. */

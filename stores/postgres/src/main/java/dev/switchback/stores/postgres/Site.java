@@ -30,13 +30,25 @@ record Site(Server server, Names names, Slicing slicing, int index) {
 
     /** The same, with statements that take other locks just before. */
     String lock(String first, List<String> tables, LockMode mode, LockAttempt attempt) {
-        // A transaction that holds a later table and wants an earlier one defeats us, so the order alternates.
-        return names.scope()
-                .with("waitMillis", attempt.patience().toMillis())
-                .with("tables", String.join(", ", attempt.number() % 2 == 0 ? tables : tables.reversed()))
-                .with("mode", mode.sql)
-                .with("first", first)
-                .render("shard#lock_tables");
+        Scope scope = inOrder(tables, attempt);
+        return scope.render("shard#lock_weakly") + "\n"
+                + scope.with("waitMillis", attempt.patience().toMillis())
+                        .with("mode", mode.sql)
+                        .with("first", first)
+                        .render("shard#lock_tables");
+    }
+
+    /** Locks the tables, and commits with statements that replace the dataset's functions. */
+    void commitSwap(Session session, List<String> tables, LockMode mode, LockAttempt attempt, String statements) {
+        // This may take seconds, for which no call must stand still.
+        session.execute(inOrder(tables, attempt).render("shard#lock_weakly"));
+        String last = lock(tables, mode, attempt) + statements;
+        server.standstill(names).during(() -> session.commit(last));
+    }
+
+    /** A transaction that holds a later table and wants an earlier one defeats us, so the order alternates. */
+    private Scope inOrder(List<String> tables, LockAttempt attempt) {
+        return names.scope().with("tables", String.join(", ", attempt.number() % 2 == 0 ? tables : tables.reversed()));
     }
 
     /** A way out must work even after someone has dropped one of the tables. */

@@ -1,0 +1,58 @@
+# The stall when mirroring begins
+## Problem
+The second after `start` had a write p99 of 90 ms. That alone broke the 20 ms target in the first 10 s window, and the
+[throttle](throttle.md) then paid for it by copying at half speed: 16.9 s, where the first release took 10.4. The step holds its lock
+for only 15 ms.
+
+## How I found the causes
+I laid three records side by side, in steps of 10 ms: each request's latency by shard, the servers' logs of statements over 6 ms, and a flight
+recording of each JVM. In one run clients waited 100 to 300 ms for a third of a second, reads too, while no statement took over 16.
+
+1. **Calls that waited for the lock lost their connections.** They were inside functions that the step dropped, so they failed with
+   `cache lookup failed`. That error [must evict the connection](bugs-found-by-torture.md), so a lane then waited for a new server process,
+   a password exchange in cold code and an empty catalog cache. That took up to 110 ms, on one shard at a time.
+2. **The JVMs threw away their compiled code.** The agent had about 250 deoptimisations in 1.7 s and the router 60, nearly all on the
+   path of ordinary requests. They came in waves: the first HTTP/1.1 request to a server that had seen only HTTP/2, the first plan through
+   Jackson, the first SQL error, the first stale reply, and the first backlog in Netty's flow control, which the earlier waves had caused.
+
+## Options
+On 8-core machines, with 2 shards, one router, one agent and 1,200 writes/s, and the data in memory. Each figure is one run's count of writes
+over 20 ms in the 1.5 s after `start`. The flags went to the load generator too.
+
+| Compiler | Calls wait in the server | Calls wait in the agent |
+|---|---|---|
+| Its defaults | 189, 265, 294, 346 | 151, 170, 255, 293 |
+| No speculation (`PerMethodTrapLimit=0`) | 79, 146, 172, 263 | 52, 122, 144, 225 |
+| Small pieces (`MaxInlineLevel=3` and two more) | 48, 103, 161, 171 | 48, 81, 90, 616 |
+| Both | 46, 50, 79, 113 | 42, 78, 86, 96 |
+| No optimising compiler | 49, 119, 198, 208 | 47, 67, 98, 139 |
+
+Those machines were noisy, and show little but that both flags together are best. The last row told me that the compiler could not be
+the only cause, and led to the first.
+
+Then `split` at its full size on 32 cores, with calls waiting in the agent, one run each:
+
+| Compiler | Throttle | Slow writes in 1.5 s | Seconds | p99, fleet (worst shard) | Longest, ms |
+|---|---|---|---|---|---|
+| Defaults | tight | 205 | 12.6 | 12.0 (13.0) | 72 |
+| Defaults | loose | 396 | 11.1 | 20.5 (37.6) | 136 |
+| No speculation | tight | 102 | 8.9 | 16.4 (17.0) | 50 |
+| Small pieces | tight | 142 | 8.4 | 17.0 (18.8) | 58 |
+| Both | tight | 63 | 9.3 | 15.0 (15.3) | 39 |
+| **Both. Chosen.** | loose | 77, 79 | 8.3, 8.0 | 15.0 (15.5), 15.2 (15.7) | 38, 42 |
+
+I did not separate how much of the flags' gain is the load generator's. Its pauses count as latency, so it has them, for the peer too.
+
+**The cost.** On the small machines an ordinary write took about 1.1 ms with both flags and 0.9 without.
+
+## Not built
+- **Rehearsing the rare paths at start-up.** The recording named over a hundred places, most of them in libraries, and a profile
+  is gathered only while a method is warm but not yet optimised. Each new feature would add to the list.
+- **Warming sessions before the swap.** The new functions have the old ones' names, so no session can see them until the commit. A schema
+  for each generation would allow it. That would save the 10 ms or so that each session now spends on its first two calls.
+- **Dropping the old functions later,** which is half of the lock's time. A call that waited must fail and not run the old code, and
+  a spare agent's calls do not wait in this one.
+
+## Wrong guesses
+I had tried `PerMethodTrapLimit=0` before, in two runs on a busy machine, and dropped it for p99s of 59 and 1,552 ms. And I had taken the slow reads as
+proof that the time was not the database's, when a lane that is opening a connection delays reads as well.
