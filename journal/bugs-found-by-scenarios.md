@@ -27,3 +27,11 @@ Clients do not wait for either.
 | Symptom | On two busy cores, after every process was restarted, `CrashIT` got 503 for a read although the migration was at rest. |
 | Cause | A router gave a read up whenever its agent missed a 300 ms probe. With every agent that slow, the read went round them until its deadline, and each abandoned try added to the load. |
 | Fix | A read leaves early only once, and then waits for its timeout. `ForwardingTest` has the case. |
+
+## A killed controller that never ended
+| | |
+|---|---|
+| Symptom | CI failed once: `ControllersIT.twoDisksFromBeforeACutoverWaitForTheThird` waited 120 s for a controller to end after SIGKILL. |
+| Cause | In the harness. It waited until no process had that *name*, while the scenario's `up` was running, and `up` restarts a controller that it finds gone. |
+| How it was found | By reading. A probe then showed a successor under the name at the first look in 3 of 16 runs on a busy machine. |
+| Fix | It waits for that process id to go. The scenario is unchanged. |

@@ -49,6 +49,37 @@ A fleet of 17abcc6 was left with an approved split, a move at 50% and a verified
 build. The history had the same 40 entries, the old agents and command line carried out a rollback, and after their own upgrade all three
 migrations cut over. That was done once, by hand. `StoredTest` opens a folder from such a fleet and compares every field of the state.
 
-## An open stall
-Once, on a busy machine, `RejoinTest.everyDiskIsEmptiedInTurnAndNothingIsLost` waited 60 s in vain for an emptied controller to vote again. It logged no
-error, and 60 further runs, twelve at a time, all passed. The cause is unknown. The test is unchanged, and now logs each change of group.
+## A rejoin that stalled
+Once in about 65 runs on a busy machine, `RejoinTest.everyDiskIsEmptiedInTurnAndNothingIsLost` waited 60 s in vain for an emptied controller to vote
+again, and logged no error. About 340 more runs, 12 to 14 at a time on 4 to 6 cores, did not repeat it. So we read Ratis 3.3.0 for ways to stall in silence, and
+searched the logs of runs that had passed for their first steps. We found two. `StalledLeaderTest` makes each by hand, and both gave up after 60 s before.
+The first fits the facts, but no log of the original stall can prove it.
+
+**The thread that sends to a joiner fails.** One passing run had a warning, below the level that the test logged: a `NullPointerException` in Ratis's
+`getLatestSnapshot`. Until a first snapshot exists, every sender lists the folder on each round, and throws if that snapshot is taken meanwhile. The test takes
+its first at entry 16, in mid-rejoin. Ratis restarts a voter's sender but drops a joiner's, then finds no joiner lagging, and gives it the vote. The leader
+says that it is admitted, and never sends it anything. `LogApplier` now keeps the latest snapshot itself. Since a sender has other ways to fail,
+a leader that lacks one for 2 s also steps down (`StallWatch`).
+
+**A joiner already has the whole log.** If it acknowledges too late, the first try to admit it times out. The second starts with no knowledge of how far it is, a
+heartbeat's reply does not say, and in an idle cluster there is no entry left to send. That try never ends, and blocks all others. Each try now appends an empty entry.
+
+A wrong guess: that a voter's restarted sender would never be counted for commits, because Ratis caches its followers by configuration. The test for it passed
+on the old code, since that cache never hits, so we dropped the test and the remedy.
+
+## A snapshot that was not on the disk
+On separate machines, a rejoining controller lost power about 3 s after it had been sent the leader's snapshot. The file was left empty, and the controller refused to
+start. When the others lost power too, control stopped. We then went through all that a controller writes:
+
+| File | Before | Now |
+|---|---|---|
+| A snapshot from the leader | Acknowledged with no sync | Synced before Ratis moves it into place. `RejoinTest` sees the call through the JDK's flight recorder. |
+| Our own snapshot | Content synced, but not its name, and the log before it is then deleted | Its folder is synced too |
+| `origin.json`, the checksums, `raft-meta` | Synced before their rename | The same. `raft-meta` is never read back. |
+| Log segments | Synced before an acknowledgement | The same. A new segment's name relies on the file system syncing it with the file, as ext4 and XFS do. |
+| The best earlier log | Perhaps only in the page cache when the others were deleted | Synced first |
+| The file that stops an earlier release | Not synced, and indeed left empty | The same: only its name matters |
+
+A snapshot that fails its checksum, or is not JSON, now makes the disk count as lost. Taking it for *empty* would have been simpler and wrong: three damaged
+disks, or a lone controller's one, would pass for a first start. So the damage is told to the others, and the folder stays until its controller has caught up.
+Falling back to the snapshot before would turn a loss that is known into an old disk, which nobody can notice. This was tested with damaged files, not with real cuts of power.

@@ -36,6 +36,7 @@ final class LogApplier extends BaseStateMachine {
     private final CompletableFuture<Void> stopped = new CompletableFuture<>();
     private final Replica replica;
     private volatile @Nullable RaftStorageDirectory folders;
+    private volatile @Nullable SingleFileSnapshotInfo latest;
 
     LogApplier(Replica replica) {
         this.replica = replica;
@@ -90,6 +91,12 @@ final class LogApplier extends BaseStateMachine {
         return snapshots;
     }
 
+    /** Ratis's own lists the folder until it has found one, and throws if the first is taken in the middle of that. */
+    @Override
+    public @Nullable SingleFileSnapshotInfo getLatestSnapshot() {
+        return latest;
+    }
+
     /** A replica must not skip an entry, so one that cannot be applied stops it. */
     @Override
     public CompletableFuture<Message> applyTransaction(TransactionContext transaction) {
@@ -119,8 +126,8 @@ final class LogApplier extends BaseStateMachine {
         TermIndex last = getLastAppliedTermIndex();
         File file = snapshots.getSnapshotFile(last.getTerm(), last.getIndex());
         WholeFile.write(file.toPath(), out -> out.write(Stored.write(replica.state())));
-        snapshots.updateLatestSnapshot(new SingleFileSnapshotInfo(
-                new FileInfo(file.toPath(), MD5FileUtil.computeAndSaveMd5ForFile(file)), last));
+        latest = new SingleFileSnapshotInfo(
+                new FileInfo(file.toPath(), MD5FileUtil.computeAndSaveMd5ForFile(file)), last);
         return last.getIndex();
     }
 
@@ -137,10 +144,11 @@ final class LogApplier extends BaseStateMachine {
     }
 
     private void loadSnapshot() throws IOException {
-        SingleFileSnapshotInfo latest = snapshots.loadLatestSnapshot();
-        if (latest != null) {
-            replica.advance(readSnapshot(latest.getFile().getPath()));
-            setLastAppliedTermIndex(latest.getTermIndex());
+        SingleFileSnapshotInfo found = snapshots.loadLatestSnapshot();
+        if (found != null) {
+            replica.advance(readSnapshot(found.getFile().getPath()));
+            setLastAppliedTermIndex(found.getTermIndex());
+            latest = found;
         }
     }
 

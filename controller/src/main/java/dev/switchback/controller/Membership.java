@@ -45,6 +45,7 @@ final class Membership {
         try {
             while (true) {
                 try {
+                    seat.stepDownIfStalled();
                     step(fresh());
                 } catch (ProblemException notYet) {
                     LOG.debug("will try again: {}", notYet.problem().detail());

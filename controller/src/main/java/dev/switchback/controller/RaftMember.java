@@ -28,6 +28,7 @@ import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.protocol.SetConfigurationRequest;
+import org.apache.ratis.protocol.TransferLeadershipRequest;
 import org.apache.ratis.server.DivisionInfo;
 import org.apache.ratis.server.RaftConfiguration;
 import org.apache.ratis.server.RaftServer;
@@ -35,9 +36,12 @@ import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.apache.ratis.util.NetUtils;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** A Ratis server: one id in one group, from an empty log. */
 final class RaftMember implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(RaftMember.class);
     private static final Duration COMMIT_WAIT = Duration.ofSeconds(3);
 
     private final RaftServer server;
@@ -45,6 +49,7 @@ final class RaftMember implements AutoCloseable {
     private final RaftServer.Division division;
     private final DivisionInfo info;
     private final LogApplier applier;
+    private final StallWatch watch;
     private final ClientId client = ClientId.randomId();
     private final AtomicLong calls = new AtomicLong();
     private volatile boolean closing;
@@ -55,6 +60,7 @@ final class RaftMember implements AutoCloseable {
         this.division = server.getDivision(group);
         this.info = division.getInfo();
         this.applier = applier;
+        this.watch = new StallWatch(division);
     }
 
     /** One that is no founder starts with no peers. It neither votes nor stands until a leader has admitted it. */
@@ -150,6 +156,8 @@ final class RaftMember implements AutoCloseable {
 
     /** Sends this id the log, and then gives it the vote of the member of the same name. */
     void admit(String id, String address) {
+        // Ratis learns how far a joiner is only from a new entry, and an earlier try may have sent it all there were.
+        append(new Stored.Entry(0, List.of()));
         Collection<RaftPeer> current = division.getRaftConf().getCurrentPeers();
         SetConfigurationRequest.Arguments change = SetConfigurationRequest.Arguments.newBuilder()
                 .setMode(SetConfigurationRequest.Mode.COMPARE_AND_SET)
@@ -164,6 +172,13 @@ final class RaftMember implements AutoCloseable {
 
     /** Returns once the entry has taken effect. Fails with 503 if it never will, and with 504 if it still may. */
     void commit(Stored.Entry entry) {
+        if (!append(entry).getMessage().getContent().equals(LogApplier.APPLIED.getContent())) {
+            throw new ProblemException(
+                    503, "overtaken", "the state changed while the request was being decided; try again");
+        }
+    }
+
+    private RaftClientReply append(Stored.Entry entry) {
         RaftClientRequest request = RaftClientRequest.newBuilder()
                 .setClientId(client)
                 .setServerId(server.getId())
@@ -172,10 +187,14 @@ final class RaftMember implements AutoCloseable {
                 .setType(RaftClientRequest.writeRequestType())
                 .setMessage(Message.valueOf(ByteString.copyFrom(Stored.write(entry))))
                 .build();
-        RaftClientReply reply = await(() -> server.submitClientRequestAsync(request));
-        if (!reply.getMessage().getContent().equals(LogApplier.APPLIED.getContent())) {
-            throw new ProblemException(
-                    503, "overtaken", "the state changed while the request was being decided; try again");
+        return await(() -> server.submitClientRequestAsync(request));
+    }
+
+    void stepDownIfStalled() {
+        if (watch.isStalled()) {
+            LOG.warn("{} has no sender for one of its voters, so it steps down", server.getId());
+            await(() -> server.transferLeadershipAsync(new TransferLeadershipRequest(
+                    client, server.getId(), group, calls.incrementAndGet(), null, COMMIT_WAIT.toMillis())));
         }
     }
 

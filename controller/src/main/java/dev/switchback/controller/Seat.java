@@ -160,6 +160,13 @@ final class Seat implements AutoCloseable {
         return raft == null ? null : raft.leaderId();
     }
 
+    void stepDownIfStalled() {
+        RaftMember raft = run.raft();
+        if (raft != null) {
+            raft.stepDownIfStalled();
+        }
+    }
+
     /** Fails with 503 unless Raft runs. */
     RaftMember raft() {
         RaftMember raft = run.raft();

@@ -8,17 +8,13 @@ import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import dev.switchback.protocol.Blocker;
 import dev.switchback.protocol.ProblemException;
-import dev.switchback.protocol.operator.Command;
 import dev.switchback.protocol.operator.CommandReply;
-import dev.switchback.protocol.operator.CommandRequest;
 import dev.switchback.protocol.operator.History;
 import dev.switchback.protocol.operator.Members;
-import dev.switchback.protocol.spec.StoreSpec;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.UUID;
 import java.util.stream.IntStream;
 import jdk.jfr.Recording;
 import jdk.jfr.consumer.RecordingFile;
@@ -52,13 +48,13 @@ class RejoinTest {
 
     @Test
     void twoDisksThatLackACommandWaitForTheThird() throws IOException {
-        define("early");
+        trio.define("early");
         trio.stop(1);
         Files.move(trio.data(1), dir.resolve("old"));
         trio.start(1);
         trio.awaitReady(1);
         trio.stop(0);
-        define("late");
+        trio.define("late");
         trio.close();
         FileUtils.deleteFully(trio.data(1));
         Files.move(dir.resolve("old"), trio.data(1));
@@ -73,7 +69,7 @@ class RejoinTest {
 
     @Test
     void twoRestartWhileTheThirdRunsOn() throws IOException {
-        define("early");
+        trio.define("early");
         trio.stop(0);
         trio.stop(1);
         FileUtils.deleteFully(trio.data(0));
@@ -82,7 +78,7 @@ class RejoinTest {
         expectStalled(2, "controller_silent");
 
         trio.start(1);
-        define("late");
+        trio.define("late");
         expectEverywhere("early", "late");
     }
 
@@ -90,7 +86,7 @@ class RejoinTest {
     void everyDiskIsEmptiedInTurnAndNothingIsLost() throws IOException {
         for (int member = 0; member < 3; member++) {
             trio.stop(member);
-            define("without-" + member);
+            trio.define("without-" + member);
             FileUtils.deleteFully(trio.data(member));
             trio.start(member);
             trio.awaitReady(member);
@@ -101,7 +97,7 @@ class RejoinTest {
     @Test
     void theOnlyDiskWithACommandSurvivesRejoinsThatNeverFinish() throws IOException {
         trio.stop(0);
-        define("precious");
+        trio.define("precious");
         trio.stop(1);
         Generation.Origin origin;
         try (DataFolder folder = new DataFolder(trio.data(1))) {
@@ -123,7 +119,7 @@ class RejoinTest {
 
     @Test
     void aMajorityOfEmptyDisksIsNotTakenForAFirstBoot() throws IOException {
-        define("early");
+        trio.define("early");
         expectEverywhere("early");
         trio.close();
         FileUtils.deleteFully(trio.data(0));
@@ -184,7 +180,7 @@ class RejoinTest {
 
     @Test
     void aMemberAtAnotherAddressVotesOnceAnOperatorHasSaidSo() throws IOException {
-        define("early");
+        trio.define("early");
         trio.stop(2);
         FileUtils.deleteFully(trio.data(2));
         String address = trio.startElsewhere(2);
@@ -196,7 +192,7 @@ class RejoinTest {
         answered(() -> trio.any().post(Members.Replace.PATH, replace, CommandReply.class, PATIENCE));
         trio.awaitReady(2);
         trio.stop(0);
-        define("late");
+        trio.define("late");
 
         trio.start(0);
         expectEverywhere("early", "late");
@@ -206,7 +202,7 @@ class RejoinTest {
         List<String> stores = IntStream.rangeClosed(0, Trio.ENTRIES_PER_SNAPSHOT)
                 .mapToObj(number -> "store-" + number)
                 .toList();
-        stores.forEach(this::define);
+        stores.forEach(trio::define);
         List.of(0, 1, 2)
                 .forEach(member -> eventually(() -> trio.files(member, "snapshot.*md5"), md5 -> !md5.isEmpty()));
         return stores.toArray(String[]::new);
@@ -233,14 +229,5 @@ class RejoinTest {
 
     private History history(int member) {
         return trio.only(member).get(History.PATH, History.class, PATIENCE);
-    }
-
-    private void define(String store) {
-        CommandRequest request = new CommandRequest(
-                UUID.randomUUID().toString(),
-                "ann",
-                false,
-                new Command.DefineStore(new StoreSpec(store, List.of("postgresql://a/db"))));
-        answered(() -> trio.any().post(CommandRequest.PATH, request, CommandReply.class, PATIENCE));
     }
 }

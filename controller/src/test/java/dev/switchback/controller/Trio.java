@@ -4,6 +4,10 @@ import dev.switchback.node.NodeConfig;
 import dev.switchback.protocol.ApiClient;
 import dev.switchback.protocol.ProblemException;
 import dev.switchback.protocol.operator.ClusterStatus;
+import dev.switchback.protocol.operator.Command;
+import dev.switchback.protocol.operator.CommandReply;
+import dev.switchback.protocol.operator.CommandRequest;
+import dev.switchback.protocol.spec.StoreSpec;
 import java.io.File;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -18,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.UUID;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -166,6 +171,15 @@ final class Trio implements AutoCloseable {
 
     ApiClient only(int member) {
         return new ApiClient(List.of(urls.get(member)), TOKEN);
+    }
+
+    void define(String store) {
+        CommandRequest request = new CommandRequest(
+                UUID.randomUUID().toString(),
+                "ann",
+                false,
+                new Command.DefineStore(new StoreSpec(store, List.of("postgresql://a/db"))));
+        answered(() -> any().post(CommandRequest.PATH, request, CommandReply.class, PATIENCE));
     }
 
     int leader() {
