@@ -51,19 +51,22 @@ to the other agent, where its condition no longer held. An unconditional write c
 while HikariCP asks for its isolation level, the pool tries to set -1 on every later one. Naming a level would leave session state behind a pooler, so `Pool`
 replaces the spoiled one. `ServerTest` breaks that very statement, and gave the same message before.
 
+**The example's new service never served again.** Seed 2041: after a silent crash of its store, every request routed to it got 503 after 5 s, through two later
+cutovers and a contract. Its log ended with HikariCP evicting three connections twice each, so we suspected the wrapper's `Session.cut`. That was wrong: in HikariCP's source a second
+eviction only logs. What mattered was missing from the log. The pool had lost about 13 of its 40 connections, and at the store's next restart it had no idle one to complain of, so it had
+opened none since. One thread opens them all, and the driver waits for a login's reply for ever, whatever timeout the pool has. With no thread dump this remains our reading, but
+`EnvironmentTest` falls silent during a login, and the example's pool made no second attempt in 60 s. The wrapper cannot reach that thread, and an application without the wrapper
+hangs in the same way. The example now sets `socketTimeout`, as the agents always did, and the manual says to. A failing run now dumps every node's and application's threads.
+
+**`status` listed no trouble while OpenSearch was down.** Every write of the dataset was refused, but only the index's own status said so, and the alert on stalled writes follows
+the cluster's list. We found it by reading, when we wrote down for each kind of member what torture should demand of `status`. `SearchOutageIT` now asks for it too.
+
 ## Open
 
 **A power loss just after a snapshot arrives keeps a controller down.** On separate machines, a controller that was rejoining lost power within about 3 s of being sent the leader's
 snapshot. The file was left empty beside its `.md5` and the later log, so Ratis evidently does not sync a snapshot that it receives. The controller then refused to
 start, with "format 0" and the wrong advice. When the others lost power two minutes later, control stopped. The fix to try: sync the file on arrival,
 and since that leaves a gap, treat a run whose snapshot fails its `.md5` as a lost disk.
-
-**The example's new service never served again.** Seed 2041: after a silent crash of its store, every request routed to it got 503 after 5 s or more, through two later
-cutovers and a contract. Its log ends with HikariCP evicting three connections twice each, as the `DataSource` wrapper's `Session.cut` can cause from a second thread.
-We suspect that the application's pool gave out no connection after that, but have no thread dump. The harness should take one when progress fails.
-
-**The harness can crash while it cleans up.** Seed 2032: a controller's backup was still running while the fleet's folder was deleted, and the report, which is printed
-after that, was lost. Its timeline has no violation, but we count it as failed.
 
 **A search cluster with an old disk is not noticed.** The promises name this as an assumption, and torture does not deal it. We looked for a cheap check, on paper,
 and built none:
@@ -83,4 +86,5 @@ and built none:
 | The check of searches took minutes | For each search and each write in doubt it read all of a hot key's versions. | That is worked out once for each write. |
 | The harness ran out of open files on 32 cores | Behind a paused router the loads opened 256 connections for every four cores, each through a relay. | It uses at most 8 cores' worth. |
 | On separate machines, OpenSearch never came back from a power loss | It writes its keystore without a sync, and our script had put its settings on the disk that loses unsynced writes. | The script keeps them elsewhere. |
+| Seed 2032 crashed while it cleaned up, and gave no report | A controller's backup did not count as a fault, so it could begin after the last one, while the fleet's folder was being deleted. | It counts as one, clean-up waits for the last, and the report is printed even if clean-up fails. |
 | The leave service's clients were never served again | The example's monolith had been ended, with no trace and no fault in force, on a machine that others shared. Not explained. | The timeline now names an application that has ended, with its exit code. |

@@ -33,9 +33,23 @@ We applied ten entries of `simulator/mutants.yaml` to the built jars, one at a t
 
 The misses changed the harness. The router gate matters only if one router stays behind from a cutover until its contract, so a router is now stranded before one contract
 in four. A store's disk is now lost in 5 of 15 random steps, where it was 2 of 12. With that, seed 1 for 150 s found 2 violations of P4 without the router gate. Without
-`reconcile-old` it again found none, so torture has not been shown to catch that rule's loss.
+`reconcile-old` it again found none.
 
-The drain after a handoff's close carries only writes that nobody has been told of yet, and their own courier usually wins the race. We leave that rule to the simulator.
+That miss was not the checker's. The rule matters only when a move's *old* store loses writes. The victim was drawn from a list that left out `main`, the extraction's first old store, and the report did not
+say which store had been struck, so a seed could pass with the case never dealt. Half of the lost disks are now the old store's, and `faults_by_step` counts them. With `--faults old_disk`,
+seed 1 for 60 s dealt one, and found 163 violations without `reconcile-old`.
+
+Without `handoff-drain`, seed 1 for 60 s with `--faults delay` again found none, in 10 cutovers and 8 rollbacks. The drain after a handoff's close carries only writes that nobody has been told of or has
+read. One that is left behind ends with 504, and a write with an unknown outcome may take effect late or never, so the history is a legal one. A checker of the promises must pass it. We leave that rule to the simulator,
+which looks inside the stores.
+
+## Failover, the main store's disk, and `status`
+
+| Need | Chosen | Why not otherwise |
+|---|---|---|
+| A failover under the checker | The standby is restarted at the dead primary's address, and promoted there | With an address of its own, every relay, pool and direct reading would have to follow it. `FailoverIT` covers lists of hosts and `readdress`. This way also shows clients a read-only server, whose start time does not change when it is promoted. |
+| An old disk for `main` | The split's load and steps rest from backup to restore, while the extraction goes on | A restore loses the same writes from both layouts of a split, which the promises allow. A checker that excused those would excuse real losses too. |
+| `status` during a fault | The fault lasts until it is named | A deadline within a fault of 4 s would fail on a loaded machine, and another fault may have stopped control. |
 
 ## Runs on commit 30d27ea
 

@@ -16,11 +16,13 @@ import java.util.Optional;
 public final class Members {
     private final Folder folder;
     private final FleetFile fleet;
+    private final PostgresInstall install;
     private final PostgresServers postgres;
 
     private Members(Folder folder, FleetFile fleet, PostgresInstall install) {
         this.folder = folder;
         this.fleet = fleet;
+        this.install = install;
         postgres = new PostgresServers(folder, fleet, install);
     }
 
@@ -99,6 +101,11 @@ public final class Members {
         });
     }
 
+    /** Of a PostgreSQL server. Nothing is started yet. */
+    public Standby standbyOf(String name) {
+        return new Standby(folder, fleet, install, member(name));
+    }
+
     /** Runs a program to its end, and fails with its output. */
     public static void run(String... command) {
         unchecked(() -> Programs.run(command));
@@ -132,11 +139,11 @@ public final class Members {
         });
     }
 
-    private interface Work<T> {
+    interface Work<T> {
         T run() throws IOException, InterruptedException;
     }
 
-    private static <T> T unchecked(Work<T> work) {
+    static <T> T unchecked(Work<T> work) {
         try {
             return work.run();
         } catch (IOException e) {

@@ -15,7 +15,9 @@ public record Violation(Promise promise, String evidence) {
         /** Control steps are linearizable. */
         P5,
         /** Work resumes once the faults end. */
-        PROGRESS
+        PROGRESS,
+        /** {@code status} names a member that has fallen silent, and nothing once all are well. */
+        STATUS
     }
 
     static Violation ofKey(Promise promise, long key, String evidence) {

@@ -17,6 +17,8 @@ record Blows(Machines machines, Random random) {
 
     private static final int MOST_SECONDS_OF_SKEW = 2 * 24 * 3600;
 
+    private static final int MOST_MILLIS_AS_STANDBY = 2000;
+
     /** A fault in force. */
     record Blow(String detail, Runnable undo) {}
 
@@ -29,9 +31,7 @@ record Blows(Machines machines, Random random) {
                 yield new Blow("", victim::letStart);
             }
             case SILENT_CRASH -> {
-                hops(victim, machines.network.others(victim.name), true, false)
-                        .forEach(hop -> hop.silentCrashes.incrementAndGet());
-                victim.kill();
+                crashSilently(victim);
                 yield new Blow("", victim::letStart);
             }
             case PAUSE -> {
@@ -60,6 +60,7 @@ record Blows(Machines machines, Random random) {
                         hop -> hop.lostReplyPercent,
                         percent);
             }
+            case FAILOVER -> failOver(victim);
             case FULL_DISK -> fillDisk(victim);
             case SKEWED_CLOCK -> skewClock(victim);
             case OLD_DISK, EMPTY_DISK -> {
@@ -67,6 +68,31 @@ record Blows(Machines machines, Random random) {
                 yield new Blow("", victim::letStart);
             }
         };
+    }
+
+    private void crashSilently(Machine victim) {
+        hops(victim, machines.network.others(victim.name), true, false)
+                .forEach(hop -> hop.silentCrashes.incrementAndGet());
+        victim.kill();
+    }
+
+    private Blow failOver(Machine victim) {
+        victim.standby.follow();
+        Waiting.sleep(Duration.ofMillis(random.nextInt(MOST_MILLIS_AS_STANDBY)));
+        boolean silently = machines.areSeparate() && random.nextBoolean();
+        if (silently) {
+            crashSilently(victim);
+        } else {
+            victim.kill();
+        }
+        victim.replaceDisk(victim.standby.stop());
+        Duration readOnly = Duration.ofMillis(random.nextInt(MOST_MILLIS_AS_STANDBY));
+        return new Blow(silently ? "after a silent crash" : "after a kill", () -> {
+            victim.letStart();
+            victim.standby.awaitReadOnly();
+            Waiting.sleep(readOnly);
+            victim.standby.promote();
+        });
     }
 
     private static Blow restart(Machine victim) {

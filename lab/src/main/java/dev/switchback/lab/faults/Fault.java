@@ -17,7 +17,9 @@ public enum Fault {
     FULL_DISK(true),
     SKEWED_CLOCK(true),
     OLD_DISK(false),
-    EMPTY_DISK(false);
+    EMPTY_DISK(false),
+    /** A shard is killed, and its synchronous standby takes its address and is promoted. */
+    FAILOVER(false);
 
     final boolean needsSeparateMachines;
 

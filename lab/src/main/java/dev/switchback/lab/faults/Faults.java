@@ -16,8 +16,8 @@ public interface Faults {
     interface Disks {
         void backUp(String server);
 
-        /** The server comes back with its last backup, or with nothing. */
-        void replace(String server, Fault oldOrEmpty);
+        /** The server comes back with its last backup, or with nothing. {@code part} says what it is to its move. */
+        void replace(String server, Fault oldOrEmpty, String part);
     }
 
     void begin();
@@ -43,6 +43,9 @@ public interface Faults {
     void sawLeader(String leader);
 
     List<Dealt> dealt();
+
+    /** The role of each silent member that {@code status} was required to name, and did. */
+    List<String> namedByStatus();
 
     /** The kinds that this machine cannot deal. */
     List<Fault> unavailable();

@@ -1,6 +1,7 @@
 package dev.switchback.lab.faults;
 
 import dev.switchback.fleet.Members;
+import dev.switchback.fleet.Standby;
 import dev.switchback.lab.load.Waiting;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -41,6 +42,9 @@ final class Machine {
     /** Held by the fault that is at work on the process or its disk. */
     final Semaphore turn = new Semaphore(1, true);
 
+    /** Only a PostgreSQL server's is ever started. */
+    final Standby standby;
+
     private final Members members;
     private final Network network;
     private final Path dials;
@@ -58,6 +62,7 @@ final class Machine {
         this.members = members;
         this.network = network;
         role = members.role(name);
+        standby = members.standbyOf(name);
         dials = folder.resolve(name + ".dials");
         writeDials();
         environment = library == null

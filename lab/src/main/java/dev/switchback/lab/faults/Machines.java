@@ -130,6 +130,7 @@ public final class Machines implements AutoCloseable {
         machines.values().stream()
                 .filter(machine -> !machine.role.equals(POSTGRES))
                 .forEach(Machine::kill);
+        withRole(POSTGRES).forEach(server -> server.standby.stop());
     }
 
     private @Nullable Path compile() {

@@ -2,6 +2,7 @@ package dev.switchback.lab.faults;
 
 import static dev.switchback.lab.faults.Fault.DELAY;
 import static dev.switchback.lab.faults.Fault.EMPTY_DISK;
+import static dev.switchback.lab.faults.Fault.FAILOVER;
 import static dev.switchback.lab.faults.Fault.FULL_DISK;
 import static dev.switchback.lab.faults.Fault.KILL;
 import static dev.switchback.lab.faults.Fault.LOST_REPLIES;
@@ -37,7 +38,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Deals two overlapping series of faults: one at random moments, and one aimed at the steps of the protocol. */
-public final class Nemesis implements Faults, Faults.Disks {
+public final class Nemesis implements Faults, Faults.Disks, AutoCloseable {
     private static final List<String> ROLES = List.of(
             CONTROLLER, CONTROLLER, CONTROLLER, ROUTER, ROUTER, AGENT, AGENT, POSTGRES, POSTGRES, POSTGRES, OPENSEARCH);
     private static final List<Fault> AIMED = List.of(
@@ -53,8 +54,10 @@ public final class Nemesis implements Faults, Faults.Disks {
             FULL_DISK);
 
     private static final Duration ROUTER_STRANDED = Duration.ofSeconds(15);
+    private static final Duration FAULTS_END_WITHIN = Duration.ofMinutes(3);
 
     private final Machines machines;
+    private final StatusCheck status;
     private final Diary diary;
     private final Set<Fault> wanted;
     private final Random schedule;
@@ -67,8 +70,10 @@ public final class Nemesis implements Faults, Faults.Disks {
     private final AtomicInteger wrongControllerClocks = new AtomicInteger();
     private final AtomicLong controllerClockChanges = new AtomicLong();
     private volatile String leader = "";
+    private volatile boolean closed;
 
-    public Nemesis(Machines machines, Set<Fault> wanted, long seed, Diary diary) {
+    public Nemesis(Machines machines, StatusCheck status, Set<Fault> wanted, long seed, Diary diary) {
+        this.status = status;
         this.machines = machines;
         this.wanted = wanted;
         this.diary = diary;
@@ -84,11 +89,19 @@ public final class Nemesis implements Faults, Faults.Disks {
         machines.withRole(CONTROLLER).forEach(controller -> backUp(controller.name));
         armed.set(true);
         diary.inBackground(() -> {
-            while (true) {
+            while (!closed) {
                 Waiting.sleep(rest(schedule));
                 dealAtRandom();
             }
         });
+    }
+
+    /** Afterwards nothing touches the fleet or its folder. */
+    @Override
+    public void close() {
+        closed = true;
+        holdOff();
+        Waiting.until("the last fault has ended", FAULTS_END_WITHIN, this::isCalm);
     }
 
     @Override
@@ -121,20 +134,18 @@ public final class Nemesis implements Faults, Faults.Disks {
         Machine machine = machines.named(server);
         machine.turn.acquireUninterruptibly();
         try {
-            Members.run("rm", "-rf", machines.oldDisk(machine).toString());
-            machine.copyDisk(machines.oldDisk(machine));
-            diary.note("backup of " + server);
+            copyDisk(machine);
         } finally {
             machine.turn.release();
         }
     }
 
     @Override
-    public void replace(String server, Fault oldOrEmpty) {
+    public void replace(String server, Fault oldOrEmpty, String part) {
         Machine machine = machines.named(server);
         machine.turn.acquireUninterruptibly();
         inForce.incrementAndGet();
-        strike(oldOrEmpty, machine, List.of(), "", aim).run();
+        strike(oldOrEmpty, machine, List.of(), part, aim).run();
     }
 
     @Override
@@ -163,6 +174,11 @@ public final class Nemesis implements Faults, Faults.Disks {
     }
 
     @Override
+    public List<String> namedByStatus() {
+        return status.rolesNamed();
+    }
+
+    @Override
     public List<Fault> unavailable() {
         return Stream.of(Fault.values())
                 .filter(kind -> kind.needsSeparateMachines && !machines.areSeparate())
@@ -180,7 +196,8 @@ public final class Nemesis implements Faults, Faults.Disks {
                 : others.stream().filter(_ -> schedule.nextBoolean()).toList();
         Duration length = length(schedule);
         if (!kinds.isEmpty()) {
-            Fault kind = pick(kinds, schedule);
+            // Only one role can fail over, so an even draw would leave most runs without it.
+            Fault kind = kinds.contains(FAILOVER) && schedule.nextInt(4) == 0 ? FAILOVER : pick(kinds, schedule);
             boolean losesDisk = kind == OLD_DISK || kind == EMPTY_DISK;
             // Only a minority may have lost its disk, and one is over that only once it is ready.
             if (losesDisk && !alike.stream().allMatch(Machine::isReady)) {
@@ -194,11 +211,25 @@ public final class Nemesis implements Faults, Faults.Disks {
                             .map(reserved -> strike(kind, reserved, peers, "", schedule))
                             .toList();
             Waiting.sleep(length);
+            boolean silences = kind == KILL
+                    || kind == SILENT_CRASH
+                    || kind == PAUSE
+                    || (kind == PARTITION && peers.equals(others));
+            if (schedule.nextBoolean() && silences && !all && !undos.isEmpty()) {
+                status.awaitNamed(victim, this, () -> inForce.get() == 1);
+            }
             undos.forEach(Runnable::run);
         }
-        if (victim.role.equals(CONTROLLER) && schedule.nextInt(4) == 0) {
-            backUp(victim.name);
+        if (victim.role.equals(CONTROLLER) && schedule.nextInt(4) == 0 && reserve(victim)) {
+            copyDisk(victim);
+            release(victim);
         }
+    }
+
+    private void copyDisk(Machine machine) {
+        Members.run("rm", "-rf", machines.oldDisk(machine).toString());
+        machine.copyDisk(machines.oldDisk(machine));
+        diary.note("backup of " + machine.name);
     }
 
     /** The step that has been hit least is the likeliest to be hit next, so that rare ones get their share. */
@@ -266,23 +297,38 @@ public final class Nemesis implements Faults, Faults.Disks {
     private Runnable strike(Fault kind, Machine victim, List<String> peers, String step, Random random) {
         int wrongClock = kind == SKEWED_CLOCK && victim.role.equals(CONTROLLER) ? 1 : 0;
         wrongControllerClocks.addAndGet(wrongClock);
-        Blows.Blow blow = new Blows(machines, random).deal(kind, victim, peers);
+        Blows.Blow blow;
+        try {
+            blow = new Blows(machines, random).deal(kind, victim, peers);
+        } catch (RuntimeException failed) {
+            release(victim);
+            throw failed;
+        }
         dealt.add(new Dealt(kind, victim.role, step));
         diary.note(("FAULT " + kind + " " + victim.name + " " + blow.detail()).strip()
                 + (step.isEmpty() ? "" : ", " + step));
         return () -> {
-            blow.undo().run();
-            diary.note("ended " + kind + " " + victim.name);
-            controllerClockChanges.addAndGet(wrongClock);
-            wrongControllerClocks.addAndGet(-wrongClock);
-            victim.turn.release();
-            inForce.decrementAndGet();
+            try {
+                blow.undo().run();
+                diary.note("ended " + kind + " " + victim.name);
+                controllerClockChanges.addAndGet(wrongClock);
+                wrongControllerClocks.addAndGet(-wrongClock);
+            } finally {
+                release(victim);
+            }
         };
+    }
+
+    /** Also when the harness has failed, or the run would wait for ever for the fault to end. */
+    private void release(Machine victim) {
+        victim.turn.release();
+        inForce.decrementAndGet();
     }
 
     private boolean suits(Fault kind, Machine victim) {
         return canDeal(kind)
                 && ((kind != OLD_DISK && kind != EMPTY_DISK) || victim.role.equals(CONTROLLER))
+                && (kind != FAILOVER || victim.role.equals(POSTGRES))
                 && (kind != FULL_DISK || Machines.WITH_DISKS.contains(victim.role));
     }
 

@@ -52,6 +52,11 @@ public final class OutsideFaults implements Faults {
     }
 
     @Override
+    public List<String> namedByStatus() {
+        return List.of();
+    }
+
+    @Override
     public List<Fault> unavailable() {
         return List.of(Fault.values());
     }

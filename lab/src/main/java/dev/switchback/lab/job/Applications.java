@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
 
 /** The example's monolith and leave service, each a process of its own. They are stopped on close, and on Ctrl-C. */
 public final class Applications implements AutoCloseable {
@@ -54,6 +55,13 @@ public final class Applications implements AutoCloseable {
             file = file.replaceFirst(store + ": http\\S+", store + ": " + url(store));
         }
         return file;
+    }
+
+    /** By the store that each works on. */
+    public Map<String, Long> pids() {
+        return processes.entrySet().stream()
+                .collect(Collectors.toMap(
+                        Map.Entry::getKey, program -> program.getValue().pid()));
     }
 
     /** Names the programs that have ended, each with its exit code. */

@@ -101,11 +101,13 @@ final class Clients implements AutoCloseable {
     }
 
     List<Subject> subjects() {
+        MainStore main = new MainStore(employees, patience);
         return List.of(
-                new Subject.Split(fleet, employees),
-                new Subject.Rebuild(searches),
-                new Subject.Move("reshard", "staff", fleet, EAST, WEST, staff),
-                new Subject.Move("extract", LeaveTables.DATASET, fleet, Shards.MAIN, LeaveTables.NEW_STORE, leave));
+                new Subject.Split(fleet, employees, main),
+                new Subject.Rebuild(searches, main),
+                new Subject.Move("reshard", "staff", fleet, EAST, WEST, staff, main),
+                new Subject.Move(
+                        "extract", LeaveTables.DATASET, fleet, Shards.MAIN, LeaveTables.NEW_STORE, leave, main));
     }
 
     /** For when the faults have ended: no slice and no controller may be left behind. */
@@ -117,6 +119,19 @@ final class Clients implements AutoCloseable {
             patience.until(
                     "every slice takes writes",
                     () -> Patience.unless(Double.isFinite(load.secondsUntilEverySliceIsWritten(from)), "one does not"));
+        }
+    }
+
+    /** For when all are served again. */
+    void awaitNoTrouble() {
+        try {
+            patience.until(
+                    "status lists no trouble",
+                    () -> commander.status().troubles().stream()
+                            .map(String::valueOf)
+                            .findFirst());
+        } catch (Patience.Stuck stuck) {
+            patience.diary().violated(new Violation(Violation.Promise.STATUS, String.valueOf(stuck.getMessage())));
         }
     }
 

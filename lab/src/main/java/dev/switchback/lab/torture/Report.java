@@ -26,6 +26,7 @@ record Report(
         Map<String, Long> faultsByKind,
         Map<String, Long> faultsByNode,
         Map<String, Long> faultsByStep,
+        Map<String, Long> namedByStatus,
         List<String> faultsUnavailable,
         @JsonIgnore Map<String, List<?>> histories) {
     private static final int VIOLATIONS_SHOWN = 10;
@@ -51,6 +52,7 @@ record Report(
                 count(dealt, fault -> fault.kind().toString()),
                 count(dealt, Faults.Dealt::role),
                 count(dealt, fault -> fault.step().isEmpty() ? "none" : fault.step()),
+                count(faults.namedByStatus(), role -> role),
                 faults.unavailable().stream().map(String::valueOf).toList(),
                 clients.histories());
     }
@@ -59,7 +61,7 @@ record Report(
         return violations == 0 && errors.isEmpty();
     }
 
-    private static Map<String, Long> count(List<Faults.Dealt> dealt, Function<Faults.Dealt, String> by) {
-        return dealt.stream().collect(Collectors.groupingBy(by, TreeMap::new, Collectors.counting()));
+    private static <T> Map<String, Long> count(List<T> items, Function<T, String> by) {
+        return items.stream().collect(Collectors.groupingBy(by, TreeMap::new, Collectors.counting()));
     }
 }

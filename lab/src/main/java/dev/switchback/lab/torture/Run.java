@@ -61,6 +61,7 @@ final class Run {
                 patience.until(
                         "every node is ready", () -> notReady.get().stream().findFirst());
                 clients.awaitService();
+                clients.awaitNoTrouble();
             });
             check(clients);
             return Report.of(rig.employees().seed(), clients, faults, tally, diary);

@@ -9,9 +9,7 @@ import dev.switchback.lab.load.Load;
 import dev.switchback.lab.load.SearchLoad;
 import dev.switchback.lab.load.Traffic;
 import dev.switchback.protocol.operator.MigrationStatus;
-import java.util.List;
 import java.util.Objects;
-import java.util.stream.IntStream;
 
 /** Something that is migrated again and again. Each odd round leads back to where the even one before it began. */
 sealed interface Subject {
@@ -29,13 +27,23 @@ sealed interface Subject {
     /** The migration was started, or attached anew, at that epoch. */
     default void started(String migration, long epoch) {}
 
+    /** Takes a step that begins and ends with the migration at rest. */
+    default void take(Runnable step) {
+        step.run();
+    }
+
     /** The load knows the two layouts by the names that they had in the first round. */
     static Layouts asInFirstRound(int round, Layouts layouts) {
         return round % 2 == 0 || layouts == Layouts.BOTH ? layouts : layouts == Layouts.OLD ? Layouts.NEW : Layouts.OLD;
     }
 
     /** The pay history goes from JSON to rows, and back. No plan can add a column, so the JSON gets a table. */
-    record Split(FleetInfo fleet, Load load) implements Subject {
+    record Split(FleetInfo fleet, Load load, MainStore main) implements Subject {
+        @Override
+        public void take(Runnable step) {
+            main.whileDiskIsKept(step);
+        }
+
         @Override
         public String name() {
             return "split";
@@ -67,7 +75,12 @@ sealed interface Subject {
         }
     }
 
-    record Rebuild(SearchLoad searches) implements Subject {
+    record Rebuild(SearchLoad searches, MainStore main) implements Subject {
+        @Override
+        public void take(Runnable step) {
+            main.whileDiskIsKept(step);
+        }
+
         @Override
         public String name() {
             return "rebuild";
@@ -92,7 +105,14 @@ sealed interface Subject {
         }
     }
 
-    record Move(String name, String dataset, FleetInfo fleet, String firstStore, String secondStore, Traffic load)
+    record Move(
+            String name,
+            String dataset,
+            FleetInfo fleet,
+            String firstStore,
+            String secondStore,
+            Traffic load,
+            MainStore main)
             implements Subject {
         @Override
         public String plan(int round) {
@@ -123,15 +143,8 @@ sealed interface Subject {
             return round % 2 == 0 ? firstStore : secondStore;
         }
 
-        /** The store's servers that hold nothing else. The main store has the only copy of the employees. */
-        List<String> serversToLose(String store) {
-            return IntStream.range(
-                            0,
-                            store.equals(Shards.MAIN)
-                                    ? 0
-                                    : Shards.of(fleet, store).count())
-                    .mapToObj(shard -> store + "-" + shard)
-                    .toList();
+        int shardsOf(String store) {
+            return Shards.of(fleet, store).count();
         }
     }
 }

@@ -12,12 +12,15 @@ import dev.switchback.lab.faults.Machines;
 import dev.switchback.lab.faults.Nemesis;
 import dev.switchback.lab.faults.OutsideFaults;
 import dev.switchback.lab.faults.Relay;
+import dev.switchback.lab.faults.StatusCheck;
 import dev.switchback.lab.history.Diary;
 import dev.switchback.lab.job.Applications;
 import dev.switchback.lab.job.Rig;
 import dev.switchback.lab.load.Authorities;
 import dev.switchback.protocol.Json;
+import dev.switchback.protocol.ProblemException;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.file.Files;
@@ -43,6 +46,7 @@ import picocli.CommandLine.Option;
 public final class Torture implements Callable<Integer> {
     private static final int MOST_REQUESTS_PER_SECOND = 20_000;
     private static final int FEWEST_REQUESTS_PER_SECOND = 100;
+    private static final Set<String> NODES = Set.of("controller", "router", "agent");
 
     record Size(Duration duration, int requestsPerSecond) {}
 
@@ -127,10 +131,11 @@ public final class Torture implements Callable<Integer> {
             if (report == null || !report.passed()) {
                 leaveEvidence(rig, report == null ? Map.of() : report.histories());
             }
+        } finally {
+            spec.commandLine()
+                    .getOut()
+                    .println(Json.text(report == null ? Map.of("seed", seed, "errors", diary.errors()) : report));
         }
-        spec.commandLine()
-                .getOut()
-                .println(Json.text(report == null ? Map.of("seed", seed, "errors", diary.errors()) : report));
         return report != null && report.passed() ? 0 : 1;
     }
 
@@ -140,13 +145,21 @@ public final class Torture implements Callable<Integer> {
                 2, 2, 2, Map.of(LeaveTables.NEW_STORE, 1, Clients.EAST, 2, Clients.WEST, westShards), true);
         try (Machines machines = new Machines(rig.fleetFolder(), sizes, diary)) {
             FleetInfo fleet = Fleet.up(rig.fleetFolder());
-            try (Applications applications = Applications.start(machines.forApplications(fleet), logs(rig))) {
+            FleetInfo relayed = machines.forClients(fleet);
+            try (Applications applications = Applications.start(machines.forApplications(fleet), logs(rig));
+                    Nemesis nemesis = new Nemesis(machines, new StatusCheck(relayed, diary), kinds, seed, diary)) {
                 Map<String, String> backends = Map.of(
                         Shards.MAIN, applications.url(Shards.MAIN),
                         LeaveTables.NEW_STORE, applications.url(LeaveTables.NEW_STORE));
-                Report report = new Run(rig, new Nemesis(machines, kinds, seed, diary), diary)
-                        .go(machines.forClients(fleet), backends, new Size(duration, rate), machines::notReady);
+                Report report = new Run(rig, nemesis, diary)
+                        .go(relayed, backends, new Size(duration, rate), machines::notReady);
                 applications.ended().forEach(program -> diary.note("ended by itself: " + program));
+                if (!report.passed()) {
+                    applications.pids().forEach((store, pid) -> dumpThreads(rig, "application-on-" + store, pid));
+                    rig.fleet().processes().stream()
+                            .filter(process -> NODES.contains(process.role()))
+                            .forEach(node -> dumpThreads(rig, node.name(), node.pid()));
+                }
                 return report;
             }
         }
@@ -180,6 +193,19 @@ public final class Torture implements Callable<Integer> {
                     "cp", "-r", logs(rig).toString(), folder.toAbsolutePath().toString());
         }
         diary.note("the timeline, the history and the logs are in " + folder);
+    }
+
+    /** What hangs leaves no line in a log. */
+    private void dumpThreads(Rig rig, String name, long pid) {
+        try {
+            Members.run(
+                    Path.of(System.getProperty("java.home"), "bin", "jcmd").toString(),
+                    Long.toString(pid),
+                    "Thread.dump_to_file",
+                    logs(rig).resolve(name + ".threads").toString());
+        } catch (ProblemException | UncheckedIOException failed) {
+            diary.note("no dump of the threads of " + name + ": " + failed.getMessage());
+        }
     }
 
     private static Path logs(Rig rig) {

@@ -5,6 +5,7 @@ import dev.switchback.cli.files.IndexPlanFile;
 import dev.switchback.cli.files.PlanFile;
 import dev.switchback.lab.check.ContractGates;
 import dev.switchback.lab.check.Violation;
+import dev.switchback.lab.data.Shards;
 import dev.switchback.lab.faults.Fault;
 import dev.switchback.lab.faults.Faults;
 import dev.switchback.lab.history.OperatorCall;
@@ -17,7 +18,6 @@ import dev.switchback.protocol.operator.MigrationStatus.Phase;
 import dev.switchback.protocol.orders.Throttle;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
@@ -79,14 +79,14 @@ final class Tour {
 
     private void migrate() {
         long clockChanges = faults.controllerClockChanges();
-        start();
+        subject.take(this::start);
         // Even the shortest run goes forward and back once.
-        cutOver();
-        rollBack();
+        subject.take(this::cutOver);
+        subject.take(this::rollBack);
         for (int steps = random.nextInt(2, 9); steps > 0 && !setting.isTimeUp().getAsBoolean(); steps--) {
-            wander();
+            subject.take(this::wander);
         }
-        contract();
+        subject.take(this::contract);
         // The window follows the leader's clock, and is promised only while that is right.
         Duration window = clockChanges == 0 && faults.controllerClockChanges() == 0 ? WINDOW : Duration.ZERO;
         ContractGates.check(pilot.calls(), window).forEach(setting.patience().diary()::violated);
@@ -157,33 +157,46 @@ final class Tour {
         start();
     }
 
-    /** Either store of a move may lose writes that the other has. Only the new one may lose all. */
+    /** Either store of a move may lose writes that the other has. Only the new one may lose all, if it holds nothing else. */
     private void loseDisk() {
-        Fault kind = random.nextInt(3) == 0 ? Fault.EMPTY_DISK : Fault.OLD_DISK;
-        Faults.Disks disks = faults.disks(kind).orElse(null);
-        if (disks == null || !(subject instanceof Subject.Move move)) {
+        if (!(subject instanceof Subject.Move move)) {
             cutOver();
             return;
         }
-        List<String> servers = new ArrayList<>(move.serversToLose(move.oldStore(round + 1)));
-        if (kind == Fault.OLD_DISK) {
-            servers.addAll(move.serversToLose(move.oldStore(round)));
-        }
-        if (servers.isEmpty()) {
+        boolean ofOldStore = random.nextBoolean();
+        String store = move.oldStore(ofOldStore ? round : round + 1);
+        boolean isMain = store.equals(Shards.MAIN);
+        Fault kind = ofOldStore || isMain || random.nextBoolean() ? Fault.OLD_DISK : Fault.EMPTY_DISK;
+        Faults.Disks disks = faults.disks(kind).orElse(null);
+        if (disks == null) {
+            cutOver();
             return;
         }
-        String server = servers.get(random.nextInt(servers.size()));
-        if (kind == Fault.OLD_DISK) {
-            disks.backUp(server);
+        String server = store + "-" + random.nextInt(move.shardsOf(store));
+        String part = (ofOldStore ? "as the old store" : "as the new store") + (isMain ? ", main" : "");
+        Runnable loss = () -> {
+            if (kind == Fault.OLD_DISK) {
+                disks.backUp(server);
+            }
+            handOverAtRandom();
+            disks.replace(server, kind, part);
+        };
+        if (isMain) {
+            move.main().whileEmployeesRest(loss);
+        } else {
+            loss.run();
         }
+        verify();
+    }
+
+    /** The last handoff may still be under way. */
+    private void handOverAtRandom() {
         for (int steps = random.nextInt(1, 4); steps > 0; steps--) {
             (random.nextBoolean() ? (Runnable) this::cutOver : (Runnable) this::rollBack).run();
         }
         if (random.nextBoolean()) {
             pilot.attempt(random.nextBoolean() ? new Command.Cutover(name, percent()) : rollback(false, false));
         }
-        disks.replace(server, kind);
-        verify();
     }
 
     /** Each gate is tried too early first. Whether a contract that is accepted had them behind it is checked afterwards. */

@@ -1,0 +1,66 @@
+package dev.switchback.lab.torture;
+
+import dev.switchback.lab.load.Traffic;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
+
+/**
+ * The store that has the only copy of the employees, and is one end of the leave requests' move. The move is promised to
+ * survive its old disk, and the employees are not. So they rest from the backup until the restore.
+ */
+final class MainStore {
+    private static final int WRITES_THAT_SHOW_NO_BACKLOG = 50;
+
+    private final ReadWriteLock turns = new ReentrantReadWriteLock(true);
+    private final Traffic employees;
+    private final Patience patience;
+
+    MainStore(Traffic employees, Patience patience) {
+        this.employees = employees;
+        this.patience = patience;
+    }
+
+    /** For a step of a migration of the employees, or of their index. */
+    void whileDiskIsKept(Runnable step) {
+        holding(turns.readLock(), step);
+    }
+
+    void whileEmployeesRest(Runnable backUpAndRestore) {
+        holding(turns.writeLock(), () -> {
+            int rate = employees.rate();
+            try {
+                drainInCalm();
+                backUpAndRestore.run();
+            } finally {
+                employees.setRate(rate);
+            }
+        });
+    }
+
+    /** A write that a fault holds back could land after the backup, reach the index, and then be lost. */
+    private void drainInCalm() {
+        patience.faults().holdOff();
+        try {
+            patience.until(
+                    "the faults have paused",
+                    () -> Patience.unless(patience.faults().isCalm(), "one lasts"));
+            long enough = employees.acknowledgedWrites() + WRITES_THAT_SHOW_NO_BACKLOG;
+            patience.until(
+                    "the employees take writes",
+                    () -> Patience.unless(employees.acknowledgedWrites() >= enough, "too few are acknowledged"));
+            employees.drain();
+        } finally {
+            patience.faults().relent();
+        }
+    }
+
+    private static void holding(Lock lock, Runnable work) {
+        lock.lock();
+        try {
+            work.run();
+        } finally {
+            lock.unlock();
+        }
+    }
+}
