@@ -5,8 +5,8 @@ info:
   license: {name: Apache 2.0, identifier: Apache-2.0}
   description: |
     What applications call on a router, and what operators call to watch and steer on a controller. Later releases may add fields.
-    Other paths and verbs serve the nodes, the console, the DataSource wrapper and the commands that read files, and may change.
-    record-api.md and commands.md give the meaning of each call.
+    Other paths serve the nodes, the console, the DataSource wrapper, `status --why`, `doctor` and `controllers`, and may change.
+    record-api.md and commands.md give the meaning of each call, and plans.md and search.md that of the fields which come from files.
 servers:
   - {url: "https://{host}:7410", description: A router, variables: {host: {default: localhost}}}
 security: [{token: []}]
@@ -131,6 +131,67 @@ paths:
         "200": {description: It is committed., content: {application/json: {schema: {$ref: "#/components/schemas/CommandReply"}}}}
         default: {$ref: "#/components/responses/Problem"}
 
+  /v1/plans:
+    servers: *controller
+    post:
+      operationId: previewPlan
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/Plan"}}}}
+      responses:
+        "200": {description: What the plan would do., content: {application/json: {schema: {$ref: "#/components/schemas/Preview"}}}}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/plans/index:
+    servers: *controller
+    post:
+      operationId: previewIndexPlan
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/IndexPlanRequest"}}}}
+      responses:
+        "200": {description: What the plan would do., content: {application/json: {schema: {$ref: "#/components/schemas/Preview"}}}}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/plans/draft:
+    servers: *controller
+    post:
+      operationId: draftPlan
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/DraftRequest"}}}}
+      responses:
+        "200": {description: Tables that do what the ALTER TABLE would., content: {application/json: {schema: {$ref: "#/components/schemas/Draft"}}}}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/misfits:
+    servers: *controller
+    post:
+      operationId: findMisfits
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/MisfitsRequest"}}}}
+      responses:
+        "200": {description: Those that the plan would meet., content: {application/json: {schema: {$ref: "#/components/schemas/Misfits"}}}}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/misfits/{name}:
+    servers: *controller
+    get:
+      operationId: listMisfits
+      parameters: [{$ref: "#/components/parameters/Name"}]
+      responses:
+        "200": {description: Those that a migration or an index has met., content: {application/json: {schema: {$ref: "#/components/schemas/Misfits"}}}}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/tokens:
+    servers: *controller
+    get:
+      operationId: listTokens
+      responses:
+        "200": {description: The named tokens., content: {application/json: {schema: {$ref: "#/components/schemas/Tokens"}}}}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/freezes:
+    servers: *controller
+    get:
+      operationId: listFreezes
+      responses:
+        "200": {description: Every window that has yet to end., content: {application/json: {schema: {$ref: "#/components/schemas/Freezes"}}}}
+        default: {$ref: "#/components/responses/Problem"}
+
   /livez:
     get: {operationId: live, security: [], responses: {"200": {description: The node runs. Every node has this path.}}}
   /readyz:
@@ -225,21 +286,235 @@ components:
         id: {type: string, description: "The same on every retry, so that the command takes effect once."}
         actor: {type: string, description: For the audit log. A named token's own name replaces it.}
         dry_run: {type: boolean}
-        command:
-          type: object
-          required: [verb, migration]
+        command: {$ref: "#/components/schemas/Command"}
+    Command:
+      type: object
+      oneOf:
+        - required: [verb, migration]
+          properties: {verb: {enum: [pause, resume, verify, approve, contract, leave_old_store]}, migration: {type: string}}
+        - required: [verb, migration]
           properties:
-            verb: {enum: [pause, resume, throttle, verify, repair, cutover, rollback, approve, contract]}
+            verb: {enum: [throttle]}
             migration: {type: string}
-            target_p99_millis: {type: number, description: For throttle.}
-            max_records_per_second: {type: integer, description: For throttle.}
-            from: {enum: [authority, old, new], description: Needed by repair.}
-            percent: {type: number, description: Needed by cutover.}
-            all: {type: boolean, description: For rollback.}
-            detach: {type: boolean, description: For rollback.}
-            close_new_tables: {type: boolean, description: For rollback.}
-            cancel_blockers: {type: boolean, description: For rollback.}
-            old_store_lost_nothing: {type: boolean, description: For rollback.}
+            target_p99_millis: {type: number}
+            max_records_per_second: {type: integer}
+        - required: [verb, migration, from]
+          properties: {verb: {enum: [repair]}, migration: {type: string}, from: {enum: [authority, old, new]}}
+        - required: [verb, migration, percent]
+          properties: {verb: {enum: [cutover]}, migration: {type: string}, percent: {type: number}}
+        - required: [verb, migration]
+          properties:
+            verb: {enum: [rollback]}
+            migration: {type: string}
+            all: {type: boolean}
+            detach: {type: boolean}
+            close_new_tables: {type: boolean}
+            cancel_blockers: {type: boolean}
+            old_store_lost_nothing: {type: boolean}
+        - required: [verb, store]
+          properties: {verb: {enum: [define_store]}, store: {$ref: "#/components/schemas/Store"}}
+        - required: [verb, store]
+          properties: {verb: {enum: [define_search_store]}, store: {$ref: "#/components/schemas/SearchStore"}}
+        - required: [verb, shard, url]
+          properties: {verb: {enum: [readdress]}, shard: {type: string}, url: {type: string}}
+        - required: [verb, dataset]
+          properties: {verb: {enum: [adopt]}, dataset: {$ref: "#/components/schemas/Dataset"}, store: {$ref: "#/components/schemas/Store"}}
+        - required: [verb, dataset]
+          properties: {verb: {enum: [release]}, dataset: {type: string}}
+        - required: [verb, plan, throttle]
+          properties:
+            verb: {enum: [start]}
+            plan: {$ref: "#/components/schemas/Plan"}
+            throttle: {$ref: "#/components/schemas/Throttle"}
+            paused: {type: boolean}
+            store: {$ref: "#/components/schemas/Store"}
+        - required: [verb, migration]
+          properties: {verb: {enum: [amend]}, migration: {type: string}, plan: {$ref: "#/components/schemas/Plan"}}
+        - required: [verb, plan, throttle]
+          properties:
+            verb: {enum: [start_index]}
+            plan: {$ref: "#/components/schemas/IndexPlan"}
+            throttle: {$ref: "#/components/schemas/Throttle"}
+            paused: {type: boolean}
+            store: {$ref: "#/components/schemas/SearchStore"}
+        - required: [verb, index]
+          properties: {verb: {enum: [release_index]}, index: {type: string}, detach: {type: boolean}}
+        - required: [verb, service]
+          properties: {verb: {enum: [define_service]}, service: {$ref: "#/components/schemas/Service"}}
+        - required: [verb, service]
+          properties: {verb: {enum: [remove_service]}, service: {type: string}}
+        - required: [verb, router]
+          properties: {verb: {enum: [retire_router]}, router: {type: string}}
+        - required: [verb, name, roles, hash]
+          properties:
+            verb: {enum: [add_token]}
+            name: {type: string}
+            roles: {$ref: "#/components/schemas/Roles"}
+            hash: {$ref: "#/components/schemas/Hash"}
+        - required: [verb, name, hash, grace]
+          properties:
+            verb: {enum: [rotate_token]}
+            name: {type: string}
+            hash: {$ref: "#/components/schemas/Hash"}
+            grace: {$ref: "#/components/schemas/Duration"}
+        - required: [verb, window]
+          properties: {verb: {enum: [add_freeze]}, window: {$ref: "#/components/schemas/Freeze"}}
+        - required: [verb, name]
+          properties: {verb: {enum: [revoke_token, lift_freeze]}, name: {type: string}}
+    Duration: {type: string, format: duration, examples: [PT336H]}
+    Throttle: {type: object, properties: {target_p99_millis: {type: number}, max_records_per_second: {type: integer}}}
+    Roles: {type: array, items: {enum: [application, viewer, operator, approver]}}
+    Hash: {type: string, description: "The SHA-256, in hex, of a secret that you make: `sbt_` and 32 random bytes in hex."}
+    Store:
+      type: object
+      required: [name, shards]
+      properties: {name: {type: string}, shards: {$ref: "#/components/schemas/Texts"}}
+    SearchStore:
+      type: object
+      required: [name, urls]
+      properties: {name: {type: string}, urls: {$ref: "#/components/schemas/Texts"}}
+    Service:
+      type: object
+      required: [name, dataset, path, backends]
+      properties:
+        name: {type: string}
+        dataset: {type: string}
+        path: {type: string}
+        backends: {type: object, additionalProperties: {type: string}}
+    Table:
+      type: object
+      required: [name, record_key, source]
+      properties:
+        name: {type: string}
+        record_key: {$ref: "#/components/schemas/Texts"}
+        source: {enum: [columns, array, query], description: "A dataset's root is `columns`, its other tables `array`, and a table with `rows` is `query`."}
+        rows: {type: [string, "null"]}
+    Placement:
+      type: object
+      required: [column, rule, bounds]
+      properties: {column: {type: string}, rule: {enum: [modulo, hash, ranges]}, bounds: {type: array, items: {type: integer}}}
+    Dataset:
+      type: object
+      required: [name, store, tables]
+      properties:
+        name: {type: string}
+        store: {type: string}
+        tables: {type: array, items: {$ref: "#/components/schemas/Table"}}
+        placement: {$ref: "#/components/schemas/Placement"}
+    Plan:
+      type: object
+      description: A plan file, with the fields of its `to` at the top.
+      required: [migration, dataset, reversible_for, store, keep, drop_at_contract, tables]
+      properties:
+        migration: {type: string}
+        dataset: {type: string}
+        reversible_for: {$ref: "#/components/schemas/Duration"}
+        store: {type: string}
+        keep: {$ref: "#/components/schemas/Texts"}
+        drop_at_contract: {$ref: "#/components/schemas/Texts"}
+        tables: {type: array, items: {$ref: "#/components/schemas/Table"}}
+        create: {type: string}
+        record: {type: string}
+        normalize: {type: string}
+        add_to_old: {type: string, description: "The file's `from.add`."}
+        placement: {$ref: "#/components/schemas/Placement"}
+        detach_after: {$ref: "#/components/schemas/Duration"}
+        target: {$ref: "#/components/schemas/Store", description: "Outside a command, a store that has yet to be defined."}
+    IndexPlan:
+      type: object
+      required: [migration, dataset, reversible_for, index, alias, store, document]
+      properties:
+        migration: {type: string}
+        dataset: {type: string}
+        reversible_for: {$ref: "#/components/schemas/Duration"}
+        index: {type: string}
+        alias: {type: string}
+        store: {type: string}
+        document: {type: string}
+        existing: {type: string}
+        settings: {type: string, contentMediaType: application/json}
+        mappings: {type: string, contentMediaType: application/json}
+    IndexPlanRequest:
+      type: object
+      required: [plan]
+      properties: {plan: {$ref: "#/components/schemas/IndexPlan"}, store: {$ref: "#/components/schemas/SearchStore"}}
+    Preview:
+      type: object
+      required: [migration, steps, records, sampled_records, estimated_bytes, estimated_seconds, warnings, notes]
+      properties:
+        migration: {type: string}
+        steps: {type: array, items: {$ref: "#/components/schemas/Step"}}
+        records: {type: integer}
+        sampled_records: {type: integer}
+        estimated_bytes: {type: integer}
+        estimated_seconds: {type: integer}
+        warnings: {$ref: "#/components/schemas/Blockers"}
+        notes: {$ref: "#/components/schemas/Texts"}
+        design: {type: "null"}
+    Step:
+      type: object
+      required: [name, does, locks, reversible, sql]
+      properties:
+        name: {type: string}
+        does: {type: string}
+        locks: {type: string}
+        reversible: {type: boolean}
+        sql: {$ref: "#/components/schemas/Texts"}
+    DraftRequest:
+      type: object
+      required: [dataset, alter]
+      properties: {dataset: {type: string}, alter: {type: string}}
+    Draft:
+      type: object
+      required: [store, keep, create, tables]
+      properties:
+        store: {type: string}
+        keep: {$ref: "#/components/schemas/Texts"}
+        create: {type: string}
+        tables: {type: array, items: {$ref: "#/components/schemas/Table"}}
+    MisfitsRequest:
+      type: object
+      required: [plan, look_ahead]
+      properties: {plan: {$ref: "#/components/schemas/Plan"}, look_ahead: {$ref: "#/components/schemas/Duration"}}
+    Misfits:
+      type: object
+      required: [misfits]
+      properties:
+        misfits: {type: array, items: {type: object, properties: {key: {type: string}, shard: {type: string}, reason: {type: string}}}}
+        tried_records: {type: [integer, "null"]}
+        incomplete: {type: [string, "null"], description: Why there may be more.}
+    Token:
+      type: object
+      required: [name, roles]
+      properties:
+        name: {type: string}
+        roles: {$ref: "#/components/schemas/Roles"}
+        old_secret_until: {type: [string, "null"], format: date-time}
+    Tokens:
+      type: object
+      required: [tokens]
+      properties: {tokens: {type: array, items: {$ref: "#/components/schemas/Token"}}}
+    Freeze:
+      type: object
+      required: [name, from, until, zone]
+      properties:
+        name: {type: string}
+        from: {type: string}
+        until: {type: string}
+        zone: {type: string}
+        every: {enum: [day, week, month, year, null]}
+    Occurrence:
+      type: object
+      required: [window, begins, ends, in_force]
+      properties:
+        window: {$ref: "#/components/schemas/Freeze"}
+        begins: {type: string, format: date-time}
+        ends: {type: string, format: date-time}
+        in_force: {type: boolean}
+    Freezes:
+      type: object
+      required: [freezes]
+      properties: {freezes: {type: array, items: {$ref: "#/components/schemas/Occurrence"}}}
     CommandReply:
       type: object
       required: [changed, message, epoch]
@@ -280,7 +555,7 @@ components:
         slices_cut_over: {type: integer}
         routers: {type: integer}
         routers_confirmed: {type: integer}
-        throttle: {type: object, properties: {target_p99_millis: {type: number}, max_records_per_second: {type: integer}}}
+        throttle: {$ref: "#/components/schemas/Throttle"}
         window_ends_at: {type: [string, "null"], format: date-time}
         blockers: {$ref: "#/components/schemas/Blockers"}
         waiting: {$ref: "#/components/schemas/Texts"}
@@ -339,12 +614,4 @@ components:
           items:
             type: object
             properties: {name: {type: string}, url: {type: string}, live: {type: boolean}, shards: {$ref: "#/components/schemas/Texts"}}
-        services:
-          type: array
-          items:
-            type: object
-            properties:
-              name: {type: string}
-              dataset: {type: string}
-              path: {type: string}
-              backends: {type: object, additionalProperties: {type: string}}
+        services: {type: array, items: {$ref: "#/components/schemas/Service"}}

@@ -2,21 +2,43 @@ package dev.switchback.lab.scenarios;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.networknt.schema.SchemaRegistry;
 import com.networknt.schema.SpecificationVersion;
+import dev.switchback.cli.files.AnyPlanFile;
+import dev.switchback.cli.files.DatasetFile;
+import dev.switchback.cli.files.IndexPlanFile;
+import dev.switchback.cli.files.PlanFile;
+import dev.switchback.lab.data.Resources;
 import dev.switchback.lab.load.Tokens;
 import dev.switchback.protocol.Json;
+import dev.switchback.protocol.access.Role;
+import dev.switchback.protocol.access.Token;
+import dev.switchback.protocol.operator.Command;
+import dev.switchback.protocol.operator.Freeze;
 import dev.switchback.protocol.operator.MigrationStatus.Phase;
+import dev.switchback.protocol.operator.Misfits;
+import dev.switchback.protocol.operator.PlanDraft;
+import dev.switchback.protocol.operator.PlanPreview;
+import dev.switchback.protocol.orders.Throttle;
+import dev.switchback.protocol.search.IndexPlan;
+import dev.switchback.protocol.search.SearchStoreSpec;
+import dev.switchback.protocol.spec.Plan;
+import dev.switchback.protocol.spec.ServiceSpec;
+import dev.switchback.protocol.spec.StoreSpec;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpRequest;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.snakeyaml.engine.v2.api.Load;
 import org.snakeyaml.engine.v2.api.LoadSettings;
@@ -28,6 +50,7 @@ class OpenApiIT extends SearchScenario {
     private static final SchemaRegistry SCHEMAS = SchemaRegistry.withDefaultDialect(SpecificationVersion.DRAFT_2020_12);
 
     private final Set<String> called = new HashSet<>();
+    private final Set<String> verbsSent = new HashSet<>();
     private JsonNode description;
 
     @Test
@@ -36,13 +59,83 @@ class OpenApiIT extends SearchScenario {
                 .loadFromString(Files.readString(Path.of("../docs/openapi.yaml"))));
         // So that a field which the description lacks fails the test.
         description.findValues("schemas").forEach(OpenApiIT::closeObjects);
-        buildIndex();
-        start("--wait");
+        callWithFiles();
+        callAboutTokensAndFreezes();
 
         callTheRouter();
         callTheController();
+        takeAllAway();
 
         assertThat(called).containsExactlyInAnyOrderElementsOf(description.findValuesAsString("operationId"));
+        assertThat(verbsSent)
+                .containsExactlyInAnyOrderElementsOf(Stream.of(
+                                Command.class.getAnnotation(JsonSubTypes.class).value())
+                        .map(JsonSubTypes.Type::name)
+                        .toList());
+    }
+
+    private void callWithFiles() {
+        StoreSpec store = new StoreSpec(
+                "main",
+                cluster.fleet().stores().get("main").stream()
+                        .map(url -> url.replaceFirst(":[^:@/]*@", "@"))
+                        .toList());
+        send(200, new Command.DefineStore(store), true);
+        send(200, new Command.Readdress("main-0", store.shards().getFirst()), true);
+        send(
+                200,
+                new Command.DefineSearchStore(
+                        new SearchStoreSpec(SERVER, List.of(cluster.fleet().search()))));
+        Path dataset = Path.of(cluster.file("dataset.yaml", Resources.example("quillmark/dataset.yaml")));
+        send(200, new Command.Adopt(DatasetFile.read(dataset).dataset(), null));
+
+        Plan split = ((PlanFile) AnyPlanFile.read(Path.of("../examples/quillmark/split-pay-history.yaml"))).plan();
+        call("previewPlan", 200, withoutNulls(split));
+        call(
+                "findMisfits",
+                200,
+                withoutNulls(new Misfits.Request(new PlanPreview.Request(split, null), Duration.ofSeconds(5))));
+        call(
+                "draftPlan",
+                200,
+                withoutNulls(new PlanDraft.Request(DATASET, "ALTER TABLE employees ALTER name TYPE varchar(200)")));
+        send(200, new Command.Start(split, Throttle.DEFAULT, false, null), true);
+
+        buildIndex();
+        IndexPlan rebuild = ((IndexPlanFile) AnyPlanFile.read(Path.of(planFile()))).plan();
+        call("previewIndexPlan", 200, withoutNulls(new PlanPreview.IndexRequest(rebuild, null)));
+        send(200, new Command.StartIndex(rebuild, Throttle.DEFAULT, false, null));
+        awaitRestAt(Phase.VERIFIED);
+        call("listMisfits", 200, "");
+        send(404, new Command.Amend("no-such-migration", split));
+        send(404, new Command.LeaveOldStore("no-such-migration"));
+
+        send(
+                200,
+                new Command.DefineService(new ServiceSpec(
+                        "pay",
+                        DATASET,
+                        "/pay/{key}",
+                        Map.of("main", cluster.fleet().routers().getFirst()))));
+        call("getCluster", 200, "");
+        send(200, new Command.RemoveService("pay"));
+    }
+
+    private void callAboutTokensAndFreezes() {
+        send(200, new Command.AddToken("ana", List.of(Role.VIEWER), Token.hashOf(Token.newSecret())));
+        send(200, new Command.RotateToken("ana", Token.hashOf(Token.newSecret()), Duration.ofHours(1)));
+        call("listTokens", 200, "");
+        send(200, new Command.RevokeToken("ana"));
+        send(200, new Command.AddFreeze(new Freeze("later", null, "2099-01-01 00:00", "2099-01-02 00:00", "UTC")));
+        call("listFreezes", 200, "");
+        send(200, new Command.LiftFreeze("later"));
+    }
+
+    private void takeAllAway() {
+        send(200, new Command.RetireRouter("router-0"), true);
+        send(200, new Command.ReleaseIndex(INDEX, false));
+        await("the index is released", () -> cluster.status().indexes().isEmpty());
+        send(200, new Command.Release(DATASET), true);
     }
 
     private void callTheRouter() {
@@ -87,13 +180,37 @@ class OpenApiIT extends SearchScenario {
     }
 
     private void command(int status, String verb, Map<String, Object> fields) {
+        ObjectNode command = Json.MAPPER.valueToTree(fields);
+        send(status, command.put("verb", verb).put("migration", migration), false);
+    }
+
+    private void send(int status, Command command) {
+        send(status, command, false);
+    }
+
+    private void send(int status, Object command, boolean dryRun) {
+        JsonNode fields = Json.MAPPER.readTree(withoutNulls(command));
         ObjectNode request = Json.MAPPER
                 .createObjectNode()
                 .put("id", UUID.randomUUID().toString())
-                .put("actor", "test");
-        ObjectNode command = Json.MAPPER.valueToTree(fields);
-        request.set("command", command.put("verb", verb).put("migration", migration));
-        call("command", status, request.toString());
+                .put("actor", "test")
+                .put("dry_run", dryRun);
+        call("command", status, request.set("command", fields).toString());
+        verbsSent.add(fields.get("verb").asString());
+    }
+
+    /** As a client that is made from the description leaves out what it does not set. */
+    private static String withoutNulls(Object message) {
+        JsonNode tree = Json.MAPPER.valueToTree(message);
+        removeNulls(tree);
+        return tree.toString();
+    }
+
+    private static void removeNulls(JsonNode node) {
+        node.forEach(OpenApiIT::removeNulls);
+        if (node instanceof ObjectNode object) {
+            object.removeNulls();
+        }
     }
 
     /** The path, the method and the kind of node all come from the description. */
