@@ -16,4 +16,9 @@
   which may book the leave twice. The tutorial repeats only a 503.
 - The example's two programs could only be started after a Maven build, with a class path put together by hand. `examples/quillmark/run` now starts them.
 - The examples had no rows, so every step succeeded on nothing. `seed.sql` gives them some.
-- A successful `cutover` prints blockers, which are contract's. The first tutorial says so; the command does not yet.
+- A successful `cutover` prints blockers, which are contract's. At first only the tutorial said so, and now the command does.
+- No tutorial led to the console, because `up --output json` does not print its address. The first one now does.
+
+**The units and the dashboard.** systemd could not run where this was written. The units pass `systemd-analyze verify`, and their `ExecStart` lines ran as an ordinary user with
+the example's environment, nine nodes on three loopback addresses under TLS, through a split's cutover. So their sandbox settings are untried. Grafana could not be installed there
+either: each panel's query has data in a real Prometheus (`MonitoringIT`), but nobody has seen the panels drawn.

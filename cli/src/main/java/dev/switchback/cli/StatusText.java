@@ -66,13 +66,14 @@ final class StatusText {
         if (status.windowEndsAt() != null) {
             text.append("window ends " + status.windowEndsAt().truncatedTo(ChronoUnit.SECONDS) + "\n");
         }
-        if (status.shadowReads() != null) {
+        boolean cutOver = status.phase() == MigrationStatus.Phase.WINDOW;
+        if (status.shadowReads() != null && !cutOver) {
             text.append(shadowReads(status.shadowReads()));
         }
         if (whole) {
             status.notes().forEach(note -> text.append("note: " + note + "\n"));
         }
-        if (status.phase() == MigrationStatus.Phase.WINDOW && !status.blockers().isEmpty()) {
+        if (cutOver && !status.blockers().isEmpty()) {
             text.append("the cutover is done; these stand in the way of contract:\n");
         }
         text.append(blockers("blocker", status.blockers()));
