@@ -61,12 +61,9 @@ hangs in the same way. The example now sets `socketTimeout`, as the agents alway
 **`status` listed no trouble while OpenSearch was down.** Every write of the dataset was refused, but only the index's own status said so, and the alert on stalled writes follows
 the cluster's list. We found it by reading, when we wrote down for each kind of member what torture should demand of `status`. `SearchOutageIT` now asks for it too.
 
-## Open
+**A power loss just after a snapshot arrived kept a controller down.** Ratis does not sync a snapshot that it receives. See [rejoining.md](rejoining.md).
 
-**A power loss just after a snapshot arrives keeps a controller down.** On separate machines, a controller that was rejoining lost power within about 3 s of being sent the leader's
-snapshot. The file was left empty beside its `.md5` and the later log, so Ratis evidently does not sync a snapshot that it receives. The controller then refused to
-start, with "format 0" and the wrong advice. When the others lost power two minutes later, control stopped. The fix to try: sync the file on arrival,
-and since that leaves a gap, treat a run whose snapshot fails its `.md5` as a lost disk.
+## Open
 
 **A search cluster with an old disk is not noticed.** The promises name this as an assumption, and torture does not deal it. We looked for a cheap check, on paper,
 and built none:
