@@ -5,7 +5,7 @@
 #   need_java, need_maven, need_postgres    make that tool available, or exit with a message
 #   need_pgbouncer                          the same for PgBouncer, which only tests use
 #   need_browser, need_prometheus           the same for Chromium and its driver, and for Prometheus and promtool
-#   need_tutorial_tools                     the same for jq and curl
+#   need_openssl, need_tutorial_tools       the same for OpenSSL, and for jq and curl
 #   try_newest_postgres                     finds or installs the newest release that we test; sets NEWEST_PG_BIN, or fails
 #   need_spin                               the same for Spin and a C compiler; sets SPIN and C_COMPILER
 #   need_build                              builds if the sources changed, and sets BUILD

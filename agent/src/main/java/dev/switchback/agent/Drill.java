@@ -123,8 +123,7 @@ record Drill(Ends ends, Epoch readmit, MigrationOrders.@Nullable RepairSource re
                 .read()
                 .filter(held -> held.valid() && held.readmit().equals(readmit))
                 .isEmpty()) {
-            throw new StoreException(
-                    StoreException.Kind.NOT_READY, "shard_not_ready", "a store has restarted under the repair", null);
+            throw StoreException.notReady("a store has restarted under the repair");
         }
     }
 }

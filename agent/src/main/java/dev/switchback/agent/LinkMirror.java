@@ -49,8 +49,7 @@ final class LinkMirror implements Mirror {
                 || !ofOld.valid()
                 || ofOld.alone()
                 || ofOld.reconciling()) {
-            throw new StoreException(
-                    StoreException.Kind.NOT_READY, "shard_not_ready", "the mirror is not attached", null);
+            throw StoreException.notReady("the mirror is not attached");
         }
         Ranges.Survey survey = old.survey();
         // An unsettled delete can hide the last key, and a restore would bring that record back outside every range.

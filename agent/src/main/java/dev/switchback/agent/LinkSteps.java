@@ -78,7 +78,9 @@ final class LinkSteps {
     private Standing installed(End end) {
         return end.fences().read().orElseGet(() -> {
             end.side().install(dataset, attempt);
-            return end.fences().read().orElseThrow(() -> notReady(end.name() + " holds the dataset outside this move"));
+            return end.fences()
+                    .read()
+                    .orElseThrow(() -> StoreException.notReady(end.name() + " holds the dataset outside this move"));
         });
     }
 
@@ -159,7 +161,7 @@ final class LinkSteps {
                             .outbox()
                             .land(from.ranges().packToReconcile(epoch, keys))
                             .isPresent()) {
-                        throw notReady(to.name() + " refused a record, which the next drain will undo");
+                        throw StoreException.notReady(to.name() + " refused a record, which the next drain will undo");
                     }
                 });
             }
@@ -253,7 +255,7 @@ final class LinkSteps {
     }
 
     private static StoreException overtaken() {
-        return notReady("a store has restarted, or has later orders");
+        return StoreException.notReady("a store has restarted, or has later orders");
     }
 
     private List<Epoch> everySlice() {
@@ -266,9 +268,5 @@ final class LinkSteps {
 
     private static boolean isEmpty(List<Epoch> epochs) {
         return epochs.stream().allMatch(Epoch.NONE::equals);
-    }
-
-    private static StoreException notReady(String why) {
-        return new StoreException(StoreException.Kind.NOT_READY, "shard_not_ready", why, null);
     }
 }

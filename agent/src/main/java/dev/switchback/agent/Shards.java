@@ -117,11 +117,11 @@ final class Shards implements AutoCloseable {
         return datasets != null;
     }
 
-    /** The router's shard number is not used, since it may be of another shape. The epoch decides. */
     Hops hops() {
         return hops;
     }
 
+    /** The router's shard number is not used, since it may be of another shape. The epoch decides. */
     CompletableFuture<DataReply> serve(DataRequest request) {
         Held dataset = held().get(request.dataset());
         if (dataset == null || request.operations().isEmpty()) {

@@ -43,8 +43,8 @@ class ShardWorkerTest {
     @Test
     void aCopyThatGoesOnAgainNoLongerReportsItsFailure() {
         MigrationOrders migration = new MigrationOrders(
-                null, NEW, MigrationOrders.Stage.MIRRORING, false, Throttle.DEFAULT, 1, null, false, false, null);
-        shard.facts = facts(SECOND, new MirrorFacts(NEW.id(), false, false, false, 0, List.of(), List.of()));
+                null, NEW, MigrationOrders.Stage.MIRRORING, false, Throttle.DEFAULT, 1, null, false, false, null, null);
+        shard.facts = facts(SECOND, MirrorFacts.untouched(NEW.id()));
         shard.diskFull = true;
         try (ShardWorker worker = start(orders(Stage.ACTIVE, SECOND, migration))) {
             await("the failure is reported", () -> waiting(worker).equals(Optional.of("step_failed")));
@@ -100,7 +100,7 @@ class ShardWorkerTest {
     }
 
     private static Layout layout(Epoch addedAt) {
-        return new Layout(LayoutId.addedAt(addedAt), "layout-" + addedAt, "main", List.of(), null, null);
+        return new Layout(LayoutId.addedAt(addedAt), "layout-" + addedAt, "main", List.of(), null, null, Epoch.NONE);
     }
 
     private static DatasetOrders orders(Stage stage, Epoch epoch, MigrationOrders migration) {

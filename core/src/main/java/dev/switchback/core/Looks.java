@@ -5,7 +5,6 @@ import dev.switchback.core.state.Intent;
 import dev.switchback.core.state.Servers;
 import dev.switchback.core.state.Shard;
 import dev.switchback.core.state.Sighting;
-import dev.switchback.protocol.Blocker;
 import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.Route;
 import dev.switchback.protocol.orders.DatasetOrders;
@@ -108,15 +107,13 @@ final class Looks {
         boolean later = seen != null && !seen.equals(trusted) && !predatesReadmit(link, report);
         // A run that was seen before the trust moved on may be an earlier one. A later one will be reported again.
         String otherwise = trusted.equals(known.trustedBoot()) ? known.oldBoot() : trusted;
-        Blocker waiting = report.progress().waiting();
         return new Servers(
                 later ? Objects.requireNonNull(seen) : otherwise,
                 trusted,
                 opened ? link.intent().epoch() : known.trustedAt(),
                 dataset.isIn(MigrationOrders.Stage.MIRRORING)
                         && report.facts() == null
-                        && (known.newIsLost()
-                                || (waiting != null && waiting.code().equals(Detaches.MIRROR_UNAVAILABLE))));
+                        && (known.newIsLost() || report.progress().waitsFor(Detaches.MIRROR_UNAVAILABLE)));
     }
 
     /** The servers take on an epoch before they are reconciled, and open a slice only after. A decline opens it too. */

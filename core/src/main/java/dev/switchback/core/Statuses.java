@@ -88,8 +88,7 @@ public final class Statuses {
 
     private ClusterStatus.DatasetStatus dataset(Dataset dataset) {
         List<Blocker> blockers = new Work(dataset, progress).halts();
-        boolean unreported = dataset.stage() != DatasetOrders.Stage.ACTIVE
-                || !dataset.shards().stream().allMatch(Shard::reported);
+        boolean unreported = dataset.stage() != DatasetOrders.Stage.ACTIVE || !dataset.everyShardReported();
         return new ClusterStatus.DatasetStatus(
                 dataset.name(),
                 dataset.store().name(),
@@ -116,10 +115,7 @@ public final class Statuses {
         boolean atWork = held ? hasUnreported(Subject.of(dataset)) : standing.storesAtWork();
         boolean busy = blockers.isEmpty() && (atWork || awaitsRouters(dataset));
         next = blockers.isEmpty() && !held ? standing.nextCommand(busy) : next;
-        List<String> halts = blockers.stream().map(Blocker::code).toList();
-        standing.blockers(state, now).stream()
-                .filter(blocker -> !halts.contains(blocker.code()))
-                .forEach(blockers::add);
+        Gates.addOtherCodes(blockers, standing.blockers(state, now));
         return new MigrationStatus(
                 migration.name(),
                 dataset.name(),
@@ -253,10 +249,7 @@ public final class Statuses {
         String next = blockers.isEmpty() && !busy && !held
                 ? position.next()
                 : stall.map(Work.Stall::next).orElse(null);
-        List<String> halts = blockers.stream().map(Blocker::code).toList();
-        position.blockers().stream()
-                .filter(blocker -> !halts.contains(blocker.code()))
-                .forEach(blockers::add);
+        Gates.addOtherCodes(blockers, position.blockers());
         Route served = index.served();
         return new MigrationStatus(
                 name,

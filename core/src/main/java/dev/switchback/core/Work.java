@@ -161,15 +161,11 @@ final class Work {
                 .filter(heard -> heard.recent()
                         && heard.lasted().compareTo(limit) >= 0
                         && !dataset.reportsCountFrom().isAfter(heard.ordersEpoch()))
-                .filter(heard -> {
-                    Blocker waiting = heard.figures().waiting();
-                    // A shard that answers, and yet cannot reach a store, is speaking of the one that it is to clear.
-                    return waiting != null
-                            && (waiting.code().equals(Detaches.MIRROR_UNAVAILABLE)
-                                    || (subject.waitsOnOtherStore()
-                                            && heard.reach() == Progress.Reach.ALL
-                                            && waiting.code().equals("store_unreachable")));
-                });
+                // A shard that answers, and yet cannot reach a store, is speaking of the one that it is to clear.
+                .filter(heard -> heard.figures().waitsFor(Detaches.MIRROR_UNAVAILABLE)
+                        || (subject.waitsOnOtherStore()
+                                && heard.reach() == Progress.Reach.ALL
+                                && heard.figures().waitsFor("store_unreachable")));
     }
 
     private @Nullable String commandWithoutOtherStore() {

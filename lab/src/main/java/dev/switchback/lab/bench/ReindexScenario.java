@@ -2,7 +2,6 @@ package dev.switchback.lab.bench;
 
 import dev.switchback.lab.data.Documents;
 import dev.switchback.lab.data.SearchServer;
-import dev.switchback.lab.history.OperatorCall;
 import dev.switchback.lab.history.Snapshot.Layouts;
 import dev.switchback.lab.job.Job;
 import dev.switchback.lab.job.Reindex;
@@ -72,8 +71,8 @@ final class ReindexScenario implements Callable<Integer> {
     private void runUnderLoad(Rig rig) {
         SearchServer server = SearchServer.of(rig.fleet());
         try (Job tables = Job.adopt(rig)) {
-            Bench.progress(
-                    "  the first index serves after %.2f s".formatted(seconds(Reindex.buildFirstIndex(rig, "--off"))));
+            Bench.progress("  the first index serves after %.2f s"
+                    .formatted(Reindex.buildFirstIndex(rig, "--off").seconds()));
             bytes.add(server.web()
                     .call("GET", "/" + Documents.INDEX + "/_stats/store", "")
                     .at("/_all/primaries/store/size_in_bytes")
@@ -114,7 +113,8 @@ final class ReindexScenario implements Callable<Integer> {
                     SwitchWaits.of(sent.dueIn(_ -> true), sent.dueIn(Steps.HANDOVERS::contains)),
                     sent.figures(notThePeer).failed()));
             // Unlike verify, it always reads everything.
-            double seconds = seconds(job.operator().run("repair", Documents.INDEX, "--wait"));
+            double seconds =
+                    job.operator().run("repair", Documents.INDEX, "--wait").seconds();
             Bench.progress("  compared again after %.2f s, with no load".formatted(seconds));
             comparedPerSecond.add(setup.records / seconds);
         });
@@ -202,9 +202,5 @@ final class ReindexScenario implements Callable<Integer> {
 
     private double secondsForAll(ReindexPeer.Copy copy) {
         return setup.records / copy.rate();
-    }
-
-    private static double seconds(OperatorCall call) {
-        return (call.done() - call.sent()) / 1e9;
     }
 }

@@ -29,21 +29,6 @@ public record MigrationOrders(
         @Nullable MoveOrders move,
         @Nullable Amendment amendment) {
 
-    /** With no amendment. */
-    public MigrationOrders(
-            Plan plan,
-            Layout layout,
-            Stage stage,
-            boolean paused,
-            Throttle throttle,
-            long verifyRound,
-            @Nullable RepairSource repair,
-            boolean closeNewTables,
-            boolean cancelBlockers,
-            @Nullable MoveOrders move) {
-        this(plan, layout, stage, paused, throttle, verifyRound, repair, closeNewTables, cancelBlockers, move, null);
-    }
-
     /** Which of the two layouts the stores should hold. */
     public enum Stage {
         /** Both. */

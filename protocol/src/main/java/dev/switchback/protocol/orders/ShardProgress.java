@@ -35,4 +35,8 @@ public record ShardProgress(
             @Nullable Blocker waiting) {
         this(totalRecords, copiedRecords, verifiedRecords, recordsPerSecond, writeP99Millis, slowed, waiting, null);
     }
+
+    public boolean waitsFor(String code) {
+        return waiting != null && waiting.code().equals(code);
+    }
 }

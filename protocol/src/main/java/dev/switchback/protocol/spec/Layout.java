@@ -28,17 +28,6 @@ public record Layout(
         firstEpoch = Objects.requireNonNullElse(firstEpoch, Epoch.NONE);
     }
 
-    /** Of a dataset's first adoption. */
-    public Layout(
-            LayoutId id,
-            String name,
-            String store,
-            List<TableSpec> tables,
-            @Nullable String record,
-            @Nullable String normalize) {
-        this(id, name, store, tables, record, normalize, Epoch.NONE);
-    }
-
     public static Layout adopted(LayoutId id, DatasetSpec dataset) {
         return new Layout(id, "original", dataset.store(), dataset.tables(), null, null, new Epoch(id.value() - 1));
     }

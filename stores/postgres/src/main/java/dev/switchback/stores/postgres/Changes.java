@@ -61,6 +61,6 @@ record Changes(Session session, Names names) {
 
     /** The first release's functions keep no note of the tables that they were made for. */
     boolean areKnown() {
-        return session.isTrue("SELECT to_regclass(?) IS NOT NULL", names.code() + ".sealed");
+        return session.hasRelation(names.code() + ".sealed");
     }
 }

@@ -1,5 +1,6 @@
 package dev.switchback.stores.postgres;
 
+import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.Json;
 import dev.switchback.protocol.LayoutId;
 import dev.switchback.protocol.ProblemException;
@@ -135,7 +136,8 @@ record Destination(
                 next.store(),
                 List.of(new TableSpec(table, slicing.keyColumns(), TableSpec.Source.COLUMNS, null)),
                 null,
-                null);
+                null,
+                Epoch.NONE);
         List<Doomed> columns =
                 origin.doomed().stream().filter(each -> each.column() != null).toList();
         Expansion expansion = new Expansion(

@@ -12,13 +12,19 @@ import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Calls the functions of backfill.sql, verify.sql and shadow_read.sql, and builds the new tables' constraints. */
 final class PostgresMirror implements Mirror {
     private final Site site;
     private final Scope scope;
+
+    private enum Arming {
+        /** The new tables get their own triggers, and their foreign keys. */
+        TO_ATTACH,
+        /** Someone has turned one off. */
+        AS_BEFORE
+    }
 
     PostgresMirror(Site site) {
         this.site = site;
@@ -40,17 +46,8 @@ final class PostgresMirror implements Mirror {
     @Override
     public void attach(DatasetOrders orders, LockAttempt attempt) {
         Installed installed = site.installed().orElseThrow();
-        Expansion expansion = installed.expansion();
-        if (expansion != null && !installed.attached()) {
-            armTriggers(
-                    installed,
-                    orders,
-                    attempt,
-                    true,
-                    triggers -> scope.render("verify#keep_round")
-                            + triggers
-                            + attachKeys(scope, expansion, false)
-                            + scope.render("verify#resume_round"));
+        if (!installed.attached()) {
+            armTriggers(installed, orders, attempt, Arming.TO_ATTACH);
         }
     }
 
@@ -105,8 +102,7 @@ final class PostgresMirror implements Mirror {
         MigrationOrders migration = Objects.requireNonNull(orders.migration());
         // Writes that slip past a disabled trigger would undo the round's work behind it.
         if (call(scope.render("shard#disarmed")).equals("t")) {
-            Installed installed = site.installed().orElseThrow();
-            armTriggers(installed, orders, attempt, installed.attached(), UnaryOperator.identity());
+            armTriggers(site.installed().orElseThrow(), orders, attempt, Arming.AS_BEFORE);
         }
         call(
                 "SELECT ${code}.begin_round(?, ?, ?)",
@@ -167,27 +163,27 @@ final class PostgresMirror implements Mirror {
         return "ALTER TABLE " + key.table() + " VALIDATE CONSTRAINT " + Sql.identifier(key.name()) + ";";
     }
 
-    /** {@code change} gets the statements that make the triggers, and gives all that is to run under the lock. */
-    private void armTriggers(
-            Installed installed,
-            DatasetOrders orders,
-            LockAttempt attempt,
-            boolean attached,
-            UnaryOperator<String> change) {
+    private void armTriggers(Installed installed, DatasetOrders orders, LockAttempt attempt, Arming why) {
         MigrationOrders migration = Objects.requireNonNull(orders.migration());
         Expansion expansion = installed.expansion();
         if (expansion == null || !migration.layout().id().equals(installed.mirror())) {
             return;
         }
-        site.step(installed.tables(), LockMode.WRITERS, session -> {
-            if (site.beginFrom(installed, session, "READ COMMITTED")) {
-                Blueprint blueprint = site.blueprint(session, installed, orders.layout(), List.of())
-                        .beside(session, migration.layout(), expansion, attached);
-                session.commit(site.lock(installed.tables(), LockMode.WRITERS, attempt)
-                        + change.apply(new TriggerCode(blueprint).triggers())
-                        + scope.fill("UPDATE ${state}.state SET triggers = (SELECT count(*) FROM ${code}.triggers);"));
-            }
+        site.stepFrom(installed, installed.tables(), LockMode.WRITERS, session -> {
+            Blueprint blueprint = site.blueprint(session, installed, orders.layout(), List.of())
+                    .beside(session, migration.layout(), expansion, why == Arming.TO_ATTACH || installed.attached());
+            String triggers = new TriggerCode(blueprint).triggers();
+            session.commit(site.lock(installed.tables(), LockMode.WRITERS, attempt)
+                    + (why == Arming.TO_ATTACH ? attaching(expansion, triggers) : triggers)
+                    + scope.fill("UPDATE ${state}.state SET triggers = (SELECT count(*) FROM ${code}.triggers);"));
         });
+    }
+
+    private String attaching(Expansion expansion, String triggers) {
+        return scope.render("verify#keep_round")
+                + triggers
+                + attachKeys(scope, expansion, false)
+                + scope.render("verify#resume_round");
     }
 
     private String call(String sql, @Nullable Object... parameters) {

@@ -145,7 +145,8 @@ final class PlanningRig implements AutoCloseable {
                 null,
                 false,
                 false,
-                new MoveOrders(store("next", next), design, false));
+                new MoveOrders(store("next", next), design, false),
+                null);
         DatasetOrders moving = orders(DatasetOrders.Stage.ACTIVE, 2, slicing.towards(design.slicing()), move);
         DatasetOrders ended = orders(DatasetOrders.Stage.ACTIVE, 3, slicing, null);
         for (int index = 0; index < old.size(); index++) {
