@@ -28,6 +28,6 @@ call's own overhead. A move makes three calls for each. The effect on throughput
 
 ## How it is checked
 `ShadowReadsIT` rewrites and reads one record without a pause, in a split and in a move, and expects no difference. It then changes another record in the new layout alone. That change has to pose as the mirror's own:
-disabling a trigger, as the other tests do, voids the verdict by itself, and would prove nothing.
+disabling a trigger, as the other tests do, voids the verdict by itself, and would prove nothing. With the comparison of versions taken out, the move raises a false alarm and the test fails.
 
 I first gave the simulator's store a shadow read that did nothing, since a read changes no schedule. The test that holds that store against PostgreSQL refused it at once.
