@@ -3,6 +3,7 @@ package dev.switchback.controller;
 import dev.switchback.core.Input;
 import dev.switchback.core.Progress;
 import dev.switchback.core.state.Dataset;
+import dev.switchback.core.state.Index;
 import dev.switchback.protocol.Blocker;
 import dev.switchback.protocol.operator.Command;
 import dev.switchback.protocol.orders.AgentReport;
@@ -16,7 +17,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
@@ -30,9 +30,9 @@ import org.jspecify.annotations.Nullable;
 final class Inbox implements Progress {
     static final Duration RECENT = Duration.ofSeconds(2);
     /** The first look to arrive after a request may have ended before it; the second was still to end. */
-    static final int FRESH_LOOKS = 2;
+    private static final int FRESH_LOOKS = 2;
 
-    static final Duration LOOK_WAIT = Duration.ofSeconds(2);
+    private static final Duration LOOK_WAIT = Duration.ofSeconds(2);
     /** Longer, because a look that comes later is too late, but well within the time that a command waits for its reply. */
     private static final Duration CONTRACT_LOOK_WAIT = Duration.ofSeconds(3);
 
@@ -43,6 +43,9 @@ final class Inbox implements Progress {
     private final Map<Key, Slot> slots = new HashMap<>();
 
     private record Key(String dataset, int shard) {}
+
+    /** Counts the looks at one shard's part of a dataset or of an index. */
+    record Gauge(int shard, boolean answering, LongSupplier looks) {}
 
     /**
      * What is known of one shard.
@@ -142,39 +145,54 @@ final class Inbox implements Progress {
         return looks;
     }
 
-    /** Waits for fresh looks at the dataset, and gives the input to decide. Only contract cannot do without them. */
+    /** Waits for fresh looks at the dataset, and gives the input to decide. */
     synchronized Input afterLooks(Dataset dataset, Input input) throws InterruptedException {
-        int shards = dataset.shards().size();
-        if (input instanceof Input.Operate operate
-                && operate.request().command() instanceof Command.Contract
-                && dataset.isIn(MigrationOrders.Stage.MIRRORING)) {
-            List<Integer> unseen = await(dataset.name(), IntStream.range(0, shards), CONTRACT_LOOK_WAIT);
+        return afterLooks(
+                gaugesOf(dataset.name(), dataset.shards().size()),
+                dataset.isIn(MigrationOrders.Stage.MIRRORING),
+                input);
+    }
+
+    /** The same for an index. Only a look at its dataset shows that a shard has been restored. */
+    synchronized Input afterLooks(Index index, Input input) throws InterruptedException {
+        int shards = index.seen().size();
+        List<Gauge> gauges = new ArrayList<>(gaugesOf(index.dataset(), shards));
+        IntStream.range(0, shards).forEach(shard -> gauges.add(indexes.gauge(index.name(), shard)));
+        return afterLooks(gauges, index.migration() != null, input);
+    }
+
+    /** Only a contract that could take effect cannot do without them. Others do not wait for a shard that has gone quiet. */
+    private Input afterLooks(List<Gauge> gauges, boolean reversible, Input input) throws InterruptedException {
+        if (reversible
+                && input instanceof Input.Operate operate
+                && operate.request().command() instanceof Command.Contract) {
+            List<Integer> unseen = await(gauges, CONTRACT_LOOK_WAIT);
             return unseen.isEmpty() ? input : new Input.OperateUnseen(operate, unseen);
         }
-        awaitLooks(dataset.name(), shards, LOOK_WAIT);
+        await(gauges.stream().filter(Gauge::answering).toList(), LOOK_WAIT);
         return input;
     }
 
-    /** Waits until each shard has been looked at since this call, but not for a shard whose store has gone quiet. */
-    synchronized void awaitLooks(String dataset, int shards, Duration limit) throws InterruptedException {
-        IntStream answering = IntStream.range(0, shards).filter(shard -> {
-            Slot slot = slots.get(new Key(dataset, shard));
-            return slot == null || isRecent(slot.lookNanos());
-        });
-        await(dataset, answering, limit);
+    synchronized List<Gauge> gaugesOf(String dataset, int shards) {
+        return IntStream.range(0, shards)
+                .mapToObj(shard -> {
+                    Key key = new Key(dataset, shard);
+                    Slot slot = slots.get(key);
+                    return new Gauge(shard, slot == null || isRecent(slot.lookNanos()), () -> looksAt(key));
+                })
+                .toList();
     }
 
-    /** Returns the shards that it waited for in vain. */
-    private synchronized List<Integer> await(String dataset, IntStream shards, Duration limit)
-            throws InterruptedException {
+    /** Waits until each has been looked at since this call, and returns the shards that it waited for in vain. */
+    synchronized List<Integer> await(List<Gauge> gauges, Duration limit) throws InterruptedException {
         long deadline = nanos() + limit.toNanos();
-        Map<Integer, Long> wanted = new TreeMap<>();
-        shards.forEach(shard -> wanted.put(shard, looksAt(new Key(dataset, shard)) + FRESH_LOOKS));
+        Map<Gauge, Long> wanted = new HashMap<>();
+        gauges.forEach(gauge -> wanted.put(gauge, gauge.looks().getAsLong() + FRESH_LOOKS));
         while (!wanted.isEmpty() && deadline - nanos() > 0) {
             TimeUnit.NANOSECONDS.timedWait(this, deadline - nanos());
-            wanted.entrySet().removeIf(entry -> looksAt(new Key(dataset, entry.getKey())) >= entry.getValue());
+            wanted.entrySet().removeIf(entry -> entry.getKey().looks().getAsLong() >= entry.getValue());
         }
-        return List.copyOf(wanted.keySet());
+        return wanted.keySet().stream().map(Gauge::shard).distinct().sorted().toList();
     }
 
     synchronized boolean heardWithin(String agent, Duration span) {

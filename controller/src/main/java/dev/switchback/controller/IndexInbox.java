@@ -11,10 +11,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 
 /** The {@link Inbox} of reports about indexes. These name no boot, so their order rests on the orders' epoch. */
 final class IndexInbox {
@@ -54,7 +51,6 @@ final class IndexInbox {
             boolean fresh = report.facts() != null && (slot.looks() == 0 || held.look() != report.look());
             slots.put(key, new Slot(report, now, unchanged ? slot.sinceNanos() : now, slot.looks() + (fresh ? 1 : 0)));
         }
-        notifyAll();
         return news;
     }
 
@@ -62,17 +58,10 @@ final class IndexInbox {
         return slots.values().stream().filter(this::isAnswering).map(Slot::last).toList();
     }
 
-    /** Waits until each shard has been looked at since this call, but not for a shard that has gone quiet. */
-    synchronized void awaitLooks(String index, int shards, Duration limit) throws InterruptedException {
-        long deadline = clockNanos.getAsLong() + limit.toNanos();
-        Map<Key, Long> wanted = IntStream.range(0, shards)
-                .mapToObj(shard -> new Key(index, shard))
-                .filter(key -> !slots.containsKey(key) || isAnswering(slots.get(key)))
-                .collect(Collectors.toMap(key -> key, key -> looksAt(key) + Inbox.FRESH_LOOKS));
-        while (wanted.entrySet().stream().anyMatch(entry -> looksAt(entry.getKey()) < entry.getValue())
-                && deadline - clockNanos.getAsLong() > 0) {
-            TimeUnit.NANOSECONDS.timedWait(this, deadline - clockNanos.getAsLong());
-        }
+    synchronized Inbox.Gauge gauge(String index, int shard) {
+        Key key = new Key(index, shard);
+        Slot slot = slots.get(key);
+        return new Inbox.Gauge(shard, slot == null || isAnswering(slot), () -> looksAt(key));
     }
 
     /** Forgets other indexes, once their reports have stopped. */
@@ -106,7 +95,7 @@ final class IndexInbox {
         return report.facts() == null ? Progress.Reach.NONE : Progress.Reach.ALL;
     }
 
-    private long looksAt(Key key) {
+    private synchronized long looksAt(Key key) {
         Slot slot = slots.get(key);
         return slot == null ? 0 : slot.looks();
     }

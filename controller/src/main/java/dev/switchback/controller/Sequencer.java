@@ -72,8 +72,7 @@ final class Sequencer {
             Optional<Index> index = Optional.ofNullable(proposal.lookAt())
                     .flatMap(replica.state().search()::named);
             if (index.isPresent()) {
-                inbox.indexes()
-                        .awaitLooks(index.get().name(), index.get().seen().size(), Inbox.LOOK_WAIT);
+                input = inbox.afterLooks(index.get(), input);
             }
             Pending pending = new Pending(input, new CompletableFuture<>());
             if (!waiting.offer(pending)) {

@@ -71,7 +71,7 @@ class InboxTest {
         take("boot", 1, 1);
         Thread gate = Thread.ofPlatform().start(() -> {
             try {
-                inbox.awaitLooks("people", 1, Duration.ofDays(1));
+                inbox.await(inbox.gaugesOf("people", 1), Duration.ofDays(1));
             } catch (InterruptedException unexpected) {
                 throw new AssertionError(unexpected);
             }

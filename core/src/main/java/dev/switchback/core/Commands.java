@@ -108,7 +108,7 @@ final class Commands {
             case Command.Cutover cutover when ofSearch -> Rebuilds.cutover(draft, cutover);
             case Command.Rollback rollback when ofSearch -> Rebuilds.rollback(draft, rollback);
             case Command.Approve approve when ofSearch -> Rebuilds.approve(draft, approve.migration());
-            case Command.Contract contract when ofSearch -> Rebuilds.contract(draft, contract.migration());
+            case Command.Contract contract when ofSearch -> Rebuilds.contract(draft, contract.migration(), unseen);
             case Command.LeaveOldStore leave when ofSearch -> Rebuilds.leaveOldStore(draft, leave.migration());
 
             case Command.DefineStore define -> Stores.define(draft, define.store());

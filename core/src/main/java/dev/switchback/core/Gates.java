@@ -157,8 +157,15 @@ final class Gates {
         return blockers;
     }
 
+    /** For the command itself, which unlike {@code status} knows the shards that nobody has looked at since it came. */
+    static void requireContract(Draft draft, Subject subject, List<Integer> unseen) {
+        List<Blocker> blockers = contract(draft.state(), subject, draft.now());
+        blockers.addAll(unseen(subject.dataset(), unseen));
+        require(blockers);
+    }
+
     /** A store may have been restored since its last look, and after contract nothing could make up for that. */
-    static List<Blocker> unseen(Dataset dataset, List<Integer> shards) {
+    private static List<Blocker> unseen(Dataset dataset, List<Integer> shards) {
         return ShardBlockers.where(
                 dataset,
                 shard -> shards.contains(shard.number()),

@@ -6,7 +6,6 @@ import dev.switchback.core.state.Event;
 import dev.switchback.core.state.Migration;
 import dev.switchback.core.state.Reversible;
 import dev.switchback.core.state.State;
-import dev.switchback.protocol.Blocker;
 import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.LayoutId;
 import dev.switchback.protocol.ProblemException;
@@ -168,9 +167,7 @@ final class Migrations {
 
     static Outcome contract(Draft draft, String name, List<Integer> unseen) {
         return beforeContract(draft.state(), name, dataset -> {
-            List<Blocker> blockers = Gates.contract(draft.state(), Subject.of(dataset), draft.now());
-            blockers.addAll(Gates.unseen(dataset, unseen));
-            Gates.require(blockers);
+            Gates.requireContract(draft, Subject.of(dataset), unseen);
             draft.emit(new Event.MigrationSet(dataset.running().withStage(MigrationOrders.Stage.CONTRACTING)));
             return Commands.changed(
                     "contracting " + name + "; it can no longer be rolled back", draft.raiseAll(dataset.name()));

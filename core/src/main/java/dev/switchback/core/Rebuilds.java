@@ -11,6 +11,7 @@ import dev.switchback.protocol.ProblemException;
 import dev.switchback.protocol.operator.Command;
 import dev.switchback.protocol.search.IndexLayout;
 import dev.switchback.protocol.search.IndexOrders;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
 
@@ -48,9 +49,9 @@ final class Rebuilds {
         });
     }
 
-    static Outcome contract(Draft draft, String name) {
+    static Outcome contract(Draft draft, String name, List<Integer> unseen) {
         return beforeContract(draft.state(), name, index -> {
-            Gates.require(Gates.contract(draft.state(), Subject.of(draft.state(), index), draft.now()));
+            Gates.requireContract(draft, Subject.of(draft.state(), index), unseen);
             Leaving old = leaving(Objects.requireNonNull(index.own()).layout(), name, true);
             String stays =
                     old.kept() ? ". " + old.layout().concreteIndex() + " was adopted, so it stays in the store" : "";

@@ -200,6 +200,10 @@ class SearchLifecycleIT extends SearchScenario {
         run("verify");
         assertThat(refused("contract", "--yes").codes()).contains("not_approved");
         run("approve");
+        awaitContractAllowed();
+        cluster.freeze("agent-0", "agent-1");
+        assertThat(refused("contract", "--yes").codes()).contains("not_seen");
+        cluster.thaw("agent-0", "agent-1");
         run("rollback");
         run("cutover");
         assertThat(refused("contract", "--yes").codes()).contains("not_verified_since_cutover", "not_approved");
