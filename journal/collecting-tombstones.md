@@ -28,9 +28,9 @@ no longer knows, which is the case of an outsider's write, and the courier alrea
 One flaw is left. A courier that is paused through a whole collection, just before it notes a misfit, notes it for a record that is gone. It blocks cutover
 until that key is written again, and loses nothing.
 
-## What is not collected
-An index's tombstone documents stay. OpenSearch forgets a real delete's version after a minute, so deleting one would rest safety on a clock. A write alias for each
-epoch would turn away most late writes, but not one that the cluster has already routed.
+## An index's own
+These stayed at first. OpenSearch forgets a real delete's version after a minute, and a write alias for each epoch would turn away most late writes,
+but not one that the cluster has already routed. [They are now collected](an-indexs-tombstones.md).
 
 ## In a move
 A restore may bring back any earlier disk, so no tombstone is ever past need, and at first none was collected. What replaces them is a horizon: a

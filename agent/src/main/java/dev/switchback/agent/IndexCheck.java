@@ -1,6 +1,5 @@
 package dev.switchback.agent;
 
-import dev.switchback.protocol.ProblemException;
 import dev.switchback.protocol.search.IndexLayout;
 import dev.switchback.protocol.search.IndexOrders;
 import dev.switchback.stores.api.Feed;
@@ -8,17 +7,11 @@ import dev.switchback.stores.api.Ranges;
 import dev.switchback.stores.api.SearchStore;
 import dev.switchback.stores.api.SearchStore.Document;
 import dev.switchback.stores.api.SearchStore.Mark;
-import dev.switchback.stores.api.StoreException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Deque;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
-import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
@@ -46,7 +39,7 @@ final class IndexCheck implements AutoCloseable {
         this.index = index;
         this.shard = shard;
         this.layout = orders.layout();
-        this.suspects = new IndexSuspects(index, feed, orders);
+        this.suspects = new IndexSuspects(index, feed, layout, orders.repair());
         this.records = IndexPass.of(
                 feed,
                 layout.id(),
@@ -96,24 +89,16 @@ final class IndexCheck implements AutoCloseable {
     }
 
     private void findInIndex(List<Feed.Stamp> stamps) {
-        List<String> ids =
-                stamps.stream().map(stamp -> Documents.idOf(stamp.key())).toList();
-        Map<String, Long> held = index.store().versions(layout, ids);
-        List<List<String>> others = IntStream.range(0, ids.size())
-                .filter(i -> !Objects.equals(
-                        held.get(ids.get(i)),
-                        Documents.pack(layout, stamps.get(i).version())))
-                .mapToObj(i -> stamps.get(i).key())
-                .toList();
+        List<Feed.Entry> others = IndexComparison.atOtherVersions(index, layout, shard, stamps);
         if (!others.isEmpty()) {
-            suspects.examine(shard, index.feed(shard).documents(layout.id(), others));
+            suspects.examine(shard, others);
         }
     }
 
     private int compareChunk(int size) {
         List<Document> documents = take(size);
         try {
-            compare(documents);
+            new IndexComparison(index, layout, suspects).compare(documents);
             return documents.size();
         } catch (RuntimeException failure) {
             // A chunk that gave way to a lock is run again.
@@ -143,57 +128,5 @@ final class IndexCheck implements AutoCloseable {
         return IntStream.range(0, Math.min(size, unread.size()))
                 .mapToObj(_ -> unread.removeFirst())
                 .toList();
-    }
-
-    private void compare(List<Document> documents) {
-        Map<String, Document> unclaimed = HashMap.newHashMap(documents.size());
-        Map<Integer, List<List<String>>> byShard = new TreeMap<>();
-        for (Document document : documents) {
-            unclaimed.put(document.id(), document);
-            Documents.keyOf(document.id(), index.slicing().keyColumns().size())
-                    .ifPresent(key -> ownerOf(key)
-                            .ifPresent(owner -> byShard.computeIfAbsent(owner, _ -> new ArrayList<>())
-                                    .add(key)));
-        }
-        byShard.forEach((owner, keys) -> {
-            List<Feed.Entry> others = new ArrayList<>();
-            for (Feed.Entry entry : documentsOf(index.feed(owner), keys)) {
-                Document held = unclaimed.remove(Documents.idOf(entry.key()));
-                if (held != null && !Objects.equals(held.source(), entry.source())) {
-                    others.add(entry);
-                }
-            }
-            if (!others.isEmpty()) {
-                suspects.examine(owner, others);
-            }
-        });
-        // What is left is no key, or is not spelled as its shard spells it.
-        suspects.strangers(List.copyOf(unclaimed.keySet()));
-    }
-
-    /** Leaves out those that the shard cannot read as keys. */
-    private List<Feed.Entry> documentsOf(Feed owner, List<List<String>> keys) {
-        try {
-            return owner.documents(layout.id(), keys);
-        } catch (StoreException e) {
-            if (e.kind() != StoreException.Kind.REJECTED) {
-                throw e;
-            }
-            Map<Integer, Boolean> isKey = owner.absent(keys);
-            return owner.documents(
-                    layout.id(),
-                    IntStream.range(0, keys.size())
-                            .filter(i -> isKey.getOrDefault(i, true))
-                            .mapToObj(keys::get)
-                            .toList());
-        }
-    }
-
-    private Optional<Integer> ownerOf(List<String> key) {
-        try {
-            return Optional.of(index.slicing().sliceOf(key).shard());
-        } catch (ProblemException noKey) {
-            return Optional.empty();
-        }
     }
 }

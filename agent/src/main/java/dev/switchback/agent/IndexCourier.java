@@ -3,6 +3,7 @@ package dev.switchback.agent;
 import dev.switchback.protocol.Done;
 import dev.switchback.protocol.Version;
 import dev.switchback.protocol.search.IndexLayout;
+import dev.switchback.stores.api.Doors;
 import dev.switchback.stores.api.Feed;
 import dev.switchback.stores.api.SearchStore;
 import java.time.Duration;
@@ -71,6 +72,7 @@ final class IndexCourier {
     boolean send(List<Feed.Entry> entries) {
         Map<Integer, SearchStore.Refusal> refusals = store.write(
                 layout,
+                entries.stream().mapToLong(Feed.Entry::door).min().orElse(Doors.FIRST),
                 entries.stream().map(entry -> Documents.of(layout, entry)).toList());
         List<Feed.Entry> misfits = new ArrayList<>(
                 entries.stream().filter(entry -> entry.failure() != null).toList());
@@ -133,6 +135,6 @@ final class IndexCourier {
     }
 
     private static Feed.Entry failed(Feed.Entry entry, String reason) {
-        return new Feed.Entry(entry.key(), entry.version(), null, reason);
+        return new Feed.Entry(entry.key(), entry.version(), null, reason, entry.door());
     }
 }

@@ -2,7 +2,6 @@ package dev.switchback.agent;
 
 import dev.switchback.protocol.Version;
 import dev.switchback.protocol.search.IndexLayout;
-import dev.switchback.protocol.search.IndexOrders;
 import dev.switchback.stores.api.Feed;
 import dev.switchback.stores.api.SearchStore;
 import java.time.Duration;
@@ -25,11 +24,11 @@ final class IndexSuspects {
     private final boolean repair;
 
     /** {@code feed} is that of the shard which notes the differences, whoever owns the records. */
-    IndexSuspects(Index index, Feed feed, IndexOrders.Attached orders) {
+    IndexSuspects(Index index, Feed feed, IndexLayout layout, boolean repair) {
         this.index = index;
         this.feed = feed;
-        this.layout = orders.layout();
-        this.repair = orders.repair();
+        this.layout = layout;
+        this.repair = repair;
     }
 
     /** For ids that can be no record's. */
@@ -39,6 +38,7 @@ final class IndexSuspects {
         }
         if (repair) {
             index.store().delete(layout, ids);
+            feed.checkpoints(layout.id()).noteRepair();
         } else {
             feed.noteDifferences(
                     layout.id(), ids.stream().distinct().collect(Collectors.toMap(id -> id, _ -> "extra")));
@@ -53,6 +53,7 @@ final class IndexSuspects {
         }
         if (repair) {
             index.courier(owner, layout).send(suspects);
+            feed.checkpoints(layout.id()).noteRepair();
             Set<Feed.Entry> unmended = mismatches(suspects, read(suspects)).keySet();
             index.feed(owner)
                     .noteMisfits(

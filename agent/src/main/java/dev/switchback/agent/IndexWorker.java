@@ -6,14 +6,18 @@ import dev.switchback.protocol.LayoutId;
 import dev.switchback.protocol.Route;
 import dev.switchback.protocol.orders.AgentReport;
 import dev.switchback.protocol.orders.ShardProgress;
+import dev.switchback.protocol.search.IndexLayout;
 import dev.switchback.protocol.search.IndexOrders;
 import dev.switchback.protocol.search.IndexReport;
 import dev.switchback.stores.api.Feed;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The background work on one shard's part of an index, as loops that each start from a look, like a {@link ShardWorker}'s. */
@@ -34,6 +38,7 @@ final class IndexWorker implements AutoCloseable {
     private final Chores chores;
     private final Streams streams = new Streams();
     private final Rate rate = new Rate();
+    private final Map<LayoutId, IndexWatch> watches = new ConcurrentHashMap<>();
     private final Trouble applying;
     private final Trouble filling;
     private volatile @Nullable Sighting sighting;
@@ -68,6 +73,7 @@ final class IndexWorker implements AutoCloseable {
                 }
             });
             chores.afterEachLook("drop", chores.newTrouble(), switcher::removeLayouts);
+            chores.afterEachLook("watch", chores.newTrouble(), this::keepWatches);
         }
         return this;
     }
@@ -91,7 +97,8 @@ final class IndexWorker implements AutoCloseable {
         long round = counted.flatMap(progress -> attached(progress.facts().layout()))
                 .map(IndexOrders.Attached::verifyRound)
                 .orElse(0L);
-        Blocker waiting = blind.or(this::refusal).or(chores::trouble).orElse(null);
+        Blocker waiting =
+                blind.or(this::refusal).or(this::behind).or(chores::trouble).orElse(null);
         ShardProgress progress = new ShardProgress(
                 counted.map(Feed.Progress::totalRecords).orElse(0L),
                 counted.map(Feed.Progress::copiedRecords).orElse(0L),
@@ -171,7 +178,7 @@ final class IndexWorker implements AutoCloseable {
                     Pace.Work.INDEX,
                     filling.following(IndexPass.copy(feed, layout, index.courier(shard, due.layout()))),
                     wanted);
-        } else {
+        } else if (IndexTrust.isRecorded(index, due.layout(), index.store().runs(due.layout()))) {
             patiently(filling, wanted, feed::armTriggers);
             feed.beginRound(layout, due.verifyRound());
             try (IndexCheck check = IndexCheck.begin(index, shard, due).orElse(null)) {
@@ -183,8 +190,31 @@ final class IndexWorker implements AutoCloseable {
                     feed.finishRound(layout, due.verifyRound());
                 }
             }
+        } else {
+            // A round would count what the catching up has yet to send as differences.
+            return;
         }
         chores.awaitFreshLook();
+    }
+
+    /** One for each layout that this shard feeds. */
+    private synchronized void keepWatches() {
+        Map<LayoutId, IndexLayout> fed = index.orders().attached().stream()
+                .filter(layout -> !chores.closed()
+                        && seen().flatMap(seen -> progressOf(seen, layout)).isPresent())
+                .collect(Collectors.toMap(layout -> layout.layout().id(), IndexOrders.Attached::layout));
+        for (LayoutId id : List.copyOf(watches.keySet())) {
+            if (!fed.containsKey(id)) {
+                Objects.requireNonNull(watches.remove(id)).close();
+            }
+        }
+        fed.forEach((id, layout) -> watches.computeIfAbsent(id, _ -> new IndexWatch(index, layout).start()));
+    }
+
+    private Optional<Blocker> behind() {
+        return watches.values().stream()
+                .flatMap(watch -> watch.blocker().stream())
+                .findFirst();
     }
 
     private void patiently(Trouble trouble, BooleanSupplier wanted, PatientStep.Step step) throws InterruptedException {
@@ -241,6 +271,7 @@ final class IndexWorker implements AutoCloseable {
     @Override
     public void close() {
         chores.close();
+        keepWatches();
         latency.close();
     }
 }

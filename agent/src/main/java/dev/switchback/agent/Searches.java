@@ -7,7 +7,6 @@ import dev.switchback.protocol.search.IndexLayout;
 import dev.switchback.protocol.search.SearchReply;
 import dev.switchback.protocol.search.SearchRequest;
 import dev.switchback.stores.api.Feed;
-import dev.switchback.stores.api.SearchStore;
 import dev.switchback.stores.api.StoreException;
 import java.time.Duration;
 import java.util.Map;
@@ -38,6 +37,7 @@ final class Searches {
 
     private final Index index;
     private final Executor threads;
+    private final IndexTrust trust;
     private final Rounds<Feed.Fence> checks;
     private final Map<LayoutId, Refreshes> refreshes = new ConcurrentHashMap<>();
     private final Queue<Long> underWaySinceNanos = new ConcurrentLinkedQueue<>();
@@ -47,6 +47,7 @@ final class Searches {
     Searches(Index index, Executor threads) {
         this.index = index;
         this.threads = threads;
+        this.trust = new IndexTrust(index, threads);
         this.checks = new Rounds<>(
                 "the search fence", threads, round -> round.answer(index.feed(0).fence()));
     }
@@ -110,7 +111,7 @@ final class Searches {
         }
     }
 
-    /** Empty if the fence moved while it waited. */
+    /** Empty if the fence moved while it waited, or the layout has restarted. */
     private Optional<SearchReply> run(SearchRequest request, Feed.Fence fence, long arrived, long deadline)
             throws InterruptedException {
         IndexLayout layout = request.layout() == null
@@ -133,8 +134,8 @@ final class Searches {
             throw unavailable("search_unavailable", "too many searches are running");
         }
         try {
-            SearchStore.Result result = index.store().search(layout, request.parameters(), request.body());
-            return Optional.of(new SearchReply(result.status(), result.body(), layout.name(), fence.epoch()));
+            return trust.search(layout, request, deadline)
+                    .map(result -> new SearchReply(result.status(), result.body(), layout.name(), fence.epoch()));
         } finally {
             turns.release();
         }

@@ -6,6 +6,7 @@ import dev.switchback.core.state.Index;
 import dev.switchback.core.state.State;
 import dev.switchback.protocol.Blocker;
 import dev.switchback.protocol.orders.ShardFacts;
+import dev.switchback.protocol.search.IndexReport;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -35,7 +36,7 @@ public final class Troubles {
         return troubles.stream().distinct().toList();
     }
 
-    /** An index is written before each acknowledgement, so one that is out of reach stops its dataset's writes. */
+    /** An index is written before each acknowledgement, so one that is out of reach stops its dataset's writes. One that is behind stops only searches. */
     private static List<Blocker> index(Progress progress, Dataset dataset, Index index) {
         return ShardBlockers.of(
                 dataset,
@@ -44,12 +45,15 @@ public final class Troubles {
                         .ofIndex(index.name(), shard.number())
                         .filter(Progress.Heard::recent)
                         .map(heard -> heard.figures().waiting())
-                        .filter(blocker -> blocker.code().equals(Detaches.MIRROR_UNAVAILABLE))
-                        .map(blocker -> Blocker.of(
-                                blocker.code(),
-                                "its writes of " + dataset.name() + " wait for the index " + index.name()
-                                        + " in the store " + index.store() + ": " + blocker.message(),
-                                blocker.next()))
+                        .filter(blocker -> Set.of(Detaches.MIRROR_UNAVAILABLE, IndexReport.BEHIND)
+                                .contains(blocker.code()))
+                        .map(blocker -> blocker.code().equals(IndexReport.BEHIND)
+                                ? blocker
+                                : Blocker.of(
+                                        blocker.code(),
+                                        "its writes of " + dataset.name() + " wait for the index " + index.name()
+                                                + " in the store " + index.store() + ": " + blocker.message(),
+                                        blocker.next()))
                         .stream()
                         .toList());
     }

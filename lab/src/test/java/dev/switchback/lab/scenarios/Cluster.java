@@ -244,7 +244,15 @@ final class Cluster implements AutoCloseable {
     }
 
     String disk(String server) {
-        return folder().resolve("data").resolve(server).toString();
+        Path own = folder().resolve("data").resolve(server);
+        // A search server keeps its settings beside its data, and under root its folder is elsewhere while it runs.
+        return Stream.of("lent", "node")
+                .map(own::resolve)
+                .filter(Files::isDirectory)
+                .map(search -> search.resolve("data"))
+                .findFirst()
+                .orElse(own)
+                .toString();
     }
 
     private ProcessHandle process(String name) {

@@ -73,15 +73,7 @@ class SearchRaceIT extends SearchScenario {
             run("resume", "--no-wait");
             late.awaitCalls(1);
             records.delete(ANN).expect(204);
-            // In place of a day's wait for the next epoch, and the agent's ten minutes after it.
-            await("the tombstone has gone", () -> {
-                sql.run("""
-                        BEGIN; UPDATE switchback_employees.fences SET epoch = epoch + 1;
-                        SELECT switchbackfn_employees.collect_tombstones('{}', 1000000);
-                        UPDATE switchback_employees.fences SET epoch = epoch - 1; COMMIT""");
-                return sql.texts("SELECT k1 FROM switchback_employees.versions WHERE k1 = " + ANN)
-                        .isEmpty();
-            });
+            collectTombstoneOf(ANN);
         }
         awaitRestAt(Phase.VERIFIED);
         assertThat(nameIn(migration, ANN)).isEmpty();
@@ -232,14 +224,8 @@ class SearchRaceIT extends SearchScenario {
 
     /** Takes away the files of an index's first shard, as the loss of its node would. It gives the step that returns them. */
     private Runnable takeShardAway(String index) {
-        Path data = Path.of(
-                openSearch.call("GET", "/_nodes/stats/fs", "").findPath("path").asString());
-        String uuid = openSearch
-                .call("GET", "/" + index + "/_settings", "")
-                .findPath("uuid")
-                .asString();
-        Path shard = data.resolve("indices").resolve(uuid).resolve("0");
-        Path aside = data.resolveSibling(uuid);
+        Path shard = folderOfShard(index, 0);
+        Path aside = besideTheDisk(index);
         openSearch.call("POST", "/" + index + "/_close", "");
         move(shard, aside);
         openSearch.call("POST", "/" + index + "/_open?wait_for_active_shards=0", "");

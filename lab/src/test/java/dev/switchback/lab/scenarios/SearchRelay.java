@@ -37,7 +37,7 @@ final class SearchRelay implements AutoCloseable {
     record Call(String method, String path, String body) {
         /** Whether it is for an endpoint, such as {@code _bulk}, of an index that matches the pattern. */
         boolean is(String index, String endpoint) {
-            return path.matches("/(switchback-)?" + index + "/" + endpoint + "(\\?.*)?");
+            return path.matches("/(switchback-)?" + index + "(\\.door\\.\\d+)?/" + endpoint + "(\\?.*)?");
         }
 
         boolean writes(String index, Object id) {

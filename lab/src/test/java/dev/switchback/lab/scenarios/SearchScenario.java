@@ -9,6 +9,7 @@ import dev.switchback.lab.history.Snapshot.Layouts;
 import dev.switchback.lab.load.SearchLoad;
 import dev.switchback.protocol.operator.MigrationStatus;
 import dev.switchback.protocol.operator.MigrationStatus.Phase;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -117,6 +118,33 @@ abstract class SearchScenario extends QuillmarkScenario {
         start("--paused");
         awaitStatus("every shard has attached the layout", status -> status.phase() == Phase.BACKFILL);
         return concreteIndex(migration);
+    }
+
+    final Path folderOfShard(String index, int shard) {
+        Path data = Path.of(
+                openSearch.call("GET", "/_nodes/stats/fs", "").findPath("path").asString());
+        String uuid = openSearch
+                .call("GET", "/" + index + "/_settings", "")
+                .findPath("uuid")
+                .asString();
+        return data.resolve("indices").resolve(uuid).resolve("" + shard);
+    }
+
+    /** A place on the server's file system that it does not look at. */
+    final Path besideTheDisk(String name) {
+        return Path.of(cluster.disk(SERVER)).resolveSibling(migration + "-" + name);
+    }
+
+    /** Of this record of shard 0 alone, in place of a day's wait for the next epoch, and the agent's ten minutes after it. */
+    final void collectTombstoneOf(long id) {
+        await("the tombstone has gone", () -> {
+            sql.run("""
+                    BEGIN; UPDATE switchback_employees.fences SET epoch = epoch + 1;
+                    SELECT switchbackfn_employees.collect_tombstones('{%d}', 1);
+                    UPDATE switchback_employees.fences SET epoch = epoch - 1; COMMIT""".formatted(id - 1));
+            return sql.texts("SELECT k1 FROM switchback_employees.versions WHERE k1 = " + id)
+                    .isEmpty();
+        });
     }
 
     static String named(String name) {

@@ -25,6 +25,9 @@ public record IndexReport(
         @Nullable Facts facts,
         ShardProgress progress) {
 
+    /** The code that shard 0 is waiting with while a layout catches up after a restart, and answers no search. */
+    public static final String BEHIND = "index_behind";
+
     /**
      * What changes rarely, and so enters the log.
      *

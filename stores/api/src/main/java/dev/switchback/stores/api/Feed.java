@@ -22,12 +22,14 @@ public interface Feed {
      *
      * @param source absent if the record has none, or does not exist
      * @param failure why the document could not be made, if so
+     * @param door the only one of the layout's {@link Doors} that it may go through
      */
     record Entry(
             List<String> key,
             Version version,
             @Nullable String source,
-            @Nullable String failure) {}
+            @Nullable String failure,
+            long door) {}
 
     /** A record's version, without its document. */
     record Stamp(List<String> key, Version version) {}
@@ -69,6 +71,8 @@ public interface Feed {
     record Sample(long records, List<Entry> entries, double seconds) {}
 
     Sessions sessions();
+
+    Checkpoints checkpoints(LayoutId layout);
 
     Seen look();
 

@@ -5,8 +5,10 @@ import dev.switchback.protocol.operator.PlanPreview;
 import dev.switchback.protocol.search.IndexDesign;
 import dev.switchback.protocol.search.IndexLayout;
 import dev.switchback.protocol.search.IndexPlan;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -50,6 +52,25 @@ public interface SearchStore {
      */
     record Mark(String history, List<Long> sequences) {}
 
+    /** The copies of each of an index's shards that are running. One that starts again has another name. */
+    record Runs(Map<Integer, Set<String>> byShard) {
+        /** Whether each shard still has one of those copies. The others then have what that one has. */
+        public boolean continues(Runs earlier) {
+            return earlier.byShard.entrySet().stream()
+                    .noneMatch(shard ->
+                            Collections.disjoint(shard.getValue(), byShard.getOrDefault(shard.getKey(), Set.of())));
+        }
+    }
+
+    /** What a witness tells of an index's disks. */
+    enum Disk {
+        /** Every shard has it, and so all that was written before it. */
+        WITNESSED,
+        OLD,
+        /** Another witness has taken its place. */
+        UNKNOWN
+    }
+
     /** One slice of an index's documents, tombstones included. Several threads may read it at once. */
     interface Scan extends AutoCloseable {
         /** Empty if nothing is left but what other threads are reading. A document that is rewritten may come twice. */
@@ -75,8 +96,26 @@ public interface SearchStore {
     /** Removes what a {@link #create} that was cut short has left of these layouts of an index. */
     void dropUnfinished(String index, Predicate<LayoutId> gone);
 
+    /**
+     * Makes an empty index in place of one that the cluster has lost, as with its disk. It does not for one that
+     * somebody deleted, or that was adopted.
+     *
+     * @param attached is asked like {@link #create}'s {@code unfed}
+     * @return whether it did
+     */
+    boolean replaceIfLost(IndexLayout layout, BooleanSupplier attached);
+
+    Runs runs(IndexLayout layout);
+
+    /** Leaves a new witness in every shard, beside the last one, and gives its number, which is above 0. */
+    long witness(IndexLayout layout, long door, long last);
+
+    Disk judge(IndexLayout layout, long witness);
+
     /** Durable when it returns. The refusals are by position. */
-    Map<Integer, Refusal> write(IndexLayout layout, List<Document> documents);
+    Map<Integer, Refusal> write(IndexLayout layout, long door, List<Document> documents);
+
+    Doors doors(IndexLayout layout);
 
     /** What it holds now, refreshed or not, by id. */
     Map<String, Document> read(IndexLayout layout, List<String> ids);

@@ -54,6 +54,20 @@ record Creation(Cluster cluster, Indexes indexes) {
                                 + Indexes.ownAlias(layout) + "; remove it, or roll back and start again");
     }
 
+    /** The cluster keeps a list of the indexes that were deleted, and one that went with a disk is not on it. */
+    boolean isLost(IndexLayout layout) {
+        if (layout.design().adopted() != null) {
+            return false;
+        }
+        JsonNode found = describe(layout);
+        if (!found.isMissingNode() && unfinishedAlias(layout, found).isEmpty()) {
+            return false;
+        }
+        Reply deleted = cluster.send(Call.get("/_cluster/state/metadata?filter_path=metadata.index-graveyard"));
+        return deleted.status() != 403
+                && !deleted.json().findValuesAsString("index_name").contains(layout.concreteIndex());
+    }
+
     void dropUnfinished(String index, Predicate<LayoutId> gone) {
         Pattern layoutName = Pattern.compile(Pattern.quote(index) + "-(\\d{1,18})");
         String aliases = Call.text(Indexes.ownAlias(index) + "-*" + UNFINISHED + "*");

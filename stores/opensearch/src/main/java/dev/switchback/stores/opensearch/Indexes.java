@@ -77,11 +77,7 @@ final class Indexes {
     /** Gives the index our own alias in place of another, unless it no longer has that one. */
     void claim(IndexLayout layout, String inPlaceOf) {
         ArrayNode actions = Reply.JSON.createArrayNode();
-        actions.addObject()
-                .putObject("remove")
-                .put("index", layout.concreteIndex())
-                .put("alias", inPlaceOf)
-                .put("must_exist", true);
+        remove(actions, layout.concreteIndex(), inPlaceOf).put("must_exist", true);
         add(actions, layout.concreteIndex(), ownAlias(layout), hiding(Reply.JSON.createObjectNode()));
         Reply reply = attempt(actions);
         if (reply.status() != 404) {
@@ -139,10 +135,13 @@ final class Indexes {
         String name = layout.concreteIndex();
         JsonNode index = describe(name).path(name);
         Set<String> others = new HashSet<>(index.path("aliases").propertyNames());
-        others.remove(ownAlias(layout));
-        if (isOurs(layout, index)) {
+        List<String> ours = others.stream()
+                .filter(alias -> alias.equals(ownAlias(layout)) || AliasDoors.isLaterDoor(layout, alias))
+                .toList();
+        ours.forEach(others::remove);
+        if (!ours.isEmpty()) {
             ArrayNode actions = Reply.JSON.createArrayNode();
-            actions.addObject().putObject("remove").put("index", name).put("alias", ownAlias(layout));
+            ours.forEach(alias -> remove(actions, name, alias));
             apply(actions);
         }
         // It may have been adopted again since, and then its tombstones are another layout's.
@@ -174,13 +173,22 @@ final class Indexes {
         return index.path("aliases").has(ownAlias(layout));
     }
 
-    private static ObjectNode hiding(JsonNode definition) {
+    static ObjectNode hiding(JsonNode definition) {
         ObjectNode copy = definition instanceof ObjectNode given ? given.deepCopy() : Reply.JSON.createObjectNode();
         return copy.set("filter", Tombstones.hiddenFrom(definition.path("filter")));
     }
 
-    private static void add(ArrayNode actions, String index, String alias, ObjectNode definition) {
+    static void add(ArrayNode actions, String index, String alias, ObjectNode definition) {
         actions.addObject().set("add", definition.put("index", index).put("alias", alias));
+    }
+
+    static ObjectNode remove(ArrayNode actions, String index, String alias) {
+        return actions.addObject().putObject("remove").put("index", index).put("alias", alias);
+    }
+
+    /** For a change that must not be repeated later, as it could be if it were sent to a second node. */
+    void applyOnce(ArrayNode actions) {
+        cluster.send(changeOfAliases(actions).onlyOnce()).requireAcknowledged();
     }
 
     private void apply(ArrayNode actions) {
@@ -188,10 +196,12 @@ final class Indexes {
     }
 
     private Reply attempt(ArrayNode actions) {
-        return change(
-                "POST",
-                "/_aliases",
-                Reply.JSON.createObjectNode().set("actions", actions).toString());
+        return cluster.send(changeOfAliases(actions));
+    }
+
+    private static Call changeOfAliases(ArrayNode actions) {
+        return Call.post("/_aliases", Reply.JSON.createObjectNode().set("actions", actions))
+                .within(CHANGE_LIMIT);
     }
 
     private Reply change(String method, String path, String body) {

@@ -3,6 +3,7 @@ package dev.switchback.stores.opensearch;
 import dev.switchback.protocol.LayoutId;
 import dev.switchback.protocol.search.IndexLayout;
 import dev.switchback.protocol.search.IndexPlan;
+import dev.switchback.stores.api.Doors;
 import dev.switchback.stores.api.SearchStore;
 import java.time.Duration;
 import java.util.List;
@@ -21,11 +22,13 @@ final class OpenSearchStore implements SearchStore {
     private final Cluster cluster;
     private final Indexes indexes;
     private final Creation creation;
+    private final Witnesses witnesses;
 
     OpenSearchStore(Cluster cluster) {
         this.cluster = cluster;
         this.indexes = new Indexes(cluster);
         this.creation = new Creation(cluster, indexes);
+        this.witnesses = new Witnesses(cluster);
     }
 
     @Override
@@ -44,8 +47,37 @@ final class OpenSearchStore implements SearchStore {
     }
 
     @Override
-    public Map<Integer, Refusal> write(IndexLayout layout, List<Document> documents) {
-        return new Bulk(cluster, Indexes.ownAlias(layout), documents).write();
+    public boolean replaceIfLost(IndexLayout layout, BooleanSupplier attached) {
+        boolean lost = creation.isLost(layout);
+        if (lost) {
+            creation.create(layout, attached);
+        }
+        return lost;
+    }
+
+    @Override
+    public Runs runs(IndexLayout layout) {
+        return witnesses.runs(layout);
+    }
+
+    @Override
+    public long witness(IndexLayout layout, long door, long last) {
+        return witnesses.write(layout, door, last);
+    }
+
+    @Override
+    public Disk judge(IndexLayout layout, long witness) {
+        return witnesses.judge(layout, witness);
+    }
+
+    @Override
+    public Map<Integer, Refusal> write(IndexLayout layout, long door, List<Document> documents) {
+        return new Bulk(cluster, AliasDoors.alias(layout, door), documents).write();
+    }
+
+    @Override
+    public Doors doors(IndexLayout layout) {
+        return new AliasDoors(cluster, indexes, witnesses, layout);
     }
 
     @Override
@@ -75,7 +107,7 @@ final class OpenSearchStore implements SearchStore {
         for (int from = 0; from < ids.size(); from += IDS_PER_DELETE) {
             ObjectNode query = Reply.JSON.createObjectNode();
             query.putObject("ids").putPOJO("values", ids.subList(from, Math.min(ids.size(), from + IDS_PER_DELETE)));
-            deleteAll(Indexes.ownAlias(layout), query);
+            deleteAll(cluster, Indexes.ownAlias(layout), query, "");
         }
     }
 
@@ -115,14 +147,14 @@ final class OpenSearchStore implements SearchStore {
 
     @Override
     public void leave(IndexLayout layout) {
-        indexes.leave(layout, () -> deleteAll(layout.concreteIndex(), Tombstones.query()));
+        indexes.leave(layout, () -> deleteAll(cluster, layout.concreteIndex(), Tombstones.query(), ""));
     }
 
     /** By query, which cannot create an index, and also finds a document that was written with a routing of its own. */
-    private void deleteAll(String target, JsonNode query) {
+    static void deleteAll(Cluster cluster, String target, JsonNode query, String options) {
         refresh(cluster, target);
         Call call = Call.post(
-                Call.path(target, "/_delete_by_query?refresh=true&conflicts=proceed"),
+                Call.path(target, "/_delete_by_query?refresh=true&conflicts=proceed" + options),
                 Reply.JSON.createObjectNode().set("query", query));
         JsonNode outcome = cluster.send(call.within(SWEEP_LIMIT)).json();
         if (outcome.path("timed_out").asBoolean(false)

@@ -71,7 +71,8 @@ final class SlicedScan implements SearchStore.Scan {
         try {
             while (true) {
                 Scroll scroll = resting.poll();
-                List<Hit> hits = scroll == null ? openNext() : read(scroll);
+                List<Hit> hits = (scroll == null ? openNext() : read(scroll))
+                        .stream().filter(hit -> !Witnesses.isWitness(hit.id())).toList();
                 if (!hits.isEmpty() || (resting.isEmpty() && unopened.isEmpty())) {
                     return hits.stream().map(Hit::document).toList();
                 }

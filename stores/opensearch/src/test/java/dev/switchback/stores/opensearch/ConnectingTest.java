@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.switchback.protocol.search.IndexLayout;
 import dev.switchback.protocol.search.SearchStoreSpec;
+import dev.switchback.stores.api.Doors;
 import dev.switchback.stores.api.SearchStore;
 import dev.switchback.stores.api.StoreException.Kind;
 import java.io.IOException;
@@ -31,7 +32,7 @@ class ConnectingTest extends OnAServer {
             }
             assertThat(failure(() -> open(dead).refresh(layout)).kind()).isEqualTo(Kind.UNREACHABLE);
             SearchStore several = open(dead, failing.url(), server.url() + "/");
-            assertThat(several.write(layout, many(1))).isEmpty();
+            assertThat(several.write(layout, Doors.FIRST, many(1))).isEmpty();
             assertThat(several.read(layout, List.of("0"))).hasSize(1);
             assertThat(asked).hasValue(1);
         }
@@ -64,7 +65,7 @@ class ConnectingTest extends OnAServer {
                     .hasMessageContaining("another user or password")
                     .hasMessageNotContaining("outdated");
             Files.writeString(passwords, "\uFEFF" + url + "/  pä ss:word\r\n\r\n# " + url + " outdated\r\n");
-            assertThat(guarded.write(layout, many(1))).isEmpty();
+            assertThat(guarded.write(layout, Doors.FIRST, many(1))).isEmpty();
             assertThat(failure(() -> untrusting.open(spec).refresh(layout)))
                     .hasMessageContaining(Credentials.CERTIFICATES);
         }

@@ -10,6 +10,7 @@ import static dev.switchback.stores.opensearch.Fixtures.tombstone;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.switchback.protocol.search.IndexLayout;
+import dev.switchback.stores.api.Doors;
 import dev.switchback.stores.api.SearchStore;
 import dev.switchback.stores.api.SearchStore.Document;
 import java.io.IOException;
@@ -30,7 +31,7 @@ class ReadingTest extends OnAServer {
     @Test
     void noSearchCountOrAggregationShowsATombstone() {
         IndexLayout layout = created("hidden");
-        store.write(layout, List.of(document("a", 1, "{'team':'x'}"), tombstone("b", 1)));
+        store.write(layout, Doors.FIRST, List.of(document("a", 1, "{'team':'x'}"), tombstone("b", 1)));
         store.pointAlias(layout);
         store.refresh(layout);
         String body = store.search(
@@ -59,7 +60,7 @@ class ReadingTest extends OnAServer {
         behind.call("GET", "/_cluster/health/down-1?wait_for_active_shards=1", "");
         List<Document> documents = many(20);
         List<Runnable> calls = List.of(
-                () -> store.write(layout, documents),
+                () -> store.write(layout, Doors.FIRST, documents),
                 () -> store.read(layout, documents.stream().map(Document::id).toList()),
                 () -> scanned(store, layout, 1),
                 () -> store.refresh(layout),
@@ -78,7 +79,7 @@ class ReadingTest extends OnAServer {
     void howeverManySlicesThereAreEachDocumentIsInOne() {
         IndexLayout layout = layout(building("sliced", "{'number_of_shards':3}", MAPPINGS), 1);
         store.create(layout, () -> true);
-        store.write(layout, many(200));
+        store.write(layout, Doors.FIRST, many(200));
         for (int slices = 1; slices <= 10; slices++) {
             assertThat(scanned(store, layout, slices, null)).containsExactlyInAnyOrderElementsOf(many(200));
         }
@@ -88,7 +89,7 @@ class ReadingTest extends OnAServer {
     void threadsThatShareAScanReadEachDocumentOnce() {
         IndexLayout layout = layout(building("shared", "{'max_result_window':4}", MAPPINGS), 1);
         store.create(layout, () -> true);
-        store.write(layout, many(333));
+        store.write(layout, Doors.FIRST, many(333));
         Queue<Document> read = new ConcurrentLinkedQueue<>();
         try (SearchStore.Scan scan = store.scan(layout, 0, 1, null)) {
             read.addAll(scan.next());
@@ -105,10 +106,10 @@ class ReadingTest extends OnAServer {
     void documentsThatAreRewrittenDuringAScanAreNotMissed() {
         IndexLayout layout = layout(building("rewritten", "{'max_result_window':4}", MAPPINGS), 1);
         store.create(layout, () -> true);
-        store.write(layout, many(200));
+        store.write(layout, Doors.FIRST, many(200));
         try (SearchStore.Scan scan = store.scan(layout, 0, 1, null)) {
             List<Document> read = new ArrayList<>(scan.next());
-            store.write(layout, many(200));
+            store.write(layout, Doors.FIRST, many(200));
             store.refresh(layout);
             read.addAll(rest(scan));
             assertThat(read).hasSizeGreaterThan(200).containsAll(many(200));
@@ -118,11 +119,11 @@ class ReadingTest extends OnAServer {
     @Test
     void aScanFromAMarkHasJustTheLaterWritesAndADeleteBreaksTheHistory() {
         IndexLayout layout = created("marked");
-        store.write(layout, many(50));
+        store.write(layout, Doors.FIRST, many(50));
         SearchStore.Mark mark = store.mark(layout);
         assertThat(scanned(store, layout, 3, mark)).isEmpty();
 
-        store.write(layout, List.of(tombstone("1", 2)));
+        store.write(layout, Doors.FIRST, List.of(tombstone("1", 2)));
         behind.call("PUT", "/marked-1/_doc/2?version_type=external_gte&version=1", "{'age':-2}");
         behind.call("PUT", "/marked-1/_doc/added", "{}");
         behind.call("POST", "/marked-1/_forcemerge?max_num_segments=1", "");
@@ -143,7 +144,7 @@ class ReadingTest extends OnAServer {
     void aScanThatMissedAPageDoesNotEnd() throws IOException {
         IndexLayout layout = layout(building("paged", "{'max_result_window':10}", MAPPINGS), 1);
         store.create(layout, () -> true);
-        store.write(layout, many(45));
+        store.write(layout, Doors.FIRST, many(45));
         assertThat(scanned(store, layout, 2)).hasSize(45).doesNotHaveDuplicates();
         try (Proxy repeating = Proxy.plain(behind.direct, (_, body, forward) -> {
             Reply first = forward.apply(body);
@@ -157,7 +158,7 @@ class ReadingTest extends OnAServer {
     @Test
     void searchesKeepToTheAliasAndCoverEveryShard() throws IOException {
         IndexLayout layout = created("asked");
-        store.write(layout, many(3));
+        store.write(layout, Doors.FIRST, many(3));
         store.refresh(layout);
         for (String name :
                 List.of("scroll", "index", "ignore_unavailable", "allow_partial_search_results", "size=1&scroll")) {

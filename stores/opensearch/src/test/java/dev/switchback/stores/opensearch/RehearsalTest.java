@@ -15,6 +15,7 @@ import dev.switchback.protocol.LayoutId;
 import dev.switchback.protocol.ProblemException;
 import dev.switchback.protocol.search.IndexLayout;
 import dev.switchback.protocol.search.IndexPlan;
+import dev.switchback.stores.api.Doors;
 import dev.switchback.stores.api.SearchStore;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -91,7 +92,7 @@ class RehearsalTest extends OnAServer {
         store.create(adopted, () -> true);
         store.create(adopted, () -> true);
         assertRefused(adopting("again", "staff_v1"), "index_in_use");
-        store.write(adopted, List.of(tombstone("gone", 1)));
+        store.write(adopted, Doors.FIRST, List.of(tombstone("gone", 1)));
         store.pointAlias(adopted);
         assertThat(behind.visible("everyone")).containsExactlyInAnyOrder("r", "b");
         assertThat(behind.visible("red")).containsExactly("r");
@@ -101,6 +102,7 @@ class RehearsalTest extends OnAServer {
         store.create(rebuilt, () -> true);
         store.write(
                 rebuilt,
+                Doors.FIRST,
                 List.of(
                         document("r2", 1, "{'team':'red'}"),
                         document("b", 1, "{'team':'blue'}"),
@@ -114,7 +116,7 @@ class RehearsalTest extends OnAServer {
         assertThat(behind.visible("staff_v1")).containsExactlyInAnyOrder("r", "b");
         assertThat(behind.call("GET", "/staff_v1/_alias/*,-staff", "")).isEqualTo(aliases);
         behind.call("PUT", "/staff/_doc/own", "{}");
-        failure(() -> store.write(adopted, List.of(tombstone("late", 1))));
+        failure(() -> store.write(adopted, Doors.FIRST, List.of(tombstone("late", 1))));
     }
 
     private static void assertRefused(IndexPlan plan, String... codes) {

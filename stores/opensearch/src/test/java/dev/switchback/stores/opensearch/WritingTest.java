@@ -10,6 +10,7 @@ import static dev.switchback.stores.opensearch.Fixtures.tombstone;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.switchback.protocol.search.IndexLayout;
+import dev.switchback.stores.api.Doors;
 import dev.switchback.stores.api.SearchStore.Document;
 import dev.switchback.stores.api.SearchStore.Refusal;
 import dev.switchback.stores.api.StoreException;
@@ -33,7 +34,7 @@ class WritingTest extends OnAServer {
                 document("long", 1, "{'name':'" + "wörd ".repeat(1_000_000) + "'}"),
                 document("empty", 1, "{}"),
                 tombstone("gone", 1));
-        assertThat(store.write(layout, documents)).isEmpty();
+        assertThat(store.write(layout, Doors.FIRST, documents)).isEmpty();
         assertHolds(layout, documents);
         store.refresh(layout);
         assertHolds(layout, documents);
@@ -68,7 +69,7 @@ class WritingTest extends OnAServer {
         List<Document> documents = IntStream.range(0, ids.size())
                 .mapToObj(i -> document(ids.get(i), 1, "{'age':" + i + "}"))
                 .toList();
-        assertThat(store.write(layout, documents)).isEmpty();
+        assertThat(store.write(layout, Doors.FIRST, documents)).isEmpty();
         assertHolds(layout, documents);
         assertThat(scanned(store, layout, 3)).containsExactlyInAnyOrderElementsOf(ids);
         store.delete(layout, ids.subList(1, ids.size()));
@@ -90,7 +91,7 @@ class WritingTest extends OnAServer {
                 document("ours", 1, "{'switchback_deleted': true}"),
                 document("", 1, "{}"),
                 tombstone("é".repeat(257), 1));
-        Map<Integer, Refusal> refusals = store.write(layout, documents);
+        Map<Integer, Refusal> refusals = store.write(layout, Doors.FIRST, documents);
         assertThat(refusals).containsOnlyKeys(1, 2, 3, 4, 5, 6, 7, 8, 9);
         assertThat(refusals.values()).allMatch(Refusal.Rejected.class::isInstance);
         assertThat(refusals.toString())
@@ -104,13 +105,15 @@ class WritingTest extends OnAServer {
     void aDeleteOutlivesTheServersMemoryOfItAndACrash() throws Exception {
         IndexLayout layout = layout(building("late", "{'gc_deletes':'0s'}", MAPPINGS), 1);
         store.create(layout, () -> true);
-        store.write(layout, List.of(document("kept", 5, "{'age':5}"), document("gone", 5, "{'age':5}")));
-        store.write(layout, List.of(tombstone("gone", 6)));
+        store.write(layout, Doors.FIRST, List.of(document("kept", 5, "{'age':5}"), document("gone", 5, "{'age':5}")));
+        store.write(layout, Doors.FIRST, List.of(tombstone("gone", 6)));
         String history = store.mark(layout).history();
         server.killAndRestart();
         behind.attempt("GET", "/_cluster/health/late-1?wait_for_status=yellow&timeout=9s", "");
         assertThat(store.write(
-                        layout, List.of(document("gone", 5, "{'age':5}"), tombstone("kept", 4), tombstone("gone", 6))))
+                        layout,
+                        Doors.FIRST,
+                        List.of(document("gone", 5, "{'age':5}"), tombstone("kept", 4), tombstone("gone", 6))))
                 .isEqualTo(Map.of(0, new Refusal.Conflict(6), 1, new Refusal.Conflict(5)));
         assertThat(scanned(store, layout, 1)).containsExactly("kept");
         assertThat(store.mark(layout).history()).isNotEqualTo(history);
@@ -121,11 +124,12 @@ class WritingTest extends OnAServer {
         IndexLayout layout = created("blocked");
         for (String block : List.of("write", "read_only_allow_delete")) {
             behind.call("PUT", "/blocked-1/_settings", "{'index.blocks." + block + "':true}");
-            assertThat(failure(() -> store.write(layout, many(2))).code()).isEqualTo(StoreException.REFUSES_WRITES);
+            assertThat(failure(() -> store.write(layout, Doors.FIRST, many(2))).code())
+                    .isEqualTo(StoreException.REFUSES_WRITES);
             behind.call("PUT", "/blocked-1/_settings", "{'index.blocks." + block + "':false}");
         }
         behind.call("POST", "/blocked-1/_close", "");
-        failure(() -> store.write(layout, many(2)));
+        failure(() -> store.write(layout, Doors.FIRST, many(2)));
         failure(() -> store.search(layout, Map.of(), ""));
     }
 
@@ -142,9 +146,10 @@ class WritingTest extends OnAServer {
                 });
                 Proxy always =
                         Proxy.plain(behind.direct, (_, _, _) -> Proxy.reply(200, json("{'items':[" + busy + "]}")))) {
-            assertThat(open(once.url()).write(layout, many(2))).isEmpty();
+            assertThat(open(once.url()).write(layout, Doors.FIRST, many(2))).isEmpty();
             assertThat(store.read(layout, List.of("0", "1"))).containsOnlyKeys("1");
-            assertThat(failure(() -> open(always.url()).write(layout, many(1))).kind())
+            assertThat(failure(() -> open(always.url()).write(layout, Doors.FIRST, many(1)))
+                            .kind())
                     .isEqualTo(Kind.LOST);
         }
     }

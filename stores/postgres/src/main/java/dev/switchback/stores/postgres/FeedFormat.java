@@ -3,16 +3,17 @@ package dev.switchback.stores.postgres;
 /** The version of feed.sql's schema. A new schema is made at the first format, and brought up like an old one. */
 final class FeedFormat {
     static final int FIRST = 1;
-    private static final int CURRENT = 2;
+    private static final int CURRENT = 3;
 
     private FeedFormat() {}
 
     /** Fails on a format from a later release. It takes part in the session's transaction, if there is one. */
     static void upgrade(Session session, Site site) {
         Names names = site.names();
-        if (session.number("SELECT format FROM " + names.feed() + ".format") == FIRST) {
+        long format = session.number("SELECT format FROM " + names.feed() + ".format");
+        if (format >= FIRST && format < CURRENT) {
             Keys keys = Keys.installed(session, names, site.slicing());
-            session.execute(keys.scope()
+            Scope scope = keys.scope()
                     .with("pinned", Blueprint.PINNED)
                     .with("versionsName", Sql.literal(names.state() + ".versions"))
                     .with("keyOfAfter", Sql.columns("_after.", keys.parts()))
@@ -21,8 +22,10 @@ final class FeedFormat {
                             "rangesJoinUp",
                             new Scope()
                                     .with("ranges", names.feed() + ".ranges WHERE layout = _layout")
-                                    .render("verify#ranges_join_up"))
-                    .render("feed_rounds#to_format_2"));
+                                    .render("verify#ranges_join_up"));
+            // Each step does nothing to a schema of another format.
+            session.execute(scope.render("feed_rounds#to_format_2"));
+            session.execute(scope.render("feed_checkpoints#to_format_3"));
         }
         Installed.requireFormat(session, names.feed(), "format", CURRENT);
     }

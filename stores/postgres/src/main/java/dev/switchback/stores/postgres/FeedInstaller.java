@@ -103,7 +103,7 @@ record FeedInstaller(Site site) {
         long began = System.nanoTime();
         try {
             List<Feed.Entry> entries = session.query(
-                    scope.fill("SELECT * FROM ${feed}.documents_" + REHEARSED + "(NULL, NULL, NULL, ?)"),
+                    scope.fill("SELECT *, 0 AS door FROM ${feed}.documents_" + REHEARSED + "(NULL, NULL, NULL, ?)"),
                     PostgresFeed::entry,
                     SAMPLE);
             return new Feed.Sample(

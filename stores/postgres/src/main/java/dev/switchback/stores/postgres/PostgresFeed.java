@@ -1,5 +1,6 @@
 package dev.switchback.stores.postgres;
 
+import dev.switchback.protocol.Blocker;
 import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.Json;
 import dev.switchback.protocol.LayoutId;
@@ -7,6 +8,7 @@ import dev.switchback.protocol.Route;
 import dev.switchback.protocol.Version;
 import dev.switchback.protocol.orders.MirrorFacts;
 import dev.switchback.protocol.search.IndexOrders;
+import dev.switchback.stores.api.Checkpoints;
 import dev.switchback.stores.api.Feed;
 import dev.switchback.stores.api.LockAttempt;
 import dev.switchback.stores.api.Ranges;
@@ -31,6 +33,11 @@ final class PostgresFeed implements Feed {
     private static final Fence CLOSED = new Fence(Epoch.NONE, Epoch.NONE, 0, false, null);
     private static final Duration REPLY_LIMIT = Duration.ofMinutes(2);
 
+    private static final Blocker OLD_DISK = Blocker.of(
+            "verdict_void",
+            "since verification began, the search cluster came back with an old or empty disk",
+            "run verify, which begins once the index has caught up");
+
     private final Site site;
     private final String index;
     private final Scope scope;
@@ -45,6 +52,7 @@ final class PostgresFeed implements Feed {
             long verifiedRound,
             long totalRecords,
             boolean verdictVoid,
+            boolean diskWasOld,
             boolean copied,
             long copiedRecords,
             long verifiedRecords,
@@ -58,7 +66,9 @@ final class PostgresFeed implements Feed {
                     copied,
                     false,
                     verifiedRound,
-                    Flagged.faults(misfits, differences, false, verdictVoid),
+                    diskWasOld
+                            ? Flagged.faults(misfits, differences, Optional.of(OLD_DISK))
+                            : Flagged.faults(misfits, differences, false, verdictVoid),
                     List.of());
             return new Progress(
                     facts,
@@ -77,7 +87,11 @@ final class PostgresFeed implements Feed {
     }
 
     static Entry entry(ResultSet row) throws SQLException {
-        return new Entry(Parcels.key(row), version(row), row.getString(4), row.getString(5));
+        return new Entry(Parcels.key(row), version(row), row.getString(4), row.getString(5), row.getLong(6));
+    }
+
+    static Stamp stamp(ResultSet row) throws SQLException {
+        return new Stamp(Parcels.key(row), version(row));
     }
 
     private static Version version(ResultSet row) throws SQLException {
@@ -157,8 +171,8 @@ final class PostgresFeed implements Feed {
 
     @Override
     public List<Entry> take(LayoutId layout, int limit) {
-        return ifInstalled(session -> session.query(
-                scope.fill("SELECT * FROM ${feed}.take(?, ?)"), PostgresFeed::entry, layout.value(), limit));
+        return ifInstalled(session ->
+                session.query(scope.fill(withDoor(layout) + "take(?, ?)"), PostgresFeed::entry, layout.value(), limit));
     }
 
     @Override
@@ -195,7 +209,7 @@ final class PostgresFeed implements Feed {
     @Override
     public List<Entry> documents(LayoutId layout, List<List<String>> keys) {
         return call(
-                "SELECT * FROM ${feed}.documents_" + layout + "(?::text[], NULL, NULL, 0)",
+                withDoor(layout) + "documents_" + layout + "(?::text[], NULL, NULL, 0)",
                 PostgresFeed::entry,
                 Parcels.parts(keys));
     }
@@ -203,7 +217,7 @@ final class PostgresFeed implements Feed {
     @Override
     public List<Entry> documents(LayoutId layout, Ranges.Range range, int size) {
         return call(
-                "SELECT * FROM ${feed}.documents_" + layout + "(NULL, ?::text[], ?::text[], ?)",
+                withDoor(layout) + "documents_" + layout + "(NULL, ?::text[], ?::text[], ?)",
                 PostgresFeed::entry,
                 range.from(),
                 range.upto(),
@@ -306,7 +320,7 @@ final class PostgresFeed implements Feed {
     public List<Stamp> versions(LayoutId layout, Ranges.Range range, int size, boolean recent) {
         return call(
                 "SELECT * FROM ${feed}.versions_between(?, ?::text[], ?::text[], ?, ?)",
-                row -> new Stamp(Parcels.key(row), version(row)),
+                PostgresFeed::stamp,
                 layout.value(),
                 range.from(),
                 range.upto(),
@@ -367,6 +381,11 @@ final class PostgresFeed implements Feed {
     }
 
     @Override
+    public Checkpoints checkpoints(LayoutId layout) {
+        return new PostgresCheckpoints(site, layout);
+    }
+
+    @Override
     public Sessions sessions() {
         return shard;
     }
@@ -397,6 +416,11 @@ final class PostgresFeed implements Feed {
             session.awaitRepliesFor(REPLY_LIMIT);
             return session.query(scope.fill(sql), reader, Parcels.parameters(values));
         }
+    }
+
+    /** In one statement, so that no document is older than its door. The name of a function comes next. */
+    private static String withDoor(LayoutId layout) {
+        return "SELECT *, (SELECT door FROM ${feed}.layouts WHERE layout = " + layout + ") FROM ${feed}.";
     }
 
     private Scope of(Ranges.Pass pass) {

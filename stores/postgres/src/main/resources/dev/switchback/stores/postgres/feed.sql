@@ -239,6 +239,7 @@ SELECT coalesce(max(epoch), 0) FROM ${feed}.indexes WHERE name = ?
 
 -- name: look
 SELECT l.layout, l.round, l.verified_round, l.total_records, l.verified_round > 0 AND l.verified_round <= l.void_round AS verdict_void,
+       l.verified_round > 0 AND l.verified_round <= l.lost_round AS disk_was_old,
        r.copied, r.copied_records, r.verified_records, ${misfits} AS misfits, ${differences} AS differences
 FROM ${feed}.layouts l,
      LATERAL (SELECT bool_and(copied) AS copied, sum(copied_records) AS copied_records, sum(verified_records) AS verified_records

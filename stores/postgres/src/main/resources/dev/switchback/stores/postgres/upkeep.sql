@@ -31,10 +31,13 @@ BEGIN
     -- A writer that has read a tombstone's counter must not find another writer's equal counter in its place.
     PERFORM pg_advisory_xact_lock(${fenceLock}), set_config('synchronous_commit', 'off', true);
     -- Once an index has the delete, its own tombstone refuses late writes. Until then the delete needs its version.
+    -- Until a checkpoint has passed it, a restart of the index may have it sent again.
     IF to_regnamespace(${feedName}) IS NOT NULL THEN
       _spent := ARRAY(SELECT ROW(k.*)::${code}.key FROM unnest(_spent) k WHERE NOT EXISTS (
-        SELECT FROM ${feed}.layouts l
-        WHERE EXISTS (SELECT FROM ${feed}.outbox t WHERE t.layout = l.layout AND ${versionMatches} OFFSET 0)
+        SELECT FROM ${feed}.checkpoints l
+        WHERE l.horizon IS NULL
+           OR EXISTS (SELECT FROM ${state}.versions t WHERE ${versionMatches} AND age(t.xmin) <= age(l.horizon) OFFSET 0)
+           OR EXISTS (SELECT FROM ${feed}.outbox t WHERE t.layout = l.layout AND ${versionMatches} OFFSET 0)
            OR EXISTS (SELECT FROM ${feed}.misfits t WHERE t.layout = l.layout AND ${versionMatches} OFFSET 0)));
     END IF;
     DELETE FROM ${state}.versions WHERE ctid = ANY (ARRAY(SELECT unnest(${code}.spent(_spent))));

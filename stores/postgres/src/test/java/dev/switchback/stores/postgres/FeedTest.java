@@ -2,6 +2,7 @@ package dev.switchback.stores.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 
 import dev.switchback.protocol.Blocker;
 import dev.switchback.protocol.Epoch;
@@ -14,6 +15,7 @@ import dev.switchback.protocol.search.IndexDesign;
 import dev.switchback.protocol.search.IndexLayout;
 import dev.switchback.protocol.search.IndexOrders;
 import dev.switchback.protocol.search.IndexPlan;
+import dev.switchback.stores.api.Checkpoints;
 import dev.switchback.stores.api.Feed;
 import dev.switchback.stores.api.Ranges;
 import dev.switchback.stores.api.SearchStore.Mark;
@@ -23,6 +25,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -82,6 +85,14 @@ class FeedTest {
         List<Feed.Entry> deleted = feed.take(LAYOUT, 10);
         feed.clear(LAYOUT, deleted);
         shard.collectTombstones(List.of());
+        assertThat(rig.database.texts("SELECT k1 FROM " + state + ".versions"))
+                .as("before a checkpoint")
+                .containsExactly("4");
+
+        keepPlaceUntil(() -> {
+            shard.collectTombstones(List.of());
+            return checkpoints().versionsAfter(null, false).isEmpty();
+        });
         assertThat(rig.database.texts("SELECT k1 FROM " + state + ".versions")).isEmpty();
         assertThat(feed.take(LAYOUT, 10)).isEmpty();
 
@@ -181,24 +192,73 @@ class FeedTest {
         assertThat(round).isGreaterThan(1);
     }
 
-    @Test
-    void aSchemaOfTheFirstFormatKeepsItsVerdictAndItsOutbox() throws SQLException {
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void aSchemaOfAnEarlierFormatKeepsItsVerdictAndItsOutbox(int format) throws SQLException {
         attach(1);
         feed.divide(LAYOUT);
         pass(Ranges.Pass.COPY);
         verify(1);
         rig.patch("1", "{\"note\": \"waiting\"}");
         rig.database.alter(rig.site().names().scope().fill("""
+                DROP VIEW ${feed}.checkpoints;
+                DROP FUNCTION ${feed}.versions_after;
+                ALTER TABLE ${feed}.layouts DROP witness, DROP runs, DROP lost_round, DROP repairs, DROP door, DROP kept_horizon, DROP kept_unposted;
+                UPDATE ${feed}.format SET format = 2"""));
+        if (format == 1) {
+            rig.database.alter(rig.site().names().scope().fill("""
                 DROP VIEW ${feed}.triggers;
                 DROP FUNCTION ${feed}.exchange_mark, ${feed}.versions_between;
                 ALTER TABLE ${feed}.layouts DROP altered, DROP round_mark, DROP round_horizon, DROP verdict_mark, DROP verdict_horizon;
                 UPDATE ${feed}.format SET format = 1"""));
+        }
 
         assertThat(facts().verifiedRound()).isOne();
         assertThat(facts().faults()).isEmpty();
         assertThat(keysOf(feed.take(LAYOUT, 10))).containsExactly("1");
         verify(2);
         assertThat(facts().verifiedRound()).isEqualTo(2);
+        assertThat(checkpoints().trust()).isEmpty();
+        assertThat(checkpoints().writesSuffice()).as("with no checkpoint").isFalse();
+    }
+
+    @Test
+    void aPlaceComesBeforeEachWriteThatIsWaitingOrHasYetToCommit() throws SQLException {
+        attach(1);
+        rig.database.write("UPDATE orders SET note = 'landed' WHERE id IN (1, 5)");
+        feed.clear(LAYOUT, feed.take(LAYOUT, 10));
+        // The last row always comes.
+        keepPlaceUntil(() -> writtenSincePlace().equals(List.of("5")));
+
+        try (Connection writer = rig.database.connectApplication()) {
+            Database.execute(writer, "BEGIN; DELETE FROM orders WHERE id = 4");
+            checkpoints().keep(checkpoints().place().orElseThrow());
+            Database.execute(writer, "COMMIT");
+        }
+        assertThat(writtenSincePlace()).containsExactly("4", "5");
+
+        rig.database.write("UPDATE orders SET note = 'waiting' WHERE id = 2");
+        checkpoints().keep(checkpoints().place().orElseThrow());
+        assertThat(writtenSincePlace()).containsExactly("2", "4", "5");
+        assertThat(checkpoints().versionsAfter(List.of("5"), true)).isEmpty();
+    }
+
+    @Test
+    void theLatestWritesDoNotMakeUpForACopyOrARepairThatNoCheckpointHasFollowed() {
+        attach(1);
+        feed.divide(LAYOUT);
+        checkpoints().keep(checkpoints().place().orElseThrow());
+        pass(Ranges.Pass.COPY);
+        assertThat(checkpoints().writesSuffice())
+                .as("while verification is to come")
+                .isTrue();
+        verify(1);
+        assertThat(checkpoints().writesSuffice()).isFalse();
+
+        checkpoints().keep(checkpoints().place().orElseThrow());
+        assertThat(checkpoints().writesSuffice()).isTrue();
+        checkpoints().noteRepair();
+        assertThat(checkpoints().writesSuffice()).isFalse();
     }
 
     @Test
@@ -349,6 +409,26 @@ class FeedTest {
         try (Session session = rig.site().server().background()) {
             return new FeedInstaller(rig.site()).sample(session, plan(document));
         }
+    }
+
+    private Checkpoints checkpoints() {
+        return feed.checkpoints(LAYOUT);
+    }
+
+    private List<String> writtenSincePlace() {
+        return checkpoints().versionsAfter(null, true).stream()
+                .map(stamp -> stamp.key().getFirst())
+                .toList();
+    }
+
+    /** Other tests' transactions on the same server hold a place back until they end. */
+    private void keepPlaceUntil(BooleanSupplier passed) {
+        assertTimeoutPreemptively(Duration.ofMinutes(3), () -> {
+            do {
+                Thread.sleep(10);
+                checkpoints().keep(checkpoints().place().orElseThrow());
+            } while (!passed.getAsBoolean());
+        });
     }
 
     private static Mark mark(long number) {

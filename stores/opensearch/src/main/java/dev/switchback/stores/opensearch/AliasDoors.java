@@ -1,0 +1,152 @@
+package dev.switchback.stores.opensearch;
+
+import dev.switchback.protocol.search.IndexLayout;
+import dev.switchback.stores.api.Doors;
+import dev.switchback.stores.api.SearchStore.Mark;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.locks.LockSupport;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/** A door is an alias. The first is the layout's own, which searches need, so that one is closed by making it read-only. */
+record AliasDoors(Cluster cluster, Indexes indexes, Witnesses witnesses, IndexLayout layout) implements Doors {
+    private static final String DOOR = ".door.";
+
+    /** Each step is drawn at random, so that no late call to open a door names one that has been used and closed. */
+    private static final long LONGEST_STEP = 1L << 32;
+
+    private static final int FEWEST_TOMBSTONES = 1_000;
+    private static final int DOCUMENTS_PER_TOMBSTONE = 10;
+    private static final Duration LONGEST_WRITE = Duration.ofMinutes(1);
+    private static final Duration POLL = Duration.ofMillis(50);
+
+    /** So that it ends in time, and leaves the cluster to the writers. */
+    private static final String PACE = "&requests_per_second=5000&max_docs=1000000";
+
+    static String alias(IndexLayout layout, long door) {
+        return Indexes.ownAlias(layout) + (door == FIRST ? "" : DOOR + door);
+    }
+
+    static boolean isLaterDoor(IndexLayout layout, String alias) {
+        return alias.startsWith(Indexes.ownAlias(layout) + DOOR);
+    }
+
+    @Override
+    public Set<Long> open() {
+        Set<Long> doors = new HashSet<>();
+        aliases().forEachEntry((alias, definition) -> {
+            if (isLaterDoor(layout, alias)) {
+                doors.add(Long.parseLong(alias.substring(alias.lastIndexOf('.') + 1)));
+            } else if (alias.equals(alias(layout, FIRST))
+                    && definition.path(Indexes.WRITABLE).asBoolean(true)) {
+                doors.add(FIRST);
+            }
+        });
+        return doors;
+    }
+
+    @Override
+    public long add(long above) {
+        long door = above + ThreadLocalRandom.current().nextLong(1, LONGEST_STEP);
+        ArrayNode actions = Reply.JSON.createArrayNode();
+        Indexes.add(actions, layout.concreteIndex(), alias(layout, door), Indexes.hiding(Reply.JSON.missingNode()));
+        indexes.applyOnce(actions);
+        return door;
+    }
+
+    @Override
+    public void close(Set<Long> doors) {
+        ArrayNode actions = Reply.JSON.createArrayNode();
+        doors.forEach(door -> Indexes.remove(actions, layout.concreteIndex(), alias(layout, door))
+                .put("must_exist", true));
+        if (doors.contains(FIRST)) {
+            // In the same step as its removal, so that a late call cannot give it back to an index that was released.
+            Indexes.add(
+                    actions,
+                    layout.concreteIndex(),
+                    alias(layout, FIRST),
+                    Indexes.hiding(Reply.JSON.missingNode()).put(Indexes.WRITABLE, false));
+        }
+        indexes.applyOnce(actions);
+        awaitWritesUnderWay();
+    }
+
+    @Override
+    public boolean crowded() {
+        OpenSearchStore.refresh(cluster, Indexes.ownAlias(layout));
+        long tombstones = count(layout.concreteIndex(), collectable());
+        if (tombstones < FEWEST_TOMBSTONES) {
+            return false;
+        }
+        writesUnderWay();
+        ObjectNode all = Reply.JSON.createObjectNode();
+        all.putObject("match_all");
+        return tombstones * DOCUMENTS_PER_TOMBSTONE >= count(Indexes.ownAlias(layout), all);
+    }
+
+    /** One that is written again after the query has seen it is a conflict, and stays. */
+    @Override
+    public void deleteTombstones(Mark mark) {
+        for (int shard = 0; shard < mark.sequences().size(); shard++) {
+            ObjectNode query = collectable();
+            query.withArray("/bool/filter")
+                    .addObject()
+                    .withObject("/range/_seq_no")
+                    .put("lte", mark.sequences().get(shard));
+            OpenSearchStore.deleteAll(cluster, layout.concreteIndex(), query, PACE + "&preference=_shards:" + shard);
+        }
+    }
+
+    /** Every node has heard of the closing, so a write that found a door open is by now a task on some node. */
+    private void awaitWritesUnderWay() {
+        long deadline = System.nanoTime() + LONGEST_WRITE.toNanos();
+        Set<String> earlier = writesUnderWay();
+        while (!earlier.isEmpty()) {
+            if (System.nanoTime() - deadline > 0) {
+                throw Fault.incomplete("a write has been under way in the search cluster for over a minute");
+            }
+            LockSupport.parkNanos(POLL.toNanos());
+            earlier.retainAll(writesUnderWay());
+        }
+    }
+
+    private Set<String> writesUnderWay() {
+        String writes = Call.text("indices:data/write/bulk*,indices:data/write/index*");
+        JsonNode reply = cluster.send(Call.get("/_tasks?group_by=none&actions=" + writes))
+                .json();
+        if (reply.has("node_failures") || reply.has("task_failures")) {
+            throw Fault.incomplete("not every node of the search cluster listed its writes");
+        }
+        Set<String> tasks = new HashSet<>();
+        reply.path("tasks").forEach(task -> tasks.add(task.path("node").asString() + ":" + task.path("id")));
+        return tasks;
+    }
+
+    private ObjectNode collectable() {
+        ObjectNode query = Reply.JSON.createObjectNode();
+        query.withArray("/bool/filter").add(Tombstones.query());
+        query.withObject("/bool/must_not/ids").putPOJO("values", witnesses.ids(layout));
+        return query;
+    }
+
+    private long count(String target, JsonNode query) {
+        return cluster.send(Call.post(
+                        Call.path(target, "/_count"),
+                        Reply.JSON.createObjectNode().set("query", query)))
+                .json()
+                .path("count")
+                .asLong();
+    }
+
+    /** By our own alias, so that it fails on an index that is not ours. */
+    private JsonNode aliases() {
+        return cluster.send(Call.get(Call.path(Indexes.ownAlias(layout), "?filter_path=*.aliases")))
+                .json()
+                .path(layout.concreteIndex())
+                .path("aliases");
+    }
+}

@@ -1,0 +1,132 @@
+package dev.switchback.stores.opensearch;
+
+import dev.switchback.protocol.search.IndexLayout;
+import dev.switchback.stores.api.SearchStore.Disk;
+import dev.switchback.stores.api.SearchStore.Document;
+import dev.switchback.stores.api.SearchStore.Refusal;
+import dev.switchback.stores.api.SearchStore.Runs;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.IntStream;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * Tells whether an index's shards have restarted, and how old the disks are that they came back with.
+ *
+ * <p>A witness is the version of one tombstone in each shard. Odd and even ones have their own tombstones, so the next
+ * witness, if it lands on an old disk, cannot pass for the last.
+ */
+final class Witnesses {
+    /** PostgreSQL's text cannot hold this character, so no record has such a key. */
+    private static final String PREFIX = "\0switchback-witness-";
+
+    /** Each step is drawn at random, so that a late write of an abandoned witness is not the one that was kept. */
+    private static final long LONGEST_STEP = 1 << 20;
+
+    private final Cluster cluster;
+    private final Map<String, Integer> shardCounts = new ConcurrentHashMap<>();
+    private final Map<String, List<String>> ids = new ConcurrentHashMap<>();
+
+    Witnesses(Cluster cluster) {
+        this.cluster = cluster;
+    }
+
+    static boolean isWitness(String id) {
+        return id.startsWith(PREFIX);
+    }
+
+    /** A copy recovers whenever it starts: at a restart, a move, a restore, or the opening of a closed index. */
+    Runs runs(IndexLayout layout) {
+        String alias = Indexes.ownAlias(layout);
+        Map<Integer, Set<String>> byShard = new HashMap<>();
+        String path = Call.path(alias, "/_recovery?filter_path=-**.translog,-**.verify_index,-**.source");
+        for (JsonNode copy : cluster.send(Call.get(path)).json().findPath("shards")) {
+            if (copy.path("stage").asString().equals("DONE")) {
+                byShard.computeIfAbsent(copy.path("id").asInt(), _ -> new HashSet<>())
+                        .add(copy.at("/target/id").asString() + " since " + copy.path("start_time_in_millis"));
+            }
+        }
+        if (byShard.size() < shardCount(alias)) {
+            throw Fault.incomplete("not every shard of " + layout.concreteIndex() + " is running");
+        }
+        return new Runs(byShard);
+    }
+
+    long write(IndexLayout layout, long door, long last) {
+        String alias = Indexes.ownAlias(layout);
+        long parity = (last + 1) % 2;
+        for (long floor = last; ; ) {
+            long witness = (floor / 2 + ThreadLocalRandom.current().nextLong(1, LONGEST_STEP)) * 2 + parity;
+            List<Document> documents = ids(alias, parity).stream()
+                    .map(id -> new Document(id, witness, null))
+                    .toList();
+            Map<Integer, Refusal> refusals = new Bulk(cluster, AliasDoors.alias(layout, door), documents).write();
+            if (refusals.isEmpty()) {
+                return witness;
+            }
+            for (Refusal refusal : refusals.values()) {
+                floor = Math.max(floor, ((Refusal.Conflict) refusal).held());
+            }
+        }
+    }
+
+    Disk judge(IndexLayout layout, long witness) {
+        String alias = Indexes.ownAlias(layout);
+        List<String> wanted = ids(alias, witness % 2);
+        Map<String, Long> held = MultiGet.versions(cluster, alias, wanted);
+        if (wanted.stream().anyMatch(id -> held.getOrDefault(id, 0L) < witness)) {
+            return Disk.OLD;
+        }
+        return held.values().stream().allMatch(version -> version == witness) ? Disk.WITNESSED : Disk.UNKNOWN;
+    }
+
+    List<String> ids(IndexLayout layout) {
+        return IntStream.of(0, 1)
+                .boxed()
+                .flatMap(parity -> ids(Indexes.ownAlias(layout), parity).stream())
+                .toList();
+    }
+
+    /** For each shard, the first of our ids that the cluster puts there. */
+    private List<String> ids(String alias, long parity) {
+        String name = alias + " " + parity;
+        List<String> known = ids.get(name);
+        if (known != null) {
+            return known;
+        }
+        int count = shardCount(alias);
+        Map<Integer, String> byShard = new HashMap<>();
+        for (long number = parity; byShard.size() < count; number += 2) {
+            String id = PREFIX + number;
+            JsonNode found = shards(alias, "?routing=" + Call.text(id));
+            byShard.putIfAbsent(found.at("/0/0/shard").asInt(), id);
+        }
+        List<String> chosen = IntStream.range(0, count).mapToObj(byShard::get).toList();
+        ids.put(name, chosen);
+        return chosen;
+    }
+
+    private int shardCount(String alias) {
+        Integer count = shardCounts.get(alias);
+        if (count == null) {
+            count = shards(alias, "").size();
+            shardCounts.put(alias, count);
+        }
+        return count;
+    }
+
+    private JsonNode shards(String alias, String parameters) {
+        JsonNode shards = cluster.send(Call.get(Call.path(alias, "/_search_shards" + parameters)))
+                .json()
+                .path("shards");
+        if (shards.isEmpty() || shards.valueStream().anyMatch(JsonNode::isEmpty)) {
+            throw Fault.incomplete("not every shard of " + alias + " is running");
+        }
+        return shards;
+    }
+}

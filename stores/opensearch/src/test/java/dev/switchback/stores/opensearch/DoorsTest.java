@@ -1,0 +1,119 @@
+package dev.switchback.stores.opensearch;
+
+import static dev.switchback.stores.opensearch.Fixtures.document;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.switchback.protocol.search.IndexLayout;
+import dev.switchback.stores.api.Doors;
+import dev.switchback.stores.api.SearchStore.Disk;
+import dev.switchback.stores.api.SearchStore.Document;
+import dev.switchback.stores.api.SearchStore.Mark;
+import dev.switchback.stores.api.SearchStore.Runs;
+import dev.switchback.stores.api.StoreException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** What keeps a late write out of an index, and what tells how old its disk is. */
+class DoorsTest extends OnAServer {
+
+    @Test
+    void aClosedDoorRefusesWritesAndAReleaseLeavesNone() {
+        IndexLayout layout = created("doors");
+        Doors doors = store.doors(layout);
+        long second = doors.add(Doors.FIRST);
+        long third = doors.add(second);
+        assertThat(store.write(layout, second, many(1))).isEmpty();
+
+        doors.close(Set.of(Doors.FIRST, second));
+        assertThat(doors.open()).containsExactly(third);
+        List<Document> late = List.of(document("late", 1, "{'age':1}"));
+        for (long closed : List.of(Doors.FIRST, second)) {
+            assertThatThrownBy(() -> store.write(layout, closed, late)).isInstanceOf(StoreException.class);
+        }
+        assertThat(store.write(layout, third, many(2))).isEmpty();
+        assertThat(store.versions(layout, List.of("1", "late"))).containsOnlyKeys("1");
+
+        store.leave(layout);
+        assertThatThrownBy(() -> doors.close(Set.of(Doors.FIRST))).isInstanceOf(StoreException.class);
+        assertThat(behind.call("GET", "/doors-1/_alias", "").findPath("aliases"))
+                .isEmpty();
+    }
+
+    @Test
+    void closingWaitsForAWriteThatIsAlreadyInTheCluster() throws InterruptedException {
+        IndexLayout layout = created("barrier");
+        behind.call("PUT", "/barrier-1/_settings", "{\"refresh_interval\": -1}");
+        CompletableFuture<?> write = CompletableFuture.runAsync(
+                () -> behind.call("PUT", "/switchback-barrier-1/_doc/7?refresh=wait_for", "{\"age\": 1}"),
+                Thread::startVirtualThread);
+        while (store.versions(layout, List.of("7")).isEmpty()) {
+            Thread.sleep(10);
+        }
+
+        Thread closing = Thread.ofPlatform().start(() -> store.doors(layout).close(Set.of(Doors.FIRST)));
+        while (store.doors(layout).open().contains(Doors.FIRST)) {
+            Thread.sleep(10);
+        }
+        assertThat(closing.join(Duration.ofMillis(300))).isFalse();
+        store.refresh(layout);
+        write.join();
+        closing.join();
+    }
+
+    @Test
+    void onlyTheTombstonesOfTheMarkAreDeleted() {
+        IndexLayout layout = created("crowded");
+        Doors doors = store.doors(layout);
+        long witness = store.witness(layout, Doors.FIRST, 0);
+        store.write(layout, Doors.FIRST, many(5));
+        assertThat(doors.crowded()).isFalse();
+        store.write(
+                layout,
+                Doors.FIRST,
+                IntStream.range(2, 1002)
+                        .mapToObj(id -> new Document("" + id, 2, null))
+                        .toList());
+        assertThat(doors.crowded()).isTrue();
+
+        Mark mark = store.mark(layout);
+        store.write(
+                layout,
+                Doors.FIRST,
+                List.of(new Document("1", 3, null), new Document("2", 3, null), document("3", 3, "{}")));
+        doors.deleteTombstones(mark);
+
+        assertThat(scanned(store, layout, 1, null))
+                .extracting(Document::id)
+                .containsExactlyInAnyOrder("0", "1", "2", "3");
+        assertThat(store.judge(layout, witness)).isEqualTo(Disk.WITNESSED);
+    }
+
+    @Test
+    void theNextWitnessDoesNotStandInForOneThatIsMissing() {
+        IndexLayout layout = created("witnessed");
+        long first = store.witness(layout, Doors.FIRST, 0);
+        long lost = first + 2;
+        long next = store.witness(layout, Doors.FIRST, lost);
+        assertThat(store.judge(layout, lost)).isEqualTo(Disk.OLD);
+        assertThat(store.judge(layout, first)).isEqualTo(Disk.WITNESSED);
+
+        store.witness(layout, Doors.FIRST, next);
+        assertThat(store.judge(layout, first)).isEqualTo(Disk.UNKNOWN);
+    }
+
+    @Test
+    void runsGoOnWhileEachShardKeepsOneOfItsCopies() {
+        Runs earlier = new Runs(Map.of(0, Set.of("a", "b"), 1, Set.of("c")));
+        assertThat(new Runs(Map.of(0, Set.of("b", "d"), 1, Set.of("c"))).continues(earlier))
+                .isTrue();
+        assertThat(new Runs(Map.of(0, Set.of("a", "b"), 1, Set.of("e"))).continues(earlier))
+                .isFalse();
+        assertThat(new Runs(Map.of(0, Set.of("a", "b"))).continues(earlier)).isFalse();
+    }
+}
