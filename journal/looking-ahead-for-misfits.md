@@ -17,6 +17,9 @@ A plan with a foreign key to an outside table locks that table against writers u
 an outage for a scan. So the look ahead reads its own locks, asks a second session which of those tables existed before, and stops at
 the sample if there is one.
 
+Two kinds of dirt show in no record, and so take a query each after all: a row with no root row, and, within one store, a break of a
+foreign key, which is added only after the copy.
+
 ## Measured
 One table of an integer key and 32 characters, given a `bigint` key and a unique rule, whose last row repeats its first. Three runs each,
 on a 32-core machine with a load average above 120, so the figures show only that the time grows in proportion. Each run found the one misfit.

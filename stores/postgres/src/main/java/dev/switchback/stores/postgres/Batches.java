@@ -26,6 +26,11 @@ sealed interface Batches {
 
     Optional<Batch> next();
 
+    /** The table with all the rows that this key may point at, since a stand-in holds only the last batch. */
+    default String parentOf(Table.ForeignKey key) {
+        return key.parent();
+    }
+
     /** With no dollar sign, because a key may hold the quote that a {@link Scope} refuses. */
     private static String literal(String keys) {
         return "E'" + keys.replace("\\", "\\\\").replace("'", "''").replace("$", "\\x24") + "'";
@@ -63,6 +68,20 @@ sealed interface Batches {
                     passed.size(),
                     "TRUNCATE " + Sql.list(tables, this::shadowOf) + ";\n"
                             + Sql.lines(tables, table -> fill(table, passed.items()))));
+        }
+
+        @Override
+        public String parentOf(Table.ForeignKey key) {
+            int place = rehearsed.blueprint().old().tableNames().indexOf(key.parent());
+            if (place < 0) {
+                return key.parent();
+            }
+            // The columns that the plan adds are not there yet, and will be empty.
+            Table parent = Table.require(session, rehearsed.real().tableNames().get(place));
+            return key.parentColumns().stream()
+                            .allMatch(column -> parent.exactColumn(column).isPresent())
+                    ? parent.name()
+                    : key.parent();
         }
 
         private String fill(MappedTable table, String keys) {

@@ -3,15 +3,29 @@ package dev.switchback.stores.postgres;
 import dev.switchback.protocol.operator.Misfits;
 import dev.switchback.protocol.orders.Inspection;
 import dev.switchback.protocol.spec.StoreSpec;
+import dev.switchback.stores.postgres.Table.ForeignKey;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * Goes on from a {@link Rehearsal}, in its transaction, with batch after batch of real records. The new tables keep their
  * rows until that is rolled back, so a duplicate is found however far apart its halves are.
  */
 record LookAhead(Inspector inspector, Misfits.OfPlan question) {
+    static final String OUT_OF_TIME = "the time ran out; give --look-ahead more";
+
     Misfits run() {
+        Orphans orphans = new Orphans(
+                question.plan(), System.nanoTime() + question.lookAhead().toNanos());
+        Misfits ofRecords = tryRecords();
+        List<Misfits> ofRows = inspector.onEveryShard(question.plan().store(), orphans::find);
+        return MisfitList.joined(
+                Stream.concat(Stream.of(ofRecords), ofRows.stream()).toList());
+    }
+
+    private Misfits tryRecords() {
         Inspection.OfPlan request = question.plan();
         StoreSpec target = request.target();
         if (target == null) {
@@ -59,7 +73,7 @@ record LookAhead(Inspector inspector, Misfits.OfPlan question) {
                 break;
             }
             if (System.nanoTime() - began >= question.lookAhead().toNanos()) {
-                incomplete = "the time ran out; give --look-ahead more";
+                incomplete = OUT_OF_TIME;
                 break;
             }
             session.execute(batch.get().statements());
@@ -68,8 +82,34 @@ record LookAhead(Inspector inspector, Misfits.OfPlan question) {
                 break;
             }
         }
+        for (ForeignKey key :
+                Objects.requireNonNull(blueprint.migration()).expansion().heldBack()) {
+            session.execute(noteViolators(blueprint, key, source.parentOf(key), most + 1));
+        }
         return MisfitList.read(
                 session, store.shardName(shard), scratch.state() + ".misfits", "true", most, tried, incomplete);
+    }
+
+    /** Within one store the new tables' foreign keys are added after the copy, so storing a record does not try them. */
+    private static String noteViolators(Blueprint blueprint, ForeignKey key, String parent, int limit) {
+        Expansion expansion = Objects.requireNonNull(blueprint.migration()).expansion();
+        return blueprint
+                .scope()
+                .with("reason", Sql.literal("it violates foreign key constraint \"" + key.name() + "\""))
+                .with(
+                        "key",
+                        blueprint
+                                .keys()
+                                .of(
+                                        "t.",
+                                        Objects.requireNonNull(
+                                                expansion.recordKeys().get(key.table()))))
+                .with("table", key.table())
+                .with("columns", Sql.columns("t.", key.columns()))
+                .with("parent", parent)
+                .with("parentColumns", Sql.columns("p.", key.parentColumns()))
+                .with("limit", limit)
+                .render("misfits#note_violators");
     }
 
     private Names realNames() {

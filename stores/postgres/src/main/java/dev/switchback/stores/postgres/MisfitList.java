@@ -52,6 +52,10 @@ final class MisfitList {
                                 .with("limit", most + 1)
                                 .render("misfits#list"),
                         row -> new Misfits.Entry(row.getString(1), shard, row.getString(2)));
+        return cut(found, most, tried, incomplete);
+    }
+
+    static Misfits cut(List<Misfits.Entry> found, int most, @Nullable Long tried, @Nullable String incomplete) {
         return found.size() > most
                 ? new Misfits(found.subList(0, most), tried, "the list stops at " + most + " for each shard")
                 : new Misfits(found, tried, incomplete);

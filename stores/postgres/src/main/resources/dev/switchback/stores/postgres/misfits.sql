@@ -24,6 +24,18 @@ BEGIN
   RETURN (SELECT count(*) FROM ${state}.misfits);
 END $switchback$;
 
+-- name: note_violators
+INSERT INTO ${state}.misfits
+SELECT (key).*, ${code}.label_of(key), ${reason}, '', NULL
+FROM (SELECT DISTINCT ${key} AS key FROM ${table} t
+      WHERE (${columns}) IS NOT NULL AND NOT EXISTS (SELECT FROM ${parent} p WHERE (${parentColumns}) = (${columns})) LIMIT ${limit}) violators
+ON CONFLICT DO NOTHING
+
+-- name: orphans
+SELECT ${code}.label_of(key) FROM (
+  SELECT DISTINCT ${key} AS key FROM ${table} t
+  WHERE (${columns}) IS NOT NULL AND NOT EXISTS (SELECT FROM ${root} r WHERE (${rootColumns}) = (${columns})) ORDER BY 1 LIMIT ${limit}) orphans
+
 -- name: locked_against_writers
 SELECT relation FROM pg_locks
 WHERE pid = pg_backend_pid() AND locktype = 'relation' AND mode IN ('ShareLock', 'ShareRowExclusiveLock', 'ExclusiveLock', 'AccessExclusiveLock')

@@ -79,6 +79,40 @@ class LookAheadTest {
         }
     }
 
+    @ParameterizedTest(name = "{0} new shards")
+    @ValueSource(ints = {0, 2})
+    void rowsWithNoRootRowAreListed(int newShards) throws SQLException {
+        try (PlanningRig rig = rig(newShards, "")) {
+            rig.old
+                    .getFirst()
+                    .alter(
+                            "ALTER TABLE parts DROP CONSTRAINT parts_item_fkey; INSERT INTO parts VALUES (7000, '1'), (7000, '2')");
+
+            assertThat(rig.lookAhead(ENOUGH).misfits())
+                    .filteredOn(each -> each.reason().contains("public.parts has rows for it"))
+                    .extracting(Misfits.Entry::key)
+                    .containsExactly("7000");
+        }
+    }
+
+    @Test
+    void recordsThatBreakANewForeignKeyAreListed() throws SQLException {
+        ObjectNode spec = Json.MAPPER.createObjectNode().put("new_shards", 0).put("schema", """
+                CREATE TABLE staff (id integer PRIMARY KEY, boss integer);
+                INSERT INTO staff SELECT i, CASE i WHEN 1700 THEN 9999 ELSE 2001 - i END FROM generate_series(1, 2000) i""");
+        spec.set("dataset", Json.MAPPER.readTree("{\"staff\": [\"id\"]}"));
+        spec.set("to", Json.MAPPER.readTree("""
+                {"keep": ["staff"], "drop_at_contract": ["staff.boss"],
+                 "create": "CREATE TABLE bosses (id integer PRIMARY KEY REFERENCES staff, boss integer REFERENCES staff)",
+                 "tables": {"bosses": {"record_key": ["id"]}},
+                 "record": "SELECT id, bosses.boss FROM staff JOIN bosses USING (id)"}"""));
+        try (PlanningRig rig = new PlanningRig(spec)) {
+            assertThat(rig.lookAhead(ENOUGH).misfits())
+                    .extracting(each -> each.key() + " " + each.reason())
+                    .containsExactly("1700 it violates foreign key constraint \"bosses_boss_fkey\"");
+        }
+    }
+
     @Test
     void equalValuesThatGoToDifferentShardsAreNoMisfits() throws SQLException {
         try (PlanningRig rig = rig(3, "")) {
