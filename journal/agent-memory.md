@@ -29,5 +29,7 @@ that are within 512 and 128 MB. Between the runs, a router stopped fetching a se
 - **A router used to retry `overloaded` for 5 s**, sending the body again each time. It now passes it on.
 - **Small requests are not counted here**, so a flood of large records does not shed them.
 
-**Still poor.** The patches. Their replies come from the shards faster than the routers take them, and an applied write whose reply is dropped
-must be a 504. The cure is to keep the store's turn for a large reply (`ReplyLimit`) until the reply is written. That was not built.
+**The patches.** Their replies come from the shards faster than the routers take them, and an applied write whose reply is dropped
+must be a 504. A large reply is first refused by the shard, which undoes the write, and then runs again in a turn (`ReplyLimit`). That turn is now
+given only while the agent has room for four such replies, so the shedding comes before the write. The flood was not run again. A router still
+cannot know the size ahead; for that, the first refusal would have to go back to it.

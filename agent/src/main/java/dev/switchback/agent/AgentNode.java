@@ -36,6 +36,7 @@ public final class AgentNode implements AutoCloseable {
         this.driver = driver;
         this.search = search;
         this.payloads = new Payloads(server.metrics());
+        driver.shedLargeRepliesUnless(payloads::hasRoomForLargeReplies);
         Signal news = new Signal();
         this.shards =
                 new Shards(config.name(), driver, search, server.metrics(), news, ControllerLink.adoptionCheck(config));
@@ -71,7 +72,7 @@ public final class AgentNode implements AutoCloseable {
                 .handler(context ->
                         NodeServer.reply(context, shards.serve(NodeServer.body(context, SettleRequest.class))));
         router.post(SearchRequest.PATH)
-                .handler(context -> NodeServer.reply(
+                .handler(context -> payloads.replyToSearch(
                         context, shards.indexes().search(NodeServer.body(context, SearchRequest.class))));
         answer(router, IndexInspection.PATH, IndexInspection.class, new IndexRehearsal(driver, search)::run);
         answer(router, Checkup.OfStores.PATH, Checkup.OfStores.class, new StoreCheckup(driver, search)::run);

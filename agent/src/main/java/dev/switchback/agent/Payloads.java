@@ -2,8 +2,10 @@ package dev.switchback.agent;
 
 import dev.switchback.protocol.Json;
 import dev.switchback.protocol.Problem;
+import dev.switchback.protocol.ProblemException;
 import dev.switchback.protocol.data.DataReply;
 import dev.switchback.protocol.data.RecordResult;
+import dev.switchback.protocol.search.SearchReply;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.vertx.core.Future;
@@ -16,6 +18,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
+import java.util.function.ToLongFunction;
 
 /**
  * Bounds the large bodies and replies that this agent holds, from their first byte to their last. Each router bounds
@@ -31,6 +34,9 @@ final class Payloads {
 
     /** The highest, because dropping a write's reply leaves its outcome unknown. */
     private static final long WRITE_REPLY_CEILING_BYTES = 56 << 20;
+
+    /** The most that a store reads at once: four replies of 9 MiB. */
+    private static final long LARGE_REPLIES_BYTES = 36 << 20;
 
     /** Longer than a router waits for any call, so a connection that is this slow has nothing left to lose. */
     private static final Duration TRANSFER_LIMIT = Duration.ofSeconds(10);
@@ -61,15 +67,29 @@ final class Payloads {
         };
     }
 
+    /** Asked before a write is applied, since its reply cannot be shed afterwards. */
+    boolean hasRoomForLargeReplies() {
+        return heldBytes.get() <= WRITE_REPLY_CEILING_BYTES - LARGE_REPLIES_BYTES;
+    }
+
     /** A large reply counts from the moment that the store gives it until the router has taken it. */
     void reply(RoutingContext context, boolean write, CompletableFuture<DataReply> result) {
-        Future.fromCompletionStage(
-                        result.thenApply(reply -> keptIfRoom(reply, write)),
-                        context.vertx().getOrCreateContext())
+        sendKept(context, result.thenApply(reply -> keptIfRoom(reply, write)), Payloads::bytesOf);
+    }
+
+    void replyToSearch(RoutingContext context, CompletableFuture<SearchReply> result) {
+        sendKept(
+                context,
+                result.thenApply(this::keptIfRoom),
+                reply -> reply.body().length());
+    }
+
+    private <T> void sendKept(RoutingContext context, CompletableFuture<T> result, ToLongFunction<T> size) {
+        Future.fromCompletionStage(result, context.vertx().getOrCreateContext())
                 .onFailure(context::fail)
                 .onSuccess(reply -> {
                     Future<Void> sent = Future.succeededFuture(reply).compose(kept -> send(context, kept));
-                    long bytes = bytesOf(reply);
+                    long bytes = size.applyAsLong(reply);
                     if (bytes > SMALL_BYTES) {
                         closeIfStuck(context, sent);
                         sent.onComplete(_ -> heldBytes.addAndGet(-bytes));
@@ -77,7 +97,7 @@ final class Payloads {
                 });
     }
 
-    static Future<Void> send(RoutingContext context, DataReply reply) {
+    static Future<Void> send(RoutingContext context, Object reply) {
         return context.response()
                 .putHeader(HttpHeaders.CONTENT_TYPE, "application/json")
                 .end(Buffer.buffer(Json.bytes(reply)));
@@ -91,6 +111,14 @@ final class Payloads {
         return write
                 ? DataReply.failed(504, "outcome_unknown", "the agent had no room for the reply")
                 : new DataReply.Failed(OVERLOADED);
+    }
+
+    private SearchReply keptIfRoom(SearchReply reply) {
+        int bytes = reply.body().length();
+        if (bytes > SMALL_BYTES && !take(bytes, READ_REPLY_CEILING_BYTES)) {
+            throw new ProblemException(OVERLOADED);
+        }
+        return reply;
     }
 
     private boolean take(long bytes, long ceiling) {

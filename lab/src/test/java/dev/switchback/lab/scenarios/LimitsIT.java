@@ -9,7 +9,9 @@ import dev.switchback.protocol.Problem;
 import dev.switchback.protocol.data.DataReply;
 import dev.switchback.protocol.data.DataRequest;
 import dev.switchback.protocol.data.Operation;
+import java.io.BufferedReader;
 import java.io.IOException;
+import java.io.InputStreamReader;
 import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpRequest;
@@ -112,13 +114,47 @@ class LimitsIT extends Scenario {
         expectAllRoomIsBack();
     }
 
+    /** Each patch is answered before the next is sent, but its reply is not taken. */
+    @Test
+    void smallPatchesOfALargeRecordAreShedBeforeTheyAreApplied() throws IOException {
+        Epoch epoch = records.put(0, "{}").version().epoch();
+        shard.run("INSERT INTO notes VALUES (1, repeat('x', 8000000))");
+        URI agent = URI.create(agent());
+        for (int patch = 1; patch <= 10; patch++) {
+            Operation operation =
+                    new Operation(Operation.Kind.PATCH, List.of("1"), epoch, "{\"tree\": " + patch + "}", null, null);
+            String body = Json.text(new DataRequest("notes", 0, List.of(operation), LayoutId.addedAt(epoch)));
+            Socket slow = closedAtTheEnd(new Socket(agent.getHost(), agent.getPort()));
+            slow.getOutputStream().write((head(body.length()) + body).getBytes(StandardCharsets.UTF_8));
+
+            String begins = beginningOfBody(slow);
+
+            boolean applied = String.valueOf(patch).equals(shard.text("SELECT tree FROM notes WHERE id = 1"));
+            assertThat(begins).contains(applied ? "served" : "overloaded");
+        }
+    }
+
+    private static String beginningOfBody(Socket socket) throws IOException {
+        BufferedReader reply =
+                new BufferedReader(new InputStreamReader(socket.getInputStream(), StandardCharsets.UTF_8));
+        assertThat(reply.lines().takeWhile(line -> !line.isEmpty()).toList()).isNotEmpty();
+        StringBuilder body = new StringBuilder();
+        while (body.length() < 100) {
+            body.append((char) reply.read());
+        }
+        return body.toString();
+    }
+
+    private String head(int bodyBytes) {
+        return "POST %s HTTP/1.1\r\nHost: agent\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n\r\n"
+                .formatted(DataRequest.PATH, records.token(), bodyBytes);
+    }
+
     @Test
     void aRouterThatStopsInTheMiddleOfABodyLosesItsRoom() throws IOException {
         URI agent = URI.create(agent());
         try (Socket paused = new Socket(agent.getHost(), agent.getPort())) {
-            String head = "POST %s HTTP/1.1\r\nHost: agent\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n\r\n{"
-                    .formatted(DataRequest.PATH, records.token(), 20 << 20);
-            paused.getOutputStream().write(head.getBytes(StandardCharsets.UTF_8));
+            paused.getOutputStream().write((head(20 << 20) + "{").getBytes(StandardCharsets.UTF_8));
             await("it has all the room", () -> cluster.metric(List.of(agent.toString()), AGENT_BYTES) > 0);
             records.put(1, "{\"body\": \"small\"}").expect(201);
             expectAllRoomIsBack();

@@ -10,6 +10,7 @@ import dev.switchback.protocol.search.IndexInspection;
 import dev.switchback.protocol.spec.Slicing;
 import dev.switchback.protocol.spec.StoreSpec;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** One kind of store. */
@@ -48,6 +49,9 @@ public interface StoreDriver extends AutoCloseable {
 
     /** One shard's part of the dataset's leftovers. */
     Remnant openRemnant(DatasetOrders dataset, int shard);
+
+    /** From now on, a call whose reply turns out to be large is shed, with nothing applied, unless there is room for it. */
+    void shedLargeRepliesUnless(BooleanSupplier room);
 
     @Override
     void close();

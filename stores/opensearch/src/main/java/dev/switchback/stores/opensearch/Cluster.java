@@ -93,8 +93,7 @@ final class Cluster {
 
     private Reply sendTo(URI node, Call call) {
         // The client's own time limit ends with the headers, and a node can hang after those.
-        CompletableFuture<HttpResponse<byte[]>> pending =
-                http.get().sendAsync(request(node, call), HttpResponse.BodyHandlers.ofByteArray());
+        CompletableFuture<HttpResponse<byte[]>> pending = http.get().sendAsync(request(node, call), call.reader());
         try {
             HttpResponse<byte[]> response = pending.get(call.limit().toMillis(), TimeUnit.MILLISECONDS);
             if (response.statusCode() == 401) {

@@ -51,9 +51,15 @@ final class Searches {
         if (namesPointInTime(body)) {
             return refuse("pit");
         }
-        Reply reply = cluster.send(
-                Call.of("POST", Call.path(Indexes.ownAlias(layout), rest.toString()), body.isBlank() ? "" : body)
-                        .within(LIMIT));
+        Call call = Call.of("POST", Call.path(Indexes.ownAlias(layout), rest.toString()), body.isBlank() ? "" : body);
+        try (SearchRoom room = new SearchRoom()) {
+            Reply reply = cluster.send(call.within(LIMIT).readBy(room));
+            room.requireReplyWasKept();
+            return resultOf(reply, layout);
+        }
+    }
+
+    private static Result resultOf(Reply reply, IndexLayout layout) {
         if (reply.isOk() || !isClientsFault(reply.fault(), layout)) {
             // A client's filter_path may have removed these, and then the status decides.
             JsonNode head = reply.stream(parser -> Reply.fieldsBefore("hits", parser));

@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -99,6 +100,11 @@ public final class PostgresDriver implements StoreDriver {
     @Override
     public Misfits misfits(Misfits.OfPlan question) {
         return new LookAhead(inspector, question).run();
+    }
+
+    @Override
+    public void shedLargeRepliesUnless(BooleanSupplier room) {
+        ReplyLimit.shedUnless(room);
     }
 
     @Override

@@ -4,6 +4,7 @@ import dev.switchback.stores.api.StoreException;
 import dev.switchback.stores.api.StoreException.Kind;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongFunction;
 import org.postgresql.util.ServerErrorMessage;
 
@@ -17,7 +18,14 @@ final class ReplyLimit {
     private static final String MARKER = "switchback_reply_too_large";
     private static final Semaphore LARGE_CALLS = new Semaphore(4, true);
 
+    private static volatile BooleanSupplier room = () -> true;
+
     private ReplyLimit() {}
+
+    /** The heap is the process's, and so is this. */
+    static void shedUnless(BooleanSupplier hasRoom) {
+        room = hasRoom;
+    }
 
     /** A query of a function that returns results. Its first parameter is the bytes allowed. */
     static String query(String call) {
@@ -56,7 +64,10 @@ final class ReplyLimit {
     private static void awaitTurn() {
         try {
             if (LARGE_CALLS.tryAcquire(1, TimeUnit.SECONDS)) {
-                return;
+                if (room.getAsBoolean()) {
+                    return;
+                }
+                LARGE_CALLS.release();
             }
         } catch (InterruptedException _) {
             Thread.currentThread().interrupt();
