@@ -16,6 +16,15 @@ refusals:
   - {says: has no column nope, dataset: {people: [nope]}}
   - {says: primary key on its record_key, dataset: {people: [name]}}
   - {says: is not a table, setup: CREATE VIEW v AS TABLE people, dataset: {v: [id]}}
+  - says: is not a table
+    as_superuser: CREATE FOREIGN DATA WRAPPER none; CREATE SERVER nowhere FOREIGN DATA WRAPPER none; CREATE FOREIGN TABLE far (id integer) SERVER nowhere; GRANT ALL ON far TO PUBLIC
+    dataset: {far: [id]}
+  - {says: is owned by postgres, as_superuser: CREATE TABLE theirs (id integer PRIMARY KEY); GRANT ALL ON theirs TO PUBLIC, dataset: {theirs: [id]}}
+  - says: must be able to create schemas
+    setup: DO $$ BEGIN EXECUTE format('REVOKE CREATE ON DATABASE %I FROM %I', current_database(), current_user); END $$
+  - says: the record's key is text
+    setup: CREATE TABLE towns (country text COLLATE "C" PRIMARY KEY)
+    dataset: {countries: [code], towns: [country]}
   - says: p1 is a partition of p
     setup: CREATE TABLE p (id integer PRIMARY KEY) PARTITION BY LIST (id); CREATE TABLE p1 PARTITION OF p DEFAULT
     dataset: {p1: [id]}

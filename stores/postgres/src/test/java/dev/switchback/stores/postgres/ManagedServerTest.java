@@ -104,7 +104,10 @@ class ManagedServerTest {
         List<String> left = new ArrayList<>();
         try {
             while (held.size() < LonePooler.POOL_SIZE) {
-                held.add(DriverManager.getConnection(url + "&prepareThreshold=0"));
+                // PgBouncer keeps a name for a client only if it is given at login, which the driver does for a known
+                // version.
+                held.add(DriverManager.getConnection(
+                        url + "&prepareThreshold=0&ApplicationName=neighbour&assumeMinServerVersion=15"));
                 held.getLast().setAutoCommit(false);
                 // The pooler itself sets the excepted ones, for each client.
                 ResultSet rows = held.getLast().createStatement().executeQuery("""
@@ -113,7 +116,8 @@ class ManagedServerTest {
                         UNION ALL SELECT statement FROM pg_prepared_statements
                         UNION ALL SELECT locktype FROM pg_locks WHERE locktype = 'advisory' AND pid = pg_backend_pid()
                         UNION ALL SELECT relname FROM pg_class WHERE relnamespace = pg_my_temp_schema()
-                        UNION ALL SELECT pg_listening_channels()""");
+                        UNION ALL SELECT pg_listening_channels()
+                        UNION ALL SELECT 'another name' WHERE current_setting('application_name') <> 'neighbour'""");
                 while (rows.next()) {
                     left.add(rows.getString(1));
                 }

@@ -32,6 +32,9 @@ class RefusalTest {
                 Plan plan = Fixtures.plan(FILE.get("to").asObject().deepCopy().setAll((ObjectNode) refusal.get("to")));
                 refused = () -> rig.rehearse(plan);
             }
+            if (refusal.has("as_superuser")) {
+                rig.database.alterAsSuperuser(refusal.get("as_superuser").asString());
+            }
             List<String> before = everything(rig.database);
             assertThatThrownBy(refused::run, "%s", refusal)
                     .isInstanceOf(ProblemException.class)
