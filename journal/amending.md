@@ -36,8 +36,22 @@ One writer updated single rows of a table of 10 million narrow, cached rows, whi
 | Empty, three times | 698, 534 and 496 ms | 18, 55 and 20 ms |
 | With 10,000 values, once | 981 ms | 507 ms |
 
-So the wait no longer grows with the table, but it still grows with the values, by about 50 ms a thousand. Two other ways to find them were weighed on paper. A partial index
+So the wait no longer grew with the table, but it still grew with the values, by about 50 ms a thousand. Two other ways to find them were weighed on paper. A partial index
 cannot be built concurrently on a partitioned table, and would itself count as an alteration. A trigger on the user's table could be dropped only by locking its readers out.
+
+## Carrying after the lock
+The first option failed because something could overwrite a value before it was carried. Those things are few, so each is now dealt with, the keys that
+are left stay in a table, and the lock covers only the records written since the scan. The wait was not timed again.
+
+| What could miss a value | Now |
+|---|---|
+| A routed write, or SQL on the old tables | It starts from the old layout, so it carries the value itself. |
+| A routed read after cutover | It reads the old layout until all are carried. |
+| SQL on the new tables | It gets `40001` for a record that is left. Its trigger runs after the write, too late to carry first. |
+| A handoff in a move | Closing the authority posts what is left. |
+| A landing on a mirror's own value | It saves the rows first. |
+
+Values in a new table of one database are still carried under the lock. The old tables' writers would be the ones to get `40001`, and nobody may change those.
 
 ## Two stores, two shapes
 A record travels as text, by position. A column more fails the cast, but a field more inside a child's JSON does not, and would have become

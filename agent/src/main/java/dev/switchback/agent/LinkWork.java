@@ -14,6 +14,7 @@ import dev.switchback.stores.api.Holder;
 import dev.switchback.stores.api.LockAttempt;
 import dev.switchback.stores.api.Look;
 import dev.switchback.stores.api.Mirror;
+import dev.switchback.stores.api.Side;
 import dev.switchback.stores.api.SideLook;
 import dev.switchback.stores.api.Standing;
 import dev.switchback.stores.api.StoreException;
@@ -213,6 +214,14 @@ final class LinkWork implements Workplace {
         // No write is acknowledged from one end's refit until the other's, so neither may have a table to scan by then.
         ends.both().forEach(end -> end.side().prepareRefit(orders, attempt));
         ends.both().forEach(end -> end.side().refit(orders, attempt));
+        for (End end : ends.both()) {
+            for (int chunk = 0; chunk < Side.CHUNKS_AT_A_TURN; chunk++) {
+                if (!end.side().carryValues()) {
+                    break;
+                }
+                ends.settle();
+            }
+        }
         ends.next().side().addRules(orders, attempt);
     }
 

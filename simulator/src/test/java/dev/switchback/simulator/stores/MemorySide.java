@@ -134,6 +134,11 @@ record MemorySide(MemoryServer server, int shardIndex, int number, boolean isOld
     }
 
     @Override
+    public boolean carryValues() {
+        throw new AssertionError("no run alters its table");
+    }
+
+    @Override
     public void addRules(DatasetOrders orders, LockAttempt attempt) {
         refit(orders, attempt);
     }

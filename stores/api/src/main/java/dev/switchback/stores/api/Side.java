@@ -5,6 +5,8 @@ import java.util.Optional;
 
 /** One end of a link: its records in the old store, or in the new. Every call may fail with a {@link StoreException}. */
 public interface Side {
+    /** How many chunks of an amendment's values are carried before the orders are looked at again. */
+    int CHUNKS_AT_A_TURN = 50;
 
     /** The server as a whole. */
     Shard shard();
@@ -41,6 +43,9 @@ public interface Side {
 
     /** Takes in the orders' amendment, and replaces an earlier release's functions. Ends that differ in it exchange no records. */
     void refit(DatasetOrders orders, LockAttempt attempt);
+
+    /** Once both ends are refitted: posts a chunk of the records with values in added columns. False if none are left, or they must wait. */
+    boolean carryValues();
 
     /** In the new store, once both ends are refitted: builds the amendment's indexes and constraints. */
     void addRules(DatasetOrders orders, LockAttempt attempt);

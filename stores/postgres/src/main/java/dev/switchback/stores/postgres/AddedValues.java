@@ -7,7 +7,7 @@ import java.util.List;
 /** Finds the records that an amendment must carry while writers go on, so that its lock does not last for a scan. */
 record AddedValues(Site site, Installed installed, Carry carry) {
 
-    /** From its return until the functions are replaced, the table {@code noted} has the key of every record with a value. */
+    /** From its return until the functions are replaced, the table {@code noted} or {@code owed} has the key of every record with a value. */
     void find(LockAttempt attempt) {
         if (!carry.hasTablesToScan()) {
             return;
@@ -17,7 +17,7 @@ record AddedValues(Site site, Installed installed, Carry carry) {
         List<String> versions = List.of(site.names().state() + ".versions");
         site.step(versions, LockMode.WRITERS, session -> {
             if (!isNoting(session) && site.beginFrom(installed, session) && !isNoting(session)) {
-                session.commit(site.lock(versions, LockMode.WRITERS, attempt)
+                session.commit(scope.render("amend#begin_owing") + "\n" + site.lock(versions, LockMode.WRITERS, attempt)
                         + scope.with("keyOfNew", Sql.columns("NEW.", keys.parts()))
                                 .render("amend#begin_noting"));
             }
@@ -32,7 +32,7 @@ record AddedValues(Site site, Installed installed, Carry carry) {
                             .with("query", Sql.literal(carry.scan()))
                             .render("amend#scan");
             session.begin("ISOLATION LEVEL READ COMMITTED")
-                    .commit(scan + scope.with("keys", carry.scanAmong("taken")).render("amend#prune_noted") + ";");
+                    .commit(scan + carry.sortedAmong("taken").render("amend#prune_noted") + ";");
         }
     }
 

@@ -18,9 +18,19 @@ record Carry(Blueprint blueprint, Changes.Found changes) {
         return keysQuery(tablesToScan(), MappedTable::name);
     }
 
-    /** The same among the records whose keys are in this relation. */
-    String scanAmong(String noted) {
-        return keysQuery(tablesToScan(), rowsOf(noted));
+    /**
+     * Of the records whose keys are in this relation, adds those with values as {@code later} or {@code underLock}. A value in
+     * a new table of one database cannot wait, because every write to the old tables would put the default in its place.
+     */
+    Scope sortedAmong(String noted) {
+        boolean moving = blueprint.move() != null;
+        return blueprint
+                .scope()
+                .with(
+                        "later",
+                        keysWithValues(
+                                moving ? blueprint.tables() : blueprint.old().tables(), rowsOf(noted)))
+                .with("underLock", keysWithValues(blueprint.newTables(), rowsOf(noted)));
     }
 
     /** They must run while the tables are locked, after {@link AddedValues#find}, and while both generations of functions exist. */

@@ -8,6 +8,7 @@ import dev.switchback.stores.api.LockAttempt;
 import dev.switchback.stores.api.Look;
 import dev.switchback.stores.api.Mirror;
 import dev.switchback.stores.api.Shard;
+import dev.switchback.stores.api.Side;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -45,6 +46,10 @@ record PostgresShard(Site site) implements Shard {
     public void refit(DatasetOrders orders, LockAttempt attempt) {
         MigrationOrders migration = Objects.requireNonNull(orders.migration());
         new Refit(site, orders.layout(), migration.layout(), null, migration.amendment()).run(attempt);
+        OwedValues values = new OwedValues(site);
+        for (int chunk = 0; chunk < Side.CHUNKS_AT_A_TURN && values.carrySome(); chunk++) {
+            // The shard looks outdated until all are carried, so it gets another turn.
+        }
     }
 
     @Override

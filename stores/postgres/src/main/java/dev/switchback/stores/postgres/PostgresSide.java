@@ -102,9 +102,14 @@ record PostgresSide(Site site, Move move, int link) implements Side {
     }
 
     @Override
+    public boolean carryValues() {
+        return new OwedValues(site).carrySome();
+    }
+
+    @Override
     public void addRules(DatasetOrders orders, LockAttempt attempt) {
         Amendment amendment = asOrdered(orders).amendment();
-        Stamp owing = new Stamp(Stamp.FORMAT, Stamp.numberOf(amendment), true);
+        Stamp owing = new Stamp(Stamp.FORMAT, Stamp.numberOf(amendment), true, false);
         Builder.alone(site.server(), site.names(), session -> {
             if (!Stamp.read(session, site.names()).equals(owing)) {
                 return "";

@@ -47,6 +47,8 @@ record Refit(
         try (Session session = site.server().brief()) {
             stamp = Stamp.read(session, site.names());
             if (!takesPart(session, installed)
+                    // In one database the next swap's own carrying would write over them.
+                    || (move == null && stamp.valuesOwed())
                     || stamp.amendment() > Stamp.numberOf(amendment)
                     || !(stamp.lacks(amendment) || stamp.isOfEarlierRelease())) {
                 return Optional.empty();
@@ -91,13 +93,17 @@ record Refit(
         CodeSwap code = new CodeSwap(site.names());
         code.prepare(session, blueprint);
         String carry = changes == null ? "" : new Carry(blueprint, changes).statements(session, code);
+        String owed = OwedValues.takeOver(session, blueprint, code);
         List<String> locked = Stream.concat(
                         installed.tables().stream(), Stream.of(site.names().state() + ".versions"))
                 .toList();
         session.commit(site.lock(locked, LockMode.WRITERS, attempt)
                 + code.activate(blueprint)
-                + Stamp.of(amendment, !isInOldStore()).statements(site.names())
                 + carry
+                + owed
+                + Stamp.of(amendment, !isInOldStore())
+                        .owingValues(!owed.isEmpty())
+                        .statements(site.names())
                 + code.dropOld()
                 + code.seal());
     }

@@ -9,15 +9,16 @@ import org.jspecify.annotations.Nullable;
  *
  * @param amendment the last one that they take in, or 0
  * @param rulesOwed a move's new store has yet to be given that amendment's indexes and constraints
+ * @param valuesOwed some records have yet to take their added columns' values to the other layout
  */
-record Stamp(int format, int amendment, boolean rulesOwed) {
+record Stamp(int format, int amendment, boolean rulesOwed, boolean valuesOwed) {
     /** The version of the generated functions. Raise it in each release that changes them, and agents replace the older ones. */
     static final int FORMAT = 2;
 
-    static final Stamp FRESH = new Stamp(FORMAT, 0, false);
+    static final Stamp FRESH = new Stamp(FORMAT, 0, false, false);
 
     /** It left no comment. */
-    private static final Stamp FIRST_RELEASE = new Stamp(1, 0, false);
+    private static final Stamp FIRST_RELEASE = new Stamp(1, 0, false, false);
 
     static Stamp read(Session session, Names names) {
         String comment = session.texts(scope(names).render("amend#stamp")).getFirst();
@@ -30,7 +31,12 @@ record Stamp(int format, int amendment, boolean rulesOwed) {
         return new Stamp(
                 FORMAT,
                 numberOf(amendment),
-                inNewStore && !Alteration.of(amendment).carried().isEmpty());
+                inNewStore && !Alteration.of(amendment).carried().isEmpty(),
+                false);
+    }
+
+    Stamp owingValues(boolean owed) {
+        return new Stamp(format, amendment, rulesOwed, owed);
     }
 
     static int numberOf(@Nullable Amendment amendment) {
@@ -46,7 +52,7 @@ record Stamp(int format, int amendment, boolean rulesOwed) {
     }
 
     boolean hasYetToFinish(@Nullable Amendment wanted) {
-        return lacks(wanted) || rulesOwed;
+        return lacks(wanted) || rulesOwed || valuesOwed;
     }
 
     /** Functions cannot be made for tables that have been altered, until that is undone or amended. */
@@ -54,12 +60,19 @@ record Stamp(int format, int amendment, boolean rulesOwed) {
         return hasYetToFinish(wanted) || (isOfEarlierRelease() && !shapeChanged);
     }
 
-    /** The statement that marks the rules as given, unless the functions have been replaced since. */
+    /** The statement that marks the values as carried, or else the rules as given, unless the functions have been replaced since. */
     String settle(Names names) {
+        Stamp settled = new Stamp(format, amendment, valuesOwed && rulesOwed, false);
         return scope(names)
+                .with("owesFunction", settled.owesFunction(names))
                 .with("owing", Sql.literal(Json.text(this)))
-                .with("settled", Sql.literal(Json.text(new Stamp(format, amendment, false))))
+                .with("settled", Sql.literal(Json.text(settled)))
                 .render("amend#settle_stamp");
+    }
+
+    /** A constant, so that asking costs nothing. */
+    private String owesFunction(Names names) {
+        return names.scope().with("owes", valuesOwed).render("owed#owes");
     }
 
     private static Scope scope(Names names) {
@@ -69,6 +82,6 @@ record Stamp(int format, int amendment, boolean rulesOwed) {
     /** The statements that put it on the current functions. */
     String statements(Names names) {
         return "\nCOMMENT ON SCHEMA " + names.code() + " IS " + Sql.literal(Json.text(this)) + ";\n"
-                + names.scope().with("number", amendment).render("amend#amendment") + "\n";
+                + names.scope().with("number", amendment).render("amend#amendment") + "\n" + owesFunction(names) + "\n";
     }
 }

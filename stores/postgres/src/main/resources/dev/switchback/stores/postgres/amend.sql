@@ -9,6 +9,7 @@ DO $switchback$ BEGIN
   PERFORM FROM ${state}.state FOR UPDATE;
   IF obj_description(to_regnamespace(${codeName}), 'pg_namespace') = ${owing} THEN
     COMMENT ON SCHEMA ${code} IS ${settled};
+    ${owesFunction}
   END IF;
 END $switchback$;
 
@@ -64,6 +65,10 @@ WHERE EXISTS (SELECT FROM ${state}.versions t WHERE ${versionMatches} AND mirror
 -- name: keys_with_values
 SELECT ${key} FROM ${table} t WHERE (${keyColumns}) IS NOT NULL AND (${holdsValue})
 
+-- name: begin_owing
+-- Before the lock, because making an index waits for the disk.
+CREATE TABLE IF NOT EXISTS ${code}.owed (${keyDefinition}, PRIMARY KEY (${keyNames}));
+
 -- name: begin_noting
 -- Every write gives its record a version, and creating a trigger waits for the writers that are past that. So each value is
 -- either there for the scan to find, or its record is noted. All of this goes with the functions, however they are replaced.
@@ -82,9 +87,10 @@ INSERT INTO ${code}.noted SELECT (key).* FROM (${keys}) found(key);
 INSERT INTO ${code}.scanned VALUES (${query});
 
 -- name: prune_noted
--- One snapshot, so a note goes only if its write has been looked at.
-WITH taken AS (DELETE FROM ${code}.noted RETURNING *)
-INSERT INTO ${code}.noted SELECT (key).* FROM (${keys}) found(key)
+-- One snapshot, so a note goes only if its write has been looked at. It stays if its record cannot be carried later.
+WITH taken AS (DELETE FROM ${code}.noted RETURNING *),
+owed AS (INSERT INTO ${code}.owed SELECT (key).* FROM (SELECT unnest(${later}) AS key) found ORDER BY key ON CONFLICT DO NOTHING)
+INSERT INTO ${code}.noted SELECT (key).* FROM (SELECT unnest(${underLock}) AS key) found
 
 -- name: rows_of_noted
 (SELECT t.* FROM (SELECT DISTINCT * FROM ${noted}) k, LATERAL (SELECT * FROM ${table} t WHERE ${matches} OFFSET 0) t)

@@ -81,6 +81,9 @@ DECLARE
 BEGIN
   PERFORM ${code}.lock_roots(_keys);
   PERFORM ${code}.bump(_keys, 1);
+  IF ${code}.owes() THEN
+    PERFORM ${code}.require_carried(_keys);
+  END IF;
   IF cardinality(_keys) <= ${batchSize} THEN
     PERFORM ${code}.mirror_back(_keys);
   ELSE

@@ -76,6 +76,9 @@ END $switchback$;
 CREATE FUNCTION ${code}.close(_wait_ms integer, _link integer, _epochs bigint[]) RETURNS void LANGUAGE plpgsql AS $switchback$
 BEGIN
   PERFORM ${code}.lock_fences(_wait_ms);
+  IF ${code}.owes() THEN
+    PERFORM ${code}.send_owed(_link);
+  END IF;
   UPDATE ${code}.valid_fences SET epoch = _epochs[bucket + 1], authority = false
   WHERE link = _link AND epoch < _epochs[bucket + 1] AND NOT alone;
 END $switchback$;

@@ -359,6 +359,9 @@ BEGIN
        -- A late courier must not take the undoing's higher version for its own success.
        OR ${isOld} AND EXISTS (SELECT FROM ${move}.refused t WHERE ${versionMatches} AND (t.epoch, t.counter) >= (i.epoch, i.counter) OFFSET 0));
   IF _items <> '{}' THEN
+    IF ${code}.owes() THEN
+      PERFORM ${code}.save_owed(ARRAY(SELECT key FROM unnest(_items)));
+    END IF;
     SELECT * INTO _refused, _doubt FROM ${code}.store_items(_link, _items, CASE WHEN _parcel.settled IS NOT NULL THEN ARRAY(
       SELECT ROW(${keyOfK})::${code}.key FROM unnest(_parcel.keys::${code}.key[], _parcel.settled::bigint[]) k(${keyNames}, settled)
       WHERE coalesce((SELECT counter FROM ${state}.versions t WHERE ${versionMatches}), 0) >= k.settled) END);

@@ -215,7 +215,7 @@ END $switchback$;
     PERFORM ${code}.require_same(_keys[_i:_i], ARRAY[ROW(${expected})::${code}.record], ARRAY[_r]);
 
 -- name: load_authority
-CASE WHEN (SELECT authority FROM ${state}.fences WHERE slice = ${sliceOfK}) = ${mirror} THEN ${loadNew} ELSE ${loadOld} END
+CASE WHEN (SELECT authority FROM ${state}.fences WHERE slice = ${sliceOfK}) = ${mirror} AND NOT ${code}.owes() THEN ${loadNew} ELSE ${loadOld} END
 
 -- name: before_list
   IF _epochs <> ${code}.epochs() THEN

@@ -73,6 +73,68 @@ class AmendTest {
     }
 
     @Test
+    void existingValuesAreCarriedAfterTheLockAndNoReadOrWriteMissesThem() throws SQLException {
+        try (Rig rig = replacingBoxes()) {
+            String carried = "SELECT id FROM " + staged() + " WHERE colour = 'red'";
+            rig.database.alter("ALTER TABLE boxes ADD colour text; UPDATE boxes SET colour = 'red' WHERE id < 5");
+
+            rig.inspectAmendment().swapFunctions();
+
+            assertThat(rig.database.texts(carried)).isEmpty();
+            assertThat(rig.mirror().faults()).extracting(Blocker::code).contains("schema_changed");
+            assertThat(rig.get("1").record()).contains("red");
+            rig.patch("2", "{\"weight\": 7}");
+            rig.database.write("UPDATE boxes SET weight = 7 WHERE id = 3");
+            String throughNew = "UPDATE " + staged() + " SET weight = 7 WHERE id = ";
+            rig.database.alter(throughNew + 5);
+            assertThatThrownBy(() -> rig.database.alter(throughNew + 4))
+                    .isInstanceOfSatisfying(
+                            SQLException.class, e -> assertThat(e.getSQLState()).isEqualTo("40001"));
+
+            rig.refit().database.alter(throughNew + 4);
+
+            assertThat(rig.database.texts(carried)).containsExactlyInAnyOrder("1", "2", "3", "4");
+            assertThat(rig.verify().mirror().faults()).isEmpty();
+        }
+    }
+
+    @Test
+    void aRollbackDoesNotOvertakeTheValuesThatAMoveHasYetToCarry() throws SQLException {
+        try (MoveRig rig = moving().cutOver()) {
+            Database next = rig.next.getFirst();
+            String code = Names.of(Fixtures.DATASET).code();
+            next.alter("ALTER TABLE boxes ADD colour text");
+            Rig.served(rig.wrapped("INSERT INTO boxes (id, colour) SELECT generate_series(6, 1005), 'red'"));
+            // A backlog for a link that nobody serves makes the carrying wait.
+            String outbox = Names.of(Fixtures.DATASET).move() + ".outbox";
+            next.alter("INSERT INTO " + outbox + " SELECT 9, generate_series(1, 1001), 0, 0, 0");
+
+            rig.inspectAmendment().beginAmending();
+
+            Rig.served(rig.wrapped("UPDATE boxes SET weight = 7 WHERE id = 1"));
+            assertThat(next.texts("SELECT count(*) FROM " + code + ".owed")).containsExactly("1000");
+            assertThat(rig.rollBack().old.texts("SELECT count(colour) FROM boxes"))
+                    .containsExactly("1000");
+            assertThat(rig.fill().faults()).isEmpty();
+        }
+    }
+
+    @Test
+    void aMoveCarriesManyChunksOfValuesAndThenAnotherColumn() throws SQLException {
+        try (MoveRig rig = moving()) {
+            rig.old.alter(
+                    "ALTER TABLE boxes ADD colour text; INSERT INTO boxes (id, colour) SELECT generate_series(6, 1005), 'red'");
+            rig.inspectAmendment().beginAmending();
+            rig.old.alter("ALTER TABLE boxes ADD price integer; UPDATE boxes SET price = 1 WHERE id < 4");
+
+            assertThat(rig.amend().faults()).isEmpty();
+
+            assertThat(rig.next.getFirst().texts("SELECT count(colour) || ' ' || count(price) FROM boxes"))
+                    .containsExactly("1000 3");
+        }
+    }
+
+    @Test
     void anAmendmentThatIsGivenUpLeavesNoTriggerOnTheVersions() throws SQLException {
         try (Rig rig = replacingBoxes()) {
             rig.rollBack().database.alter("ALTER TABLE boxes ADD colour text");

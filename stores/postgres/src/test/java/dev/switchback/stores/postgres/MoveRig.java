@@ -48,6 +48,7 @@ import java.util.Map;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 
 /** Plays the controller and a router for a real agent, which moves one shard to a new store. */
@@ -165,11 +166,28 @@ final class MoveRig implements AutoCloseable {
 
     /** Returns with the verdict that follows. */
     MoveRig amend() {
+        return inspectAmendment().verify();
+    }
+
+    /** The agent gets it with the next orders. */
+    MoveRig inspectAmendment() {
         Inspection.Amended found =
                 driver.inspect(new Inspection.OfAmendment(store, slicing, layout, added, plan, false, move, amendment));
         added = found.layout();
         amendment = new Amendment(Stamp.numberOf(amendment) + 1, found.structures());
-        return verify();
+        return this;
+    }
+
+    /** Returns once writes are acknowledged under the amendment, perhaps before all values are carried. */
+    MoveRig beginAmending() {
+        round++;
+        publish(DatasetOrders.Stage.ACTIVE);
+        await(_ -> Stream.of(true, false).map(this::side).allMatch(end -> {
+            try (Session session = ((PostgresSide) end).site().server().brief()) {
+                return !Stamp.read(session, Names.of(Fixtures.DATASET)).lacks(amendment);
+            }
+        }));
+        return this;
     }
 
     MoveRig rollBack() {

@@ -179,6 +179,15 @@ final class Rig implements AutoCloseable {
     }
 
     Rig refit() {
+        OwedValues values = new OwedValues(swapFunctions().site());
+        while (values.carrySome()) {
+            // A chunk at a time.
+        }
+        return this;
+    }
+
+    /** Leaves the values that were there before for later. */
+    Rig swapFunctions() {
         new Refit(site(), layout, next, null, amendment).run(PATIENT);
         return this;
     }
