@@ -23,7 +23,12 @@ final class Pilot {
     private static final Set<Phase> HANDING_OVER = Set.of(Phase.CUTOVER, Phase.ROLLBACK, Phase.CONTRACT);
     private static final Set<String> UNVERIFIED = Set.of("verdict_void", "not_verified");
     private static final Set<String> UNFINISHED = Set.of(
-            "mirror_unavailable", "intent_unreported", "not_verified_since_cutover", "step_failed", "schema_lost");
+            "mirror_unavailable",
+            "index_behind",
+            "intent_unreported",
+            "not_verified_since_cutover",
+            "step_failed",
+            "schema_lost");
     private static final Set<String> WRONG_DATA = Set.of("differences", "misfits");
 
     final String migration;

@@ -4,12 +4,16 @@ import dev.switchback.fleet.FleetInfo;
 import dev.switchback.lab.data.Resources;
 import dev.switchback.lab.data.Shards;
 import dev.switchback.lab.data.Stores;
+import dev.switchback.lab.faults.Fault;
 import dev.switchback.lab.history.Snapshot.Layouts;
 import dev.switchback.lab.load.Load;
 import dev.switchback.lab.load.SearchLoad;
 import dev.switchback.lab.load.Traffic;
 import dev.switchback.protocol.operator.MigrationStatus;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
 
 /** Something that is migrated again and again. Each odd round leads back to where the even one before it began. */
 sealed interface Subject {
@@ -30,6 +34,19 @@ sealed interface Subject {
     /** Takes a step that begins and ends with the migration at rest. */
     default void take(Runnable step) {
         step.run();
+    }
+
+    /**
+     * An old or empty disk that is promised to do no harm.
+     *
+     * @param part what the server is to the migration
+     * @param within runs all that happens from the backup until the restore
+     */
+    record Loss(String server, Fault kind, String part, Consumer<Runnable> within) {}
+
+    /** Absent if its data has only one copy. */
+    default Optional<Loss> lossOfDisk(int round, SplittableRandom random) {
+        return Optional.empty();
     }
 
     /** The load knows the two layouts by the names that they had in the first round. */
@@ -103,6 +120,12 @@ sealed interface Subject {
         public long served() {
             return searches.answers();
         }
+
+        @Override
+        public Optional<Loss> lossOfDisk(int round, SplittableRandom random) {
+            Fault kind = random.nextInt(3) == 0 ? Fault.EMPTY_DISK : Fault.OLD_DISK;
+            return Optional.of(new Loss("search", kind, "as the indexes' cluster", Runnable::run));
+        }
     }
 
     record Move(
@@ -143,8 +166,18 @@ sealed interface Subject {
             return round % 2 == 0 ? firstStore : secondStore;
         }
 
-        int shardsOf(String store) {
-            return Shards.of(fleet, store).count();
+        /** Either store may lose writes that the other has. Only the new one may lose all, if it holds nothing else. */
+        @Override
+        public Optional<Loss> lossOfDisk(int round, SplittableRandom random) {
+            boolean ofOldStore = random.nextBoolean();
+            String store = oldStore(ofOldStore ? round : round + 1);
+            String server = store + "-" + random.nextInt(Shards.of(fleet, store).count());
+            String part = ofOldStore ? "as the old store" : "as the new store";
+            if (store.equals(Shards.MAIN)) {
+                return Optional.of(new Loss(server, Fault.OLD_DISK, part + ", main", main::whileEmployeesRest));
+            }
+            Fault kind = ofOldStore || random.nextBoolean() ? Fault.OLD_DISK : Fault.EMPTY_DISK;
+            return Optional.of(new Loss(server, kind, part, Runnable::run));
         }
     }
 }

@@ -5,7 +5,6 @@ import dev.switchback.cli.files.IndexPlanFile;
 import dev.switchback.cli.files.PlanFile;
 import dev.switchback.lab.check.ContractGates;
 import dev.switchback.lab.check.Violation;
-import dev.switchback.lab.data.Shards;
 import dev.switchback.lab.faults.Fault;
 import dev.switchback.lab.faults.Faults;
 import dev.switchback.lab.history.OperatorCall;
@@ -157,35 +156,20 @@ final class Tour {
         start();
     }
 
-    /** Either store of a move may lose writes that the other has. Only the new one may lose all, if it holds nothing else. */
     private void loseDisk() {
-        if (!(subject instanceof Subject.Move move)) {
+        Subject.Loss loss = subject.lossOfDisk(round, random).orElse(null);
+        Faults.Disks disks = loss == null ? null : faults.disks(loss.kind()).orElse(null);
+        if (loss == null || disks == null) {
             cutOver();
             return;
         }
-        boolean ofOldStore = random.nextBoolean();
-        String store = move.oldStore(ofOldStore ? round : round + 1);
-        boolean isMain = store.equals(Shards.MAIN);
-        Fault kind = ofOldStore || isMain || random.nextBoolean() ? Fault.OLD_DISK : Fault.EMPTY_DISK;
-        Faults.Disks disks = faults.disks(kind).orElse(null);
-        if (disks == null) {
-            cutOver();
-            return;
-        }
-        String server = store + "-" + random.nextInt(move.shardsOf(store));
-        String part = (ofOldStore ? "as the old store" : "as the new store") + (isMain ? ", main" : "");
-        Runnable loss = () -> {
-            if (kind == Fault.OLD_DISK) {
-                disks.backUp(server);
+        loss.within().accept(() -> {
+            if (loss.kind() == Fault.OLD_DISK) {
+                disks.backUp(loss.server());
             }
             handOverAtRandom();
-            disks.replace(server, kind, part);
-        };
-        if (isMain) {
-            move.main().whileEmployeesRest(loss);
-        } else {
-            loss.run();
-        }
+            disks.replace(loss.server(), loss.kind(), loss.part());
+        });
         verify();
     }
 
