@@ -63,16 +63,7 @@ the cluster's list. We found it by reading, when we wrote down for each kind of 
 
 **A power loss just after a snapshot arrived kept a controller down.** Ratis does not sync a snapshot that it receives. See [rejoining.md](rejoining.md).
 
-## Open
-
-**A search cluster with an old disk is not noticed.** The promises name this as an assumption, and torture does not deal it. We looked for a cheap check, on paper,
-and built none:
-
-| Idea | Why not |
-|---|---|
-| Remember the highest sequence number of each index shard, and notice a lower one | The restored cluster gives the same numbers out again. Under load it passes the mark before anyone looks, so the check would mostly miss. |
-| Distrust an index whenever a shard's recovery time changes, as a re-check does | Sound, but every restart or relocation would stop searches for a full verification. |
-| Before each acknowledgement, record in PostgreSQL one document and version for each index shard written, and read those back before the first write or search after a recovery | The one to build. It needs a durable write more in each round, a new format of the feed, and a way for an agent to void a verdict and order a repair. |
+**A search cluster with an old disk was not noticed.** The promises named that as an assumption. It is now [caught up](an-index-with-an-old-disk.md), and torture deals it.
 
 ## In the harness
 
@@ -85,3 +76,4 @@ and built none:
 | On separate machines, OpenSearch never came back from a power loss | It writes its keystore without a sync, and our script had put its settings on the disk that loses unsynced writes. | The script keeps them elsewhere. |
 | Seed 2032 crashed while it cleaned up, and gave no report | A controller's backup did not count as a fault, so it could begin after the last one, while the fleet's folder was being deleted. | It counts as one, clean-up waits for the last, and the report is printed even if clean-up fails. |
 | The leave service's clients were never served again | The example's monolith had been ended, with no trace and no fault in force, on a machine that others shared. Not explained. | The timeline now names an application that has ended, with its exit code. |
+| Seeds 30 to 32, run at once on 20 cores with a load average over 300, stalled on connections that timed out, and two reported `PROGRESS` before we ended them | Our reading: Linux shares the cores by session. Each member has its own, but the three harnesses shared one, and their relays are the members' network. One had 42 s of CPU in 210 s. | None in the harness. Start runs that share a machine with `setsid`. |
