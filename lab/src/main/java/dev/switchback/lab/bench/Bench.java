@@ -16,6 +16,7 @@ import picocli.CommandLine;
             WideScenario.class,
             FailoverScenario.class,
             ControlScenario.class,
+            WaitsScenario.class,
             Fill.class,
             Drive.class
         })

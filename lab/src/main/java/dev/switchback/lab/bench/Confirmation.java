@@ -16,10 +16,11 @@ import java.util.List;
  */
 record Confirmation(double millis, double withGateMillis) {
     static Confirmation of(Operator operator, String verb, String migration, int routers) {
-        OperatorCall call = operator.run(verb, migration);
+        OperatorCall call = operator.run(verb, migration, "--no-wait");
         Phase wanted = verb.equals("cutover") ? Phase.WINDOW : Phase.VERIFIED;
         Waiting.until("every router has confirmed the " + verb, Duration.ofMinutes(2), () -> {
-            MigrationStatus status = operator.status(migration);
+            // The migration's own status would end with a wait for fresh looks at the shards.
+            MigrationStatus status = operator.cluster().migrations().getFirst();
             return status.phase() == wanted && !status.busy() && status.routersConfirmed() == routers;
         });
         long now = System.nanoTime();
