@@ -1,6 +1,7 @@
 package dev.switchback.agent;
 
 import dev.switchback.protocol.data.DataReply;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -13,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.slf4j.Logger;
@@ -20,7 +22,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Group commit. A request starts at once if a lane is free; otherwise it joins the next group, so groups grow with the
- * load and nobody waits for a timer. No record is in two lanes at a time, so lanes never wait for each other's locks.
+ * load. No record is in two lanes at a time, so lanes never wait for each other's locks.
  */
 final class Lanes {
     private static final Logger LOG = LoggerFactory.getLogger(Lanes.class);
@@ -35,16 +37,25 @@ final class Lanes {
 
     private static final int WRITES_TO_A_RECORD_ALONE = 32;
 
+    private static final int ENOUGH_FOR_A_GROUP = 12;
+
     private final int width;
+    private final Duration headStart;
     private final Executor threads;
     private final Consumer<List<Pending>> run;
     private final Deque<Pending> queue = new ArrayDeque<>();
     private final Set<List<String>> busyKeys = new HashSet<>();
     private int running;
+    private int groupsInStore;
+    private long lastGroupBeganNanos;
 
-    /** {@code run} must answer each request, but may do so after it returns. Its records stay taken until it is released. */
-    Lanes(int width, Executor threads, Consumer<List<Pending>> run) {
+    /**
+     * @param headStart how long a running group has the store to itself, unless many are waiting
+     * @param run must answer each request, but may do so after it returns. Its records stay taken until it is released.
+     */
+    Lanes(int width, Duration headStart, Executor threads, Consumer<List<Pending>> run) {
         this.width = width;
+        this.headStart = headStart;
         this.threads = threads;
         this.run = run;
     }
@@ -55,6 +66,9 @@ final class Lanes {
             openLane();
         }
         queue.add(pending);
+        if (queue.size() == ENOUGH_FOR_A_GROUP) {
+            notifyAll();
+        }
     }
 
     /** Answers the requests that have waited too long, as they do while the store hangs. */
@@ -99,6 +113,7 @@ final class Lanes {
     }
 
     private synchronized void release(List<Pending> group) {
+        groupsInStore--;
         List<Pending> held =
                 group.stream().filter(pending -> !pending.released().isDone()).toList();
         group.forEach(pending -> pending.keys().forEach(busyKeys::remove));
@@ -115,6 +130,7 @@ final class Lanes {
 
     /** The next group. With none, the lane has closed. */
     private synchronized List<Pending> take() {
+        awaitHeadStart();
         List<Pending> group = choose(_ -> true, WRITES_TO_ONE_RECORD);
         boolean alone = !group.isEmpty() && group.getFirst().isBatch();
         if (!alone && !group.isEmpty() && queue.size() > BACKLOG) {
@@ -131,10 +147,30 @@ final class Lanes {
         group.forEach(pending -> busyKeys.addAll(pending.keys()));
         if (group.isEmpty()) {
             running--;
-        } else if (alone && !queue.isEmpty()) {
+            return group;
+        }
+        groupsInStore++;
+        lastGroupBeganNanos = System.nanoTime();
+        if (alone && !queue.isEmpty()) {
             openLane();
         }
         return group;
+    }
+
+    /** A group's end wakes nobody, because its own lane goes on to take whatever waits. */
+    private synchronized void awaitHeadStart() {
+        while (groupsInStore > 0 && !queue.isEmpty() && queue.size() < ENOUGH_FOR_A_GROUP) {
+            long left = lastGroupBeganNanos + headStart.toNanos() - System.nanoTime();
+            if (left <= 0) {
+                return;
+            }
+            try {
+                TimeUnit.NANOSECONDS.timedWait(this, left);
+            } catch (InterruptedException stopping) {
+                Thread.currentThread().interrupt();
+                return;
+            }
+        }
     }
 
     private List<Pending> choose(Predicate<Pending> wanted, int writesToOneRecord) {

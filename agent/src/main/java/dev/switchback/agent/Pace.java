@@ -48,6 +48,8 @@ final class Pace {
     enum Work {
         /** A write to a record in the chunk waits for it, and so does the rest of that write's group. */
         COPY(0.45, 32),
+        /** Its five calls cost as much as 650 rows, and a write meets it only in the new store. */
+        COPY_BETWEEN_STORES(0.9, 32),
         VERIFY(1, 32),
         /** No write waits for it, and each call to the index has a cost of its own. */
         INDEX(2, 200);

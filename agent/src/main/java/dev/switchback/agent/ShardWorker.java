@@ -202,8 +202,9 @@ final class ShardWorker implements AutoCloseable {
         if (!facts.copied()) {
             mirror.divide();
             patiently(filling, wanted, attempt -> mirror.beginRound(current, attempt));
+            Pace.Work work = look.facts().move() == null ? Pace.Work.COPY : Pace.Work.COPY_BETWEEN_STORES;
             // Verification follows the copy, while the pages are in memory and the copy waits for the log's disk.
-            streams.run(name(), Pace.Work.COPY, filling.following(mirror::copy), mirror::verify, wanted);
+            streams.run(name(), work, filling.following(mirror::copy), mirror::verify, wanted);
         } else if (!look.attached()) {
             patiently(filling, wanted, attempt -> mirror.attach(current, attempt));
         } else if (facts.verifiedRound() < migration.verifyRound()) {

@@ -29,6 +29,9 @@ final class Traffic {
     private static final int READ_LANES = 2;
     private static final int SKIPPED_AT_ONCE = 200;
 
+    /** A call costs the store far more than a record in it, and in a move a write waits for the courier's round anyway. */
+    private static final Duration HEAD_START_IN_A_MOVE = Duration.ofMillis(3);
+
     /** A group gives up on a locked record quickly, and that record's write then waits apart from the others. */
     private static final Duration GROUP_ROW_WAIT = Duration.ofMillis(50);
 
@@ -71,8 +74,9 @@ final class Traffic {
         this.staleRejections = shared.staleRejections();
         this.latency = shared.latency();
         this.shadowReads = shared.shadowReads();
-        this.writes = new Lanes(WRITE_LANES, shared.threads(), this::write);
-        this.reads = new Lanes(READ_LANES, shared.threads(), this::read);
+        Duration headStart = slicing.target() == null ? Duration.ZERO : HEAD_START_IN_A_MOVE;
+        this.writes = new Lanes(WRITE_LANES, headStart, shared.threads(), this::write);
+        this.reads = new Lanes(READ_LANES, headStart, shared.threads(), this::read);
     }
 
     CompletableFuture<DataReply> submit(List<Operation> operations) {

@@ -81,19 +81,20 @@ final class Requests implements AutoCloseable {
         watch.repeated(stage + "_list", () -> router.call("GET", EMPLOYEES + "/records?limit=1000", ""));
         watch.repeated(
                 stage + "_batch",
-                () -> batch(EMPLOYEES, _ -> "{\"op\":\"patch\",\"key\":1,\"record\":%s}"
-                        .formatted(employees.namePatch(1, ++stamp))));
+                () -> batch(
+                        EMPLOYEES,
+                        _ -> "{\"op\":\"patch\",\"key\":1,\"record\":%s}".formatted(employees.namePatch(1, ++stamp))));
         watch.repeated(stage + "_huge_put", () -> router.call("PUT", huge, hugeEmployee()));
         watch.repeated(stage + "_huge_get", () -> router.call("GET", huge, ""));
         watch.repeated(stage + "_wrapped_sql", () -> rename(wrapper.getConnection(0), 1));
         watch.repeated(stage + "_plain_sql", () -> rename(pools.getFirst().getConnection(), 1));
-        watch.repeated(stage + "_plain_sql_of_1000", () -> rename(pools.getFirst().getConnection(), 1000));
+        watch.repeated(
+                stage + "_plain_sql_of_1000", () -> rename(pools.getFirst().getConnection(), 1000));
     }
 
     void timeSearch() throws Exception {
         watch.repeated(
-                "search",
-                () -> router.call("POST", SearchLoad.PATH, "{\"query\":{\"match\":{\"name\":\"Keller\"}}}"));
+                "search", () -> router.call("POST", SearchLoad.PATH, "{\"query\":{\"match\":{\"name\":\"Keller\"}}}"));
     }
 
     @Override
@@ -109,7 +110,8 @@ final class Requests implements AutoCloseable {
     private boolean rename(Connection borrowed, int rows) throws SQLException {
         try (borrowed) {
             return Shards.execute(
-                    borrowed, "UPDATE employees SET name = 'n%d' WHERE id <= %d".formatted(++stamp, rows * pools.size()));
+                    borrowed,
+                    "UPDATE employees SET name = 'n%d' WHERE id <= %d".formatted(++stamp, rows * pools.size()));
         }
     }
 
@@ -125,7 +127,8 @@ final class Requests implements AutoCloseable {
     /** About 1 MB, of which one period differs from the last time. */
     private String hugeEmployee() {
         stamp++;
-        IntFunction<String> period = n -> "{\"period\":\"p" + (1_000_000 + n) + "\",\"gross\":" + (n == 0 ? stamp : 4200) + ".50}";
+        IntFunction<String> period =
+                n -> "{\"period\":\"p" + (1_000_000 + n) + "\",\"gross\":" + (n == 0 ? stamp : 4200) + ".50}";
         return "{\"name\":\"Huge\",\"pay_history\":[" + list(HUGE_PERIODS, period) + "]}";
     }
 

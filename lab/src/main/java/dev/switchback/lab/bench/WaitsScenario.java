@@ -92,7 +92,8 @@ final class WaitsScenario implements Callable<Integer> {
         Process process = new ProcessBuilder(line).redirectErrorStream(true).start();
         String output = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
         if (process.waitFor() != 0) {
-            throw new IllegalStateException("`switchback %s` failed:%n%s".formatted(String.join(" ", arguments), output));
+            throw new IllegalStateException(
+                    "`switchback %s` failed:%n%s".formatted(String.join(" ", arguments), output));
         }
         return output;
     }
