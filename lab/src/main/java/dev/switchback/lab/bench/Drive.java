@@ -16,9 +16,11 @@ import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Option;
 
@@ -28,7 +30,7 @@ import picocli.CommandLine.Option;
  */
 @CommandLine.Command(
         name = "drive",
-        description = "Loads your own cluster while you run the split on it, and checks the history.")
+        description = "Loads your own cluster while you run the split or a rebuild on it, and checks the history.")
 final class Drive implements Callable<Integer> {
     private static final Duration POLL = Duration.ofMillis(200);
 
@@ -56,6 +58,12 @@ final class Drive implements Callable<Integer> {
             converter = Setup.Positive.class,
             description = "Seconds to go on once a cutover has stood for 10 s. Default: ${DEFAULT-VALUE}.")
     private int windowSeconds = 60;
+
+    @Option(
+            names = "--rebuild",
+            paramLabel = "MIGRATION",
+            description = "Follow this rebuild of an index, not the split. The check then covers the tables alone.")
+    private @Nullable String rebuild;
 
     @Override
     public Integer call() throws IOException {
@@ -94,7 +102,7 @@ final class Drive implements Callable<Integer> {
                         .put(step + "_longest_wait_ms", figures.longestWait())
                         .put(step + "_failed_requests", figures.failed());
             }
-            return Race.finish(report, Setup.show(load.check(Layouts.BOTH), load));
+            return Race.finish(report, Setup.show(load.check(rebuild == null ? Layouts.BOTH : Layouts.OLD), load));
         }
     }
 
@@ -103,8 +111,8 @@ final class Drive implements Callable<Integer> {
         Bench.progress(Instant.now() + " " + step);
     }
 
-    /** Returns once the split has been in such a phase for that long. */
-    private static void await(ApiClient controllers, Duration time, Predicate<Phase> wanted) {
+    /** Returns once the migration has been in such a phase for that long. */
+    private void await(ApiClient controllers, Duration time, Predicate<Phase> wanted) {
         long since = System.nanoTime();
         while (true) {
             if (phase(controllers).filter(wanted).isEmpty()) {
@@ -116,10 +124,13 @@ final class Drive implements Callable<Integer> {
         }
     }
 
-    private static Optional<Phase> phase(ApiClient controllers) {
+    private Optional<Phase> phase(ApiClient controllers) {
         try {
             return Optional.of(controllers
-                    .get(ClusterStatus.PATH + "/" + Job.MIGRATION, MigrationStatus.class, SETTLED)
+                    .get(
+                            ClusterStatus.PATH + "/" + Objects.requireNonNullElse(rebuild, Job.MIGRATION),
+                            MigrationStatus.class,
+                            SETTLED)
                     .phase());
         } catch (ProblemException e) {
             if (e.problem().status() != 404 && e.problem().status() != 503) {
