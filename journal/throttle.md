@@ -132,5 +132,17 @@ rest of the copy runs at under 10 while it pays that off. **The stall when mirro
 That stall had [two causes](first-second.md), neither of them the throttle's. With both gone, the third row's rule held the target in both
 trial runs, and is the one in use. Its figures are in the manual's benchmarks.
 
+## When shards share a machine
+The first whole run of `peak` had 64 servers on 32 slow cores, with 3,125 writes a second at a p99 of 7 ms. During the copy the median write took
+**20 s, and 106,000 requests failed**, while `status` said "writes are queueing, p99 4850 ms" and the copy went on at 50,000 to 130,000 records a second.
+
+The rule took a share of 0.15 to be too small to do harm, and learned whatever it saw at that share as the writes' own level. But 64 such shares
+are ten busy cores. By our reading each shard learned to excuse the others' work, and grew again from there. An interval in which no write ended counted as a good one, too.
+
+A p90 over five targets, and over four times what it was with no work at all, is now never learned, and holds the share at 0.15. An empty interval keeps
+the last verdict. The cost: an agent that takes a shard over in the middle of a copy has seen no idle writes, so if they take over 100 ms by nature it stays
+at that share until the target is raised. A share for the whole machine would be the better rule, but an agent does not know which servers share one.
+[The runs afterwards](at-full-size.md#64-shards-on-one-machine).
+
 ## What is left
 The constants come from one workload.

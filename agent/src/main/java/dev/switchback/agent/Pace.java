@@ -30,18 +30,25 @@ final class Pace {
     /** The part of the target from which a write counts as slow, since the client's own part of it is an estimate. */
     private static final double SLOW = 0.9;
 
+    /** A p90 of this many targets, and of this many times what it was with no work at all, is never excused. */
+    private static final double SWAMPED_TARGETS = 5;
+
+    private static final double SWAMPED_RISE = 4;
+
     private static final double FIRST_SHARE = 1;
     private static final double CARRIED_SHARE = 3;
     private static final int LARGEST_CHUNK = 4_000;
     private static final Duration LAG_LIMIT = Duration.ofSeconds(2);
 
     private final Baseline p90 = new Baseline(0.7);
+    private final Baseline p90WithNoWork = new Baseline(5);
     private final SlowWrites slowWrites = new SlowWrites();
     private final Lulls lulls = new Lulls();
     private Throttle limits = Throttle.DEFAULT;
     private double unqueuedShare = FIRST_SHARE;
     private Work work = Work.COPY;
     private double chunk = 128;
+    private boolean swamped;
     private @Nullable String slowed;
 
     /** A kind of chunk, and how long one should take as a part of the target. */
@@ -79,6 +86,10 @@ final class Pace {
 
     /** Takes an interval in which no chunk ran. */
     void observeIdle(WriteLatency.Interval writes) {
+        swamped = false;
+        if (writes.writes() > 0) {
+            p90WithNoWork.observe(writes.percentileMillis(90), writes.seconds(), true);
+        }
         account(writes, true, 1);
     }
 
@@ -86,6 +97,12 @@ final class Pace {
     void observe(WriteLatency.Interval writes, Duration replicaLag) {
         if (isOff()) {
             slowed = null;
+            return;
+        }
+        if (isSwamped(writes)) {
+            account(writes, share() <= QUIET_SHARE, 1);
+            unqueuedShare = QUIET_SHARE;
+            slowed = "writes are queueing for over %.0f ms".formatted(limits.targetP99Millis() * SWAMPED_TARGETS);
             return;
         }
         if (lulls.isOn()) {
@@ -116,8 +133,20 @@ final class Pace {
         unqueuedShare = Math.clamp(unqueuedShare, QUIET_SHARE, Math.max(QUIET_SHARE, affordedShare()));
     }
 
-    private void account(WriteLatency.Interval writes, boolean quiet, double weight) {
+    /**
+     * Where many shards share a machine, their quiet shares add up to a load, and each would learn to excuse the others'.
+     * An interval in which no write ended is no sign that things are better.
+     */
+    private boolean isSwamped(WriteLatency.Interval writes) {
         if (writes.writes() > 0) {
+            swamped = writes.percentileMillis(90)
+                    > Math.max(limits.targetP99Millis() * SWAMPED_TARGETS, p90WithNoWork.value() * SWAMPED_RISE);
+        }
+        return swamped;
+    }
+
+    private void account(WriteLatency.Interval writes, boolean quiet, double weight) {
+        if (writes.writes() > 0 && !swamped) {
             p90.observe(writes.percentileMillis(90), writes.seconds(), quiet);
         }
         long slow = isOff() ? 0 : writes.slowerThan(limits.targetP99Millis() * SLOW);

@@ -123,6 +123,27 @@ class PaceTest {
         assertThat(share()).isGreaterThan(1);
     }
 
+    /** As when the shards beside it copy on the same cores. */
+    @Test
+    void neverLearnsToExcuseWritesThatTakeSeconds() {
+        idleAt(3);
+        for (int interval = 0; interval < 600; interval++) {
+            work(1, 2_000, 0);
+            pace.observe(new WriteLatency.Interval(new Histogram(2), 0.1), Duration.ZERO);
+            assertThat(share()).as("the share in interval %d", interval).isLessThan(0.16);
+        }
+        assertThat(pace.slowed()).contains("writes are queueing for over 100 ms");
+        work(100, 3, 0);
+        assertThat(share()).isEqualTo(Pace.STREAMS);
+    }
+
+    @Test
+    void goesOnWhenWritesWereAsSlowBeforeTheWork() {
+        idleAt(300);
+        work(300, 300, 0);
+        assertThat(share()).isGreaterThan(1);
+    }
+
     @Test
     void forgetsABadMomentBeforeTheWork() {
         idleAt(30);
