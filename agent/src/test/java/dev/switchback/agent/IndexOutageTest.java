@@ -22,6 +22,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -73,19 +74,25 @@ class IndexOutageTest {
     }
 
     private static Index index(Feed feed) {
+        return index(feed, fake(SearchStore.class, Map.of()), NEW);
+    }
+
+    static Index index(Feed feed, SearchStore store, IndexLayout... attached) {
         IndexOrders orders = new IndexOrders(
                 "staff",
                 "people",
                 null,
                 new Epoch(5),
-                List.of(new IndexOrders.Attached(NEW, false, null, 1, false)),
+                Stream.of(attached)
+                        .map(layout -> new IndexOrders.Attached(layout, false, null, 1, false))
+                        .toList(),
                 WANTED,
                 List.of(),
                 List.of(),
                 false);
         Slicing oneShard =
                 new Slicing(List.of("id"), 0, Slicing.ValueType.INTEGER, Placement.Rule.MODULO, List.of(), 1, null);
-        return new Index(orders, oneShard, fake(SearchStore.class, Map.of()), _ -> feed, Thread::startVirtualThread);
+        return new Index(orders, oneShard, store, _ -> feed, Thread::startVirtualThread);
     }
 
     /** Any other call finds the store down. */

@@ -1,0 +1,98 @@
+package dev.switchback.agent;
+
+import static dev.switchback.agent.IndexOutageTest.fake;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.switchback.protocol.Epoch;
+import dev.switchback.protocol.LayoutId;
+import dev.switchback.protocol.search.IndexDesign;
+import dev.switchback.protocol.search.IndexLayout;
+import dev.switchback.protocol.search.IndexPlan;
+import dev.switchback.protocol.search.SearchReply;
+import dev.switchback.protocol.search.SearchRequest;
+import dev.switchback.stores.api.Checkpoints;
+import dev.switchback.stores.api.Feed;
+import dev.switchback.stores.api.SearchStore;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** Which refresh a search uses when a switch overtakes it. The old layout's never ends. */
+class SearchesTest {
+    private static final IndexLayout OLD = layout("old", 2);
+    private static final IndexLayout NEW = layout("new", 5);
+
+    private final AtomicReference<Feed.Fence> fence = new AtomicReference<>(openAt(OLD));
+    private final CompletableFuture<Boolean> oldRefreshBegan = new CompletableFuture<>();
+    private final CompletableFuture<Boolean> testEnded = new CompletableFuture<>();
+    private final AtomicInteger newRefreshes = new AtomicInteger();
+    private final Searches searches = index().searches();
+
+    @AfterEach
+    void endTheOldRefresh() {
+        testEnded.complete(true);
+    }
+
+    @Test
+    void thatOfTheSwitchWillDo() throws Exception {
+        FutureTask<SearchReply> search = waitingSearch();
+        searches.refreshes(NEW).refreshNow();
+        fence.set(openAt(NEW));
+
+        assertThat(search.get().layout()).isEqualTo("new");
+        assertThat(newRefreshes).hasValue(1);
+    }
+
+    @Test
+    void oneFromBeforeItCameWillNot() throws Exception {
+        searches.refreshes(NEW).refreshNow();
+        FutureTask<SearchReply> search = waitingSearch();
+        fence.set(openAt(NEW));
+
+        assertThat(search.get().layout()).isEqualTo("new");
+        assertThat(newRefreshes).hasValue(2);
+    }
+
+    private FutureTask<SearchReply> waitingSearch() {
+        FutureTask<SearchReply> search =
+                new FutureTask<>(() -> searches.search(new SearchRequest("staff", Map.of(), "", false, null)));
+        Thread.startVirtualThread(search);
+        oldRefreshBegan.join();
+        return search;
+    }
+
+    private Object refresh(Object[] layout) {
+        return layout[0].equals(NEW)
+                ? newRefreshes.incrementAndGet()
+                : oldRefreshBegan.complete(true) && testEnded.join();
+    }
+
+    private Index index() {
+        SearchStore.Runs runs = new SearchStore.Runs(Map.of());
+        SearchStore store = fake(
+                SearchStore.class,
+                Map.of("refresh", this::refresh, "runs", _ -> runs, "search", _ -> new SearchStore.Result(200, "")));
+        Checkpoints trusted =
+                fake(Checkpoints.class, Map.of("trust", _ -> Optional.of(new Checkpoints.Trust(1, runs))));
+        Feed feed = fake(Feed.class, Map.of("fence", _ -> fence.get(), "checkpoints", _ -> trusted));
+        return IndexOutageTest.index(feed, store, OLD, NEW);
+    }
+
+    private static Feed.Fence openAt(IndexLayout layout) {
+        Epoch epoch = new Epoch(layout.id().value());
+        return new Feed.Fence(epoch, epoch, epoch.value(), true, layout.id());
+    }
+
+    private static IndexLayout layout(String name, long id) {
+        return new IndexLayout(
+                new LayoutId(id),
+                new IndexPlan(name, "people", Duration.ZERO, "staff", "staff", "search", null, "{}", "{}", "SELECT"),
+                new IndexDesign(null, 0));
+    }
+}
