@@ -84,11 +84,12 @@ class SearchRestoreIT extends SearchScenario {
                         "the index has them",
                         () -> sql.text("SELECT count(*) FROM switchbackix_employees.outbox")
                                 .equals("0"));
-                openSearch.call("POST", "/" + index + "/_close", "");
+                // Closing the index would not do: the server goes on using a closed shard's folder.
+                cluster.kill(SERVER);
                 Cluster.output(List.of("rm", "-r", shard.toString()));
                 Cluster.output(List.of("mv", copy, shard.toString()));
             }
-            openSearch.call("POST", "/" + index + "/_open", "");
+            cluster.restartWhatIsDown();
             expectTheChanges();
             assertThat(Searches.names(searches.search("{\"size\": 99, \"query\": {\"match\": {\"name\": \"Later\"}}}")))
                     .hasSize(Integer.parseInt(sql.text("SELECT count(*) FROM employees WHERE name = 'Later'")));
