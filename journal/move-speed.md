@@ -26,7 +26,7 @@ the changes of the next section, but for the warming of the verdict's check, and
   starting up: no function has over 6%.
 - The throttle let a tenth of the writes take over 18 ms. In the first second, cold sessions and the compiler made writes slow while it did
   no work, and it took that for their own level.
-- The benchmark's later steps were tried three times on another such machine, whose host was busy. None ended within 190 s, and why was not recorded.
+- The benchmark's later steps were tried three times on another such machine, whose host was busy. None ended within 190 s: see [below](#runs-that-seemed-to-hang).
 
 ## Waits that were removed
 
@@ -60,14 +60,45 @@ agent would hold rows that every acknowledgement may wait for. The hash of a `bi
 The five calls of a chunk cost as much. With 1 million rows, two streams and next to no load, both servers together took 14.4 CPU seconds in
 chunks of 650, which is what the throttle picks, 11.4 in chunks of 1,300, and 10.7 in chunks of 4,000 (one run each, the index included).
 
+## Runs that seemed to hang
+
+Nothing hung. A whole run copies the table twice and reads it four times, and took 215 to 348 s on three machines that ran nothing else, so a limit of 190 s cut it off.
+The benchmark now says every 15 s how the copy stands. That showed long stretches at 2,000 to 10,000 rows a second, for "too many writes have lately been near or over 20 ms".
+The mirror alone is at that mark, so the throttle's debt seldom clears. The 22 s above came from a throttle that excused a p99 of 46 ms; today's gets 29 ms, and takes 73 s.
+
+## Fewer and larger calls
+
+`pg_stat_statements` over 10 s of a copy of about 45,000 rows a second, on a busy machine. The times include waits for a processor and for locks.
+
+| | Calls | Seconds |
+|---|---|---|
+| Writes, 2.7 to a call | 7,343 | 8.0 |
+| Reads, 2 to a call | 9,752 | 3.6 |
+| The courier: take, land and clear | 2,000 each | 4.2 |
+| The copy: out and in | 580 each | 4.5, of which the rows' text and insert are 2.3 |
+| Verification: two digests and a note | 430 each | 1.1 |
+
+Live traffic is three quarters of it, so binary `COPY` or a cheaper digest could save a tenth at most. Two other changes were tried: a running group keeps the store to itself for a moment,
+so that the next is larger, and chunks are longer. Three fleets ran at once, on 8 cores each of one slow machine, and each was stopped after 150 s.
+
+| Head start | Chunk | Thousands of rows copied, 120 to 127 s into the run |
+|---|---|---|
+| None | 9 ms | 998, 1,046, 917 |
+| 3 ms | 9 ms | 1,105 |
+| 3 ms | 18 ms | 1,315, 1,260, 1,308. **Chosen**, for moves only. |
+| 6 ms | 18 ms | Verified in 90 s, the only run that was |
+| 6 ms | 27 ms | 1,300 |
+
+The one good run at 6 ms is too little to choose by, as the row after it shows, and a lone request can pay the head start in full.
+
 ## What would close the gap
 
 The peer has no mirror to wait for and no p99 to keep. Half of its time is 24 core-seconds, of which the load takes 15, so the goal needs a
 cheaper live write before it needs a cheaper copy. In the order of their likely gain, and all untried:
 
 1. A write that returns its own parcel, with the clear riding on the next one. That makes a round one call where it is three.
-2. Fewer and larger groups of writes, since a call costs far more than a record in it.
-3. Chunks twice as long for a link, and verification in larger chunks than the copy's.
+2. A throttle that gives up sooner where slowing down does not help. Its fast stretches run at 60,000 to 100,000 rows a second, which would end in 20 to 35 s.
+3. Binary `COPY`, and verification in larger chunks than the copy's.
 4. At expand, the table is locked for about 35 ms, and each session then compiles for up to 20. The functions could change without that lock.
 
 ## Earlier runs, on a busy machine
@@ -129,4 +160,4 @@ changed for it. The cause is not known. One
 guess is that dropping the old tables slows the disk that both servers share, while the new store commits under its table lock.
 
 The drop now waits until the survivor has left the move. In three quiet runs after that, the longest wait of the whole job was 230 ms, which
-fits the guess and does not prove it.
+fits the guess and does not prove it. In the three latest runs contract stalled reads and writes for 169, 353 and 487 ms, so something is left.
