@@ -43,7 +43,9 @@ Then `split` at its full size on 32 cores, with calls waiting in the agent, one 
 
 I did not separate how much of the flags' gain is the load generator's. Its pauses count as latency, so it has them, for the peer too.
 
-**The cost.** On the small machines an ordinary write took about 1.1 ms with both flags and 0.9 without.
+The whole benchmark ran 80 minutes later, when the host was slower: the offline limit took 4.0 s for 2.8. The p99 held in all three runs, but the split took 17 s.
+
+**The cost.** On the small machines an ordinary write took about 1.1 ms with both flags and 0.9 without. On 32 cores its median was 2.1 to 2.3 ms with them, and 2.1 without.
 
 ## Not built
 - **Rehearsing the rare paths at start-up.** The recording named over a hundred places, most of them in libraries, and a profile
