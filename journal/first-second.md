@@ -56,5 +56,9 @@ The whole benchmark ran 80 minutes later, when the host was slower: the offline 
   a spare agent's calls do not wait in this one.
 
 ## Wrong guesses
+I first had calls wait in the agent at contract too, and one run's p99 there was 218 ms. The server removes a dropped table's files after it has released
+its locks and before it replies, so the agent would hold calls for longer than the locks do. I did not confirm that this was that run's cause, but steps that drop
+tables now leave the waiting to the server.
+
 I had tried `PerMethodTrapLimit=0` before, in two runs on a busy machine, and dropped it for p99s of 59 and 1,552 ms. And I had taken the slow reads as
 proof that the time was not the database's, when a lane that is opening a connection delays reads as well.

@@ -143,16 +143,12 @@ final class Installer {
             if (site.beginFrom(installed, session) && installed.generation() == found.generation()) {
                 Blueprint blueprint = site.blueprint(session, installed, dataset.layout(), List.of());
                 code.prepare(session, blueprint);
-                site.commitSwap(
-                        session,
-                        installed.tables(),
-                        LockMode.WRITERS,
-                        attempt,
-                        restore
-                                + code.activate(blueprint)
-                                + code.dropOld()
-                                + scope.fill("DROP SCHEMA ${move} CASCADE;")
-                                + code.seal());
+                session.commit(site.lock(installed.tables(), LockMode.WRITERS, attempt)
+                        + restore
+                        + code.activate(blueprint)
+                        + code.dropOld()
+                        + scope.fill("DROP SCHEMA ${move} CASCADE;")
+                        + code.seal());
             }
         });
         return true;
@@ -287,19 +283,15 @@ final class Installer {
             }
             Blueprint blueprint = site.blueprint(session, installed, next, expansion.doomed());
             code.prepare(session, blueprint);
-            site.commitSwap(
-                    session,
-                    installed.tables(),
-                    LockMode.EVERYONE,
-                    attempt,
-                    requireVerdict
-                            + code.activate(blueprint)
-                            + code.dropOld()
-                            + forgetMirror(next)
-                            + fences()
-                            + drop
-                            + code.seal()
-                            + finish());
+            session.commit(site.lock(installed.tables(), LockMode.EVERYONE, attempt)
+                    + requireVerdict
+                    + code.activate(blueprint)
+                    + code.dropOld()
+                    + forgetMirror(next)
+                    + fences()
+                    + drop
+                    + code.seal()
+                    + finish());
         });
     }
 

@@ -38,7 +38,10 @@ record Site(Server server, Names names, Slicing slicing, int index) {
                         .render("shard#lock_tables");
     }
 
-    /** Locks the tables, and commits with statements that replace the dataset's functions. */
+    /**
+     * Locks the tables, and commits with statements that replace the dataset's functions. They must drop no table: its
+     * files go after the locks but before the reply, and calls would stand still for that too.
+     */
     void commitSwap(Session session, List<String> tables, LockMode mode, LockAttempt attempt, String statements) {
         // This may take seconds, for which no call must stand still.
         session.execute(inOrder(tables, attempt).render("shard#lock_weakly"));
