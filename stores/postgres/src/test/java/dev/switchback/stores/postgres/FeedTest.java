@@ -200,6 +200,33 @@ class FeedTest {
         pass(Ranges.Pass.COPY);
         verify(1);
         rig.patch("1", "{\"note\": \"waiting\"}");
+        goBackToFormat(format);
+
+        assertThat(facts().verifiedRound()).isOne();
+        assertThat(facts().faults()).isEmpty();
+        assertThat(keysOf(feed.take(LAYOUT, 10))).containsExactly("1");
+        verify(2);
+        assertThat(facts().verifiedRound()).isEqualTo(2);
+        assertThat(checkpoints().trust()).isEmpty();
+        assertThat(checkpoints().writesSuffice()).as("with no checkpoint").isFalse();
+    }
+
+    @Test
+    void aSchemaThatAReleasedIndexLeftAtAnEarlierFormatDoesNotStopASweep() throws SQLException {
+        attach(1);
+        Scope names = rig.site().names().scope();
+        rig.database.write("DELETE FROM orders WHERE id = 4");
+        rig.database.alter(names.with("layout", LAYOUT).render("feed#detach"));
+        rig.database.alter(names.fill("UPDATE ${state}.fences SET epoch = epoch + 1"));
+        goBackToFormat(1);
+
+        new PostgresShard(rig.site()).collectTombstones(List.of());
+
+        assertThat(rig.database.texts(names.fill("SELECT k1 FROM ${state}.versions")))
+                .isEmpty();
+    }
+
+    private void goBackToFormat(int format) throws SQLException {
         rig.database.alter(rig.site().names().scope().fill("""
                 DROP VIEW ${feed}.checkpoints;
                 DROP FUNCTION ${feed}.versions_after;
@@ -212,14 +239,6 @@ class FeedTest {
                 ALTER TABLE ${feed}.layouts DROP altered, DROP round_mark, DROP round_horizon, DROP verdict_mark, DROP verdict_horizon;
                 UPDATE ${feed}.format SET format = 1"""));
         }
-
-        assertThat(facts().verifiedRound()).isOne();
-        assertThat(facts().faults()).isEmpty();
-        assertThat(keysOf(feed.take(LAYOUT, 10))).containsExactly("1");
-        verify(2);
-        assertThat(facts().verifiedRound()).isEqualTo(2);
-        assertThat(checkpoints().trust()).isEmpty();
-        assertThat(checkpoints().writesSuffice()).as("with no checkpoint").isFalse();
     }
 
     @Test
