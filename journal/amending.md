@@ -62,3 +62,8 @@ landing to be refused, which the model already allows at any time, so the model 
 - The first run on a fleet ended in `verdict_void` every time. The worker began the new round from a look that it had made under the
   orders before, which could not know of the amendment; the swap then changed the triggers under the round. It now waits for a look of that round.
 - Renames are refused. A move's design holds SQL, to be run at contract or at removal, that names columns, and clients know the record's fields by name.
+- After cutover, one value that did not fit the new layout failed its chunk, which was tried for ever and held back every later value and amendment.
+  Halving now finds it, and it is listed as a misfit, which already has a place in `status` and in the gates. Unlike other misfits it keeps its new rows,
+  since SQL may be reading them, and it stays owed. For the same reason the ordinary retry of misfits, which deletes those rows first, leaves it alone.
+- Between the end of a readmit and its opening, the authority's fences look like a mirror's, so its values were saved and struck off instead of sent.
+  Posting them as the readmit begins, as a handoff does, would give new versions to a restored disk's stale records. So the carrying asks the orders.

@@ -216,7 +216,7 @@ final class LinkWork implements Workplace {
         ends.both().forEach(end -> end.side().refit(orders, attempt));
         for (End end : ends.both()) {
             for (int chunk = 0; chunk < Side.CHUNKS_AT_A_TURN; chunk++) {
-                if (!end.side().carryValues()) {
+                if (!end.side().carryValues(orders)) {
                     break;
                 }
                 ends.settle();

@@ -134,7 +134,7 @@ record MemorySide(MemoryServer server, int shardIndex, int number, boolean isOld
     }
 
     @Override
-    public boolean carryValues() {
+    public boolean carryValues(DatasetOrders orders) {
         throw new AssertionError("no run alters its table");
     }
 

@@ -45,7 +45,7 @@ public interface Side {
     void refit(DatasetOrders orders, LockAttempt attempt);
 
     /** Once both ends are refitted: posts a chunk of the records with values in added columns. False if none are left, or they must wait. */
-    boolean carryValues();
+    boolean carryValues(DatasetOrders orders);
 
     /** In the new store, once both ends are refitted: builds the amendment's indexes and constraints. */
     void addRules(DatasetOrders orders, LockAttempt attempt);

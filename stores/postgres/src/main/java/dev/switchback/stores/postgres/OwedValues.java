@@ -1,5 +1,7 @@
 package dev.switchback.stores.postgres;
 
+import dev.switchback.protocol.orders.DatasetOrders;
+
 /** Carries the values that an amendment's swap left for later, in short transactions that hold up only their own records' writers. */
 record OwedValues(Site site) {
     static final int RECORDS_AT_ONCE = 200;
@@ -17,15 +19,37 @@ record OwedValues(Site site) {
                 + scope.render(blueprint.move() == null ? "owed#in_one_database" : "owed#in_a_move");
     }
 
-    /** One chunk. False if none are left, or if they must wait. */
+    /** Within one database: whether any are left, apart from those that do not fit. */
+    static boolean areDue(Session session, Names names) {
+        return session.isTrue(names.scope().render("owed#any_due"));
+    }
+
+    /** One chunk, within one database. False if none are left, or if they must wait. */
     boolean carrySome() {
+        return carrySome(new long[0]);
+    }
+
+    /** The same in one of a move's stores. */
+    boolean carrySome(DatasetOrders orders, boolean isOld) {
+        return carrySome(orders.shards().stream()
+                .flatMap(link -> link.routes().stream())
+                .mapToLong(route -> route.authority().equals(orders.layout().id()) == isOld
+                        ? 0
+                        : route.epoch().value())
+                .toArray());
+    }
+
+    private boolean carrySome(long[] mirrorAt) {
         try (Session session = site.server().background()) {
             Stamp stamp = Stamp.read(session, site.names());
             if (!stamp.valuesOwed()) {
                 return false;
             }
             int carried = session.query(
-                            site.names().scope().render("owed#carry_owed"), row -> row.getInt(1), RECORDS_AT_ONCE)
+                            site.names().scope().render("owed#carry_owed"),
+                            row -> row.getInt(1),
+                            RECORDS_AT_ONCE,
+                            mirrorAt)
                     .getFirst();
             if (carried < 0) {
                 session.execute(stamp.settle(site.names()));

@@ -102,8 +102,8 @@ record PostgresSide(Site site, Move move, int link) implements Side {
     }
 
     @Override
-    public boolean carryValues() {
-        return new OwedValues(site).carrySome();
+    public boolean carryValues(DatasetOrders orders) {
+        return new OwedValues(site).carrySome(orders, move.isOld());
     }
 
     @Override

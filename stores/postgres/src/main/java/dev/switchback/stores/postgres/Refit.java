@@ -48,7 +48,7 @@ record Refit(
             stamp = Stamp.read(session, site.names());
             if (!takesPart(session, installed)
                     // In one database the next swap's own carrying would write over them.
-                    || (move == null && stamp.valuesOwed())
+                    || (move == null && stamp.valuesOwed() && OwedValues.areDue(session, site.names()))
                     || stamp.amendment() > Stamp.numberOf(amendment)
                     || !(stamp.lacks(amendment) || stamp.isOfEarlierRelease())) {
                 return Optional.empty();

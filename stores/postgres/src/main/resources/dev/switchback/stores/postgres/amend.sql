@@ -60,6 +60,7 @@ WHERE NOT EXISTS (SELECT FROM (${after}) n WHERE (${newKey}) = (${key}) AND to_j
 SELECT ${code}.label_of(key) FROM (SELECT unnest(${code}.keys_between(NULL, NULL, ${sample})) AS key EXCEPT SELECT unnest(${inOld} || ${inNew})) s,
   LATERAL (SELECT (s.key).*) k
 WHERE EXISTS (SELECT FROM ${state}.versions t WHERE ${versionMatches} AND mirrored = ${mirror})
+  AND NOT EXISTS (SELECT FROM ${state}.misfits t WHERE ${versionMatches})
   AND NOT EXISTS (SELECT FROM ${state}.differences t WHERE ${versionMatches}) AND ${code}.diagnose(key) IS NOT NULL LIMIT 5
 
 -- name: keys_with_values
@@ -103,7 +104,9 @@ DECLARE
 BEGIN
   _in_old := ARRAY(SELECT key FROM (SELECT DISTINCT unnest(_in_old) AS key) k WHERE ${code}.diagnose(key) IS NOT NULL ORDER BY 1);
   _in_new := ARRAY(SELECT key FROM (SELECT DISTINCT unnest(_in_new) AS key) k WHERE ${code}.diagnose(key) IS NOT NULL ORDER BY 1);
-  _both := (SELECT string_agg(${code}.label_of(key), ', ') FROM (SELECT unnest(_in_old) AS key INTERSECT SELECT unnest(_in_new) LIMIT 5) k);
+  -- A misfit may have a value in the old layout that an earlier amendment could not carry.
+  _both := (SELECT string_agg(${code}.label_of(key), ', ')
+            FROM ((SELECT unnest(_in_old) AS key UNION SELECT ROW(${keyNames})::${code}.key FROM ${state}.misfits) INTERSECT SELECT unnest(_in_new) LIMIT 5) k);
   IF _both IS NOT NULL THEN
     RAISE SQLSTATE 'SB409' USING MESSAGE = format('the layouts hold different values in the added columns, for the records %s; clear one side', _both);
   END IF;

@@ -88,7 +88,8 @@ END $switchback$;
 -- Stores records afresh, so that those which break a constraint added after the copy become misfits.
 CREATE FUNCTION ${code}.refit(_keys ${code}.key[]) RETURNS void LANGUAGE plpgsql ${pinned} SET lock_timeout = '200ms' AS $switchback$
 BEGIN
-  IF ${code}.enter_mirror() THEN
+  -- A misfit that an amendment owes after cutover has live rows in the new tables, and carry_owed tries it again.
+  IF ${code}.enter_mirror() AND NOT (${code}.owes() AND ${code}.misfits_refused(_keys[1])) THEN
     PERFORM ${code}.enter(), ${code}.bump(_keys, 0), ${code}.store_new(_keys, '{}');
     PERFORM ${code}.mirror_forward(_keys, ${code}.load_old(_keys));
   END IF;

@@ -19,31 +19,56 @@ BEGIN
   END IF;
 END $switchback$;
 
--- Returns how many records it carried, which is none if it must wait, or -1 if none are left.
-CREATE FUNCTION ${code}.carry_owed(_size integer) RETURNS integer LANGUAGE plpgsql ${pinned} SET lock_timeout = '100ms' AS $switchback$
+-- Returns how many records it got further with, which is none if it must wait, or -1 if none are left.
+CREATE FUNCTION ${code}.carry_owed(_size integer, _mirror_at bigint[]) RETURNS integer LANGUAGE plpgsql ${pinned} SET lock_timeout = '100ms' AS $switchback$
 DECLARE
   _keys ${code}.key[];
 BEGIN
   PERFORM pg_advisory_xact_lock_shared(${structureLock}), pg_advisory_xact_lock_shared(${fenceLock});
-  _keys := ARRAY(SELECT ROW(${keyNames})::${code}.key FROM ${code}.owed ORDER BY ${keyNames} LIMIT _size FOR UPDATE SKIP LOCKED);
-  IF _keys = '{}' THEN
-    RETURN CASE WHEN EXISTS (SELECT FROM ${code}.owed) THEN 0 ELSE -1 END;
+  IF NOT EXISTS (SELECT FROM ${code}.owed) THEN
+    RETURN -1;
   END IF;
-  IF ${code}.is_noting() OR NOT ${code}.pay(_keys) THEN
+  IF ${code}.is_noting() OR ${code}.must_wait(_mirror_at) THEN
     RETURN 0;
   END IF;
-  PERFORM ${code}.strike_off(_keys);
-  RETURN cardinality(_keys);
+  _keys := ARRAY(SELECT ROW(k.*)::${code}.key FROM ${code}.owed k WHERE NOT ${code}.is_passed_over(ROW(k.*)::${code}.key)
+                 ORDER BY ${keyNames} LIMIT _size FOR UPDATE SKIP LOCKED);
+  IF _keys <> '{}' THEN
+    PERFORM ${code}.pay(_keys);
+    RETURN cardinality(_keys);
+  END IF;
+  -- What was in the way of a value may have gone without a write to its record.
+  _keys := ARRAY(SELECT ROW(k.*)::${code}.key FROM ${code}.owed k ORDER BY random() LIMIT 10 FOR UPDATE SKIP LOCKED);
+  PERFORM ${code}.pay(ARRAY[key]) FROM (SELECT unnest(_keys) AS key) k;
+  RETURN CASE WHEN EXISTS (SELECT FROM ${code}.owed) THEN 0 ELSE -1 END;
 EXCEPTION WHEN lock_not_available OR deadlock_detected THEN
   RETURN 0;
 END $switchback$;
 
 -- name: in_one_database
--- The values are in the old layout. Routed traffic and the old tables' writers start from there, and so carry them too.
-CREATE FUNCTION ${code}.pay(_keys ${code}.key[]) RETURNS boolean LANGUAGE plpgsql AS $switchback$
+CREATE FUNCTION ${code}.must_wait(_mirror_at bigint[]) RETURNS boolean LANGUAGE sql STABLE AS 'SELECT false';
+
+CREATE FUNCTION ${code}.is_passed_over(k ${code}.key) RETURNS boolean LANGUAGE plpgsql STABLE AS $switchback$
 BEGIN
-  PERFORM ${code}.old_layout_written(_keys);
-  RETURN true;
+  RETURN EXISTS (SELECT FROM ${state}.misfits t WHERE ${versionMatches}) AND ${code}.misfits_refused(k);
+END $switchback$;
+
+-- The values are in the old layout. Routed traffic and the old tables' writers start from there, and so carry them too.
+-- After cutover a record that does not fit keeps its rows in both layouts. It is listed as a misfit, and stays owed, which keeps
+-- routed reads and SQL writes off its new rows.
+CREATE FUNCTION ${code}.pay(_keys ${code}.key[]) RETURNS void LANGUAGE plpgsql AS $switchback$
+DECLARE
+  _half integer := cardinality(_keys) / 2;
+BEGIN
+  PERFORM ${code}.old_layout_written(_keys), ${code}.strike_off(_keys);
+EXCEPTION WHEN ${dataErrors} THEN
+  IF _half > 0 THEN
+    PERFORM ${code}.pay(_keys[:_half]), ${code}.pay(_keys[_half + 1:]);
+  ELSE
+    INSERT INTO ${state}.misfits
+    SELECT k.*, ${code}.label_of(_keys[1]), regexp_replace(${reasonOfError}, '^switchback: record .*? does not fit the layout .*?: ', ''), SQLERRM, NULL
+    FROM unnest(_keys) k ON CONFLICT DO NOTHING;
+  END IF;
 END $switchback$;
 
 -- Mirroring back would put the default in the place of a value. An earlier snapshot may not show the key.
@@ -56,15 +81,21 @@ BEGIN
 END $switchback$;
 
 -- name: in_a_move
--- A backlog would hold up writers, and a store that is closed for a readmit may be about to open.
-CREATE FUNCTION ${code}.pay(_keys ${code}.key[]) RETURNS boolean LANGUAGE plpgsql AS $switchback$
+-- A backlog would hold up writers, and a store that is closed for a readmit may be about to open. Once it is reconciled its fences
+-- look like a mirror's, so only the orders can tell: _mirror_at has the epoch at which they make it each slice's mirror, or 0.
+CREATE FUNCTION ${code}.must_wait(_mirror_at bigint[]) RETURNS boolean LANGUAGE plpgsql STABLE AS $switchback$
 BEGIN
-  IF EXISTS (SELECT FROM ${move}.outbox OFFSET 1000) OR EXISTS (SELECT FROM ${move}.links WHERE reconciling)
-     OR (SELECT count(*) FROM ${code}.valid_fences) < (SELECT count(*) FROM ${move}.fences) THEN
-    RETURN false;
-  END IF;
-  PERFORM ${code}.carry(_keys);
-  RETURN true;
+  RETURN EXISTS (SELECT FROM ${move}.outbox OFFSET 1000)
+      OR (SELECT count(*) FROM ${code}.valid_fences) < (SELECT count(*) FROM ${move}.fences)
+      OR EXISTS (SELECT FROM ${move}.fences JOIN ${move}.links USING (link)
+                 WHERE reconciling OR NOT authority AND epoch = readmit AND epoch > greatest(declined, _mirror_at[slice + 1]));
+END $switchback$;
+
+CREATE FUNCTION ${code}.is_passed_over(k ${code}.key) RETURNS boolean LANGUAGE sql STABLE AS 'SELECT false';
+
+CREATE FUNCTION ${code}.pay(_keys ${code}.key[]) RETURNS void LANGUAGE plpgsql AS $switchback$
+BEGIN
+  PERFORM ${code}.carry(_keys), ${code}.strike_off(_keys);
 END $switchback$;
 
 -- So that no handoff overtakes a value.
@@ -72,7 +103,7 @@ CREATE FUNCTION ${code}.send_owed(_link integer) RETURNS void LANGUAGE plpgsql $
 DECLARE
   _keys ${code}.key[] := ARRAY(SELECT ROW(k.*)::${code}.key FROM ${code}.owed k WHERE ${linkOfK} = _link AND ${code}.is_served(ROW(k.*)));
 BEGIN
-  PERFORM ${code}.carry(_keys), ${code}.strike_off(_keys);
+  PERFORM ${code}.pay(_keys);
 END $switchback$;
 
 -- A mirror's own values are about to be written over.
@@ -83,4 +114,8 @@ BEGIN
 END $switchback$;
 
 -- name: carry_owed
-SELECT ${code}.carry_owed(?)
+SELECT ${code}.carry_owed(?, ?)
+
+-- name: any_due
+-- Once the next amendment has begun, carrying waits for it, so it must not wait for the carrying.
+SELECT NOT ${code}.is_noting() AND EXISTS (SELECT FROM ${code}.owed k WHERE NOT ${code}.is_passed_over(ROW(k.*)::${code}.key))

@@ -13,6 +13,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What {@code amend} carries, and what it refuses. */
 class AmendTest {
@@ -120,6 +121,79 @@ class AmendTest {
     }
 
     @Test
+    void anAuthorityThatAReadmitHasYetToOpenKeepsTheValuesThatItOwes() throws SQLException {
+        try (MoveRig rig = moving()) {
+            Scope names = Names.of(Fixtures.DATASET).scope();
+            rig.forgetTheOldRun();
+            rig.readmit().awaitRoutes();
+            rig.old.alter(
+                    "ALTER TABLE boxes ADD colour text; INSERT INTO boxes (id, colour) SELECT generate_series(6, 1005), 'red'");
+            rig.awaitEntries(0);
+            rig.old.alter(names.fill("INSERT INTO ${move}.outbox SELECT 9, generate_series(1, 1001), 0, 0, 0"));
+            rig.inspectAmendment().beginAmending().stopAgent();
+            rig.old.alter(names.fill("UPDATE ${move}.fences SET authority = false; DELETE FROM ${move}.outbox"));
+
+            assertThat(rig.carryValues(true)).isFalse();
+
+            rig.old.alter(names.fill("UPDATE ${move}.fences SET authority = true"));
+            assertThat(rig.carryValues(true)).isTrue();
+            assertThat(rig.old.texts(names.fill("SELECT label FROM ${state}.repairs")))
+                    .isEmpty();
+        }
+    }
+
+    @Test
+    void aValueThatDoesNotFitAfterCutoverIsNamedAndHoldsUpNoOther() throws SQLException {
+        try (Rig rig = withAValueThatDoesNotFit()) {
+            assertThat(rig.database.texts("SELECT id FROM " + staged() + " WHERE colour = 'red'"))
+                    .containsExactlyInAnyOrder("1", "3", "4", "5");
+            assertThat(rig.faultyKeys("misfits")).containsExactly("2");
+            assertThat(rig.get("2").record()).contains("mauve");
+            String throughNew = "UPDATE " + staged() + " SET weight = 7 WHERE id = ";
+            rig.database.alter(throughNew + 3);
+            assertThatThrownBy(() -> rig.database.alter(throughNew + 2)).hasMessageContaining("yet to carry");
+            assertThatThrownBy(rig::contract).hasMessageContaining("nothing was dropped");
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"UPDATE boxes SET colour = 'pink' WHERE id = 2", "ALTER TABLE %s DROP CONSTRAINT plain"})
+    void anotherAmendmentGoesPastThatValueWhichIsCarriedOnceItFits(String mend) throws SQLException {
+        try (Rig rig = withAValueThatDoesNotFit()) {
+            rig.database.alter("ALTER TABLE boxes ADD price integer; UPDATE boxes SET price = 1 WHERE id = 1");
+            assertThat(rig.amend().faultyKeys("misfits")).containsExactly("2");
+            assertThat(rig.database.texts("SELECT sum(price) FROM " + staged())).containsExactly("1");
+
+            rig.database.alter(mend.formatted(staged()));
+
+            assertThat(rig.refit().verify().mirror().faults()).isEmpty();
+            assertThat(rig.database.texts("SELECT count(colour) FROM " + staged()))
+                    .containsExactly("5");
+        }
+    }
+
+    @Test
+    void anotherAmendmentDoesNotWriteOverThatValue() throws SQLException {
+        try (Rig rig = withAValueThatDoesNotFit()) {
+            rig.database.alter("ALTER TABLE %1$s ADD price integer DEFAULT 1; ALTER TABLE %1$s ALTER price DROP DEFAULT"
+                    .formatted(staged()));
+
+            assertThatThrownBy(rig::amend).hasMessageContaining("records 2;");
+
+            assertThat(rig.database.texts("SELECT colour FROM boxes WHERE id = 2"))
+                    .containsExactly("mauve");
+        }
+    }
+
+    private static Rig withAValueThatDoesNotFit() throws SQLException {
+        Rig rig = replacingBoxes();
+        rig.database.alter("""
+                ALTER TABLE boxes ADD colour text; UPDATE boxes SET colour = CASE id WHEN 2 THEN 'mauve' ELSE 'red' END;
+                ALTER TABLE %s ADD colour text CONSTRAINT plain CHECK (colour <> 'mauve')""".formatted(staged()));
+        return rig.amend();
+    }
+
+    @Test
     void aMoveCarriesManyChunksOfValuesAndThenAnotherColumn() throws SQLException {
         try (MoveRig rig = moving()) {
             rig.old.alter(
@@ -191,13 +265,19 @@ class AmendTest {
         }
     }
 
-    @Test
-    void valuesThatARollbackLeftInTheMirrorAreReportedAndCanBeTakenBack() throws SQLException {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void valuesThatARollbackLeftInTheMirrorAreReportedAndCanBeTakenBack(boolean readmitted) throws SQLException {
         try (MoveRig rig = moving().cutOver()) {
             rig.next.getFirst().alter("ALTER TABLE boxes ADD colour text");
             Rig.served(rig.wrapped("UPDATE boxes SET colour = 'red' WHERE id = 1"));
+            rig.rollBack();
+            if (readmitted) {
+                rig.forgetTheOldRun();
+                rig.readmit().awaitRoutes();
+            }
 
-            assertThat(rig.rollBack().amend().faultyKeys("differences")).containsExactly("1");
+            assertThat(rig.amend().faultyKeys("differences")).containsExactly("1");
 
             assertThat(rig.repair(RepairSource.NEW).faults()).isEmpty();
             assertThat(rig.records().get(List.of("1"))).contains("red");

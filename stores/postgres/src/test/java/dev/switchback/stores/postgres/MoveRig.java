@@ -190,6 +190,15 @@ final class MoveRig implements AutoCloseable {
         return this;
     }
 
+    /** Leaves every later step to the test. */
+    void stopAgent() {
+        agent.close();
+    }
+
+    boolean carryValues(boolean inOld) {
+        return side(inOld).carryValues(orders);
+    }
+
     MoveRig rollBack() {
         authority = layout.id();
         return raise().awaitRoutes();
@@ -266,6 +275,17 @@ final class MoveRig implements AutoCloseable {
 
     DataReply send(Operation.Kind kind, String key, String body) {
         return batch(List.of(operation(kind, List.of(key), body)));
+    }
+
+    /** Commits a patch in the new store, and does not wait for the old one. */
+    void writeUnsettled(String key, String body) {
+        Operation write = operation(Operation.Kind.PATCH, List.of(key), body);
+        Rig.served(side(false)
+                .shard()
+                .authority()
+                .write(List.of(write), Duration.ofSeconds(20))
+                .replies()
+                .getFirst());
     }
 
     DataReply batch(List<Operation> operations) {
