@@ -28,6 +28,9 @@ no longer knows, which is the case of an outsider's write, and the courier alrea
 One flaw is left. A courier that is paused through a whole collection, just before it notes a misfit, notes it for a record that is gone. It blocks cutover
 until that key is written again, and loses nothing.
 
+The feed's schema outlasts its last index, and only a look at an index upgraded it. So where the first release had released an index, every sweep failed
+on a view that the schema lacked. The sweep now upgrades it too.
+
 ## An index's own
 These stayed at first. OpenSearch forgets a real delete's version after a minute, and a write alias for each epoch would turn away most late writes,
 but not one that the cluster has already routed. [They are now collected](an-indexs-tombstones.md).
@@ -46,7 +49,17 @@ version up to which the store has everything, so that "absent" means "deleted". 
 The first sketch compared counters alone. But a disk that is restored twice can hold an abandoned write with a high counter in an old epoch, and it
 would have brought a deleted record back. So the horizon is a whole version, for each slice. [sweep.pml](../spec/sweep.pml) checks the rules, with a mutant for each.
 
-It has two costs. A readmit of an old disk reads all its keys. And a restarted old store can reject a write in flight only if it holds the counter
-just before it, which a record's first write after a jump cannot show; that rare readmit waits for the operator.
+It has two costs. A readmit of an old disk reads all its keys. And a restarted old store could reject a write in flight only if it held the counter
+just before it, which a record's first write after a jump cannot show, so that readmit waited for the operator. We called it rare. A review saw that
+it is most writes, since most records are written less than once a day.
+
+| Way out | Verdict |
+|---|---|
+| Keep the counter before in each outbox entry | Exact, but it changes a stored table and every write's SQL. |
+| Trust a counter that the old store's horizon has passed | Not sound. A store that has lost its floor, or never had it, counts from below the horizon in a later epoch, and such a write may be the one that the disk lacks. |
+| The new store bounds the epoch by its own horizon, and the old store compares that whole version with its own | Chosen. A readmit also gives both stores the higher floor: without that the model takes a lost write for intact after two restores (`sweep-no-level-floors`). |
+
+The wait is left where the new store's floor is above the link's horizon. A floor is a server's, so that is after another link's sweep on that
+server, or after a readmit has brought the floor of an old server with several links, and until the link's next sweep.
 
 Thinning an outbox changed nothing in the model: it leaves the same keys in it, at the same highest versions. A forgotten undoing gives the answer that a restart gives.

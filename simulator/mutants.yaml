@@ -59,13 +59,13 @@
 # Layouts in different stores
 - name: version-guard
   rule: A record lands only over a lower version
-  file: postgres/move_outbox.sql
+  file: postgres/move_landing.sql
   text: 'WHERE NOT EXISTS (SELECT FROM ${state}.versions t WHERE ${versionMatches} AND (t.epoch, t.counter) >= (i.epoch, i.counter) OFFSET 0)'
   replacement: 'WHERE true'
   model: {file: MemoryOutbox.java, text: 'item.version().compareTo(disk.versionOf(item.key())) > 0', replacement: 'true'}
 - name: stamp
   rule: A record lands only where the fence is (stamp, mirror)
-  file: postgres/move_outbox.sql
+  file: postgres/move_landing.sql
   text: 'epoch = _stamps[bucket + 1] AND NOT authority'
   replacement: 'true'
   model: {file: stores/Cargo.java, text: 'throw MemoryServer.notReady("its fence is at another epoch");', replacement: ''}

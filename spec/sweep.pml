@@ -11,7 +11,7 @@
 #endif
 #define FLOOR_STEP 3
 
-mtype:mutant = { NONE, NO_FLOOR, NO_DRAIN, NO_SAME_READMIT, NO_LATE_GUARD, NO_RECALL };
+mtype:mutant = { NONE, NO_FLOOR, NO_DRAIN, NO_SAME_READMIT, NO_LATE_GUARD, NO_RECALL, NO_LEVEL_FLOORS };
 #ifndef MUTANT
 #define MUTANT NONE
 #endif
@@ -31,7 +31,7 @@ bit authority, ackedPresent;
 byte epoch = 1, readmit, writes, acked, ackedVersion;
 mtype:phase = { OPEN, RESTORED, RECALLING, RECONCILING };
 mtype:phase phase = OPEN;
-bool lost_write, went_back, stores_differ;
+bool lost_write, went_back, stores_differ, false_intact;
 
 #define SPENT(s, v) (st[s].horizon > 0 && (v) <= st[s].horizon && !st[s].present)
 
@@ -107,22 +107,29 @@ active proctype Sweep() {
   od
 }
 
+/* One delete is as good as a later one. */
+#define LACKS(s) (st[s].write < acked && (st[s].present || ackedPresent))
+
+/* The horizons vouch for the old store's record, so that it may reject a write in flight. A higher bound on the counter only vouches less. */
+#define INTACT (st[1].horizon > 0 && COUNTER(ackedVersion) <= COUNTER(st[1].horizon) && \
+                VERSION(st[1].horizon / 16, COUNTER(ackedVersion)) <= st[0].horizon)
+
 #if RESTORES
 active [RESTORES] proctype Restore() {
   Disk snapshot;
   bit s;
   atomic { if :: s = 0 :: s = 1 fi; copy(snapshot, st[s]) }
-  d_step { phase == OPEN; copy(st[s], snapshot); phase = RESTORED }
+  d_step { phase == OPEN; copy(st[s], snapshot); phase = RESTORED; false_intact = s == 0 && INTACT && LACKS(0); assert(!false_intact) }
   d_step { epoch++; readmit = epoch; phase = RECALLING }
-  d_step { recall(0); recall(1); phase = RECONCILING }
+  d_step {
+    if :: !BROKEN(NO_LEVEL_FLOORS) -> st[0].floor = MAX(st[0].floor, st[1].floor); st[1].floor = st[0].floor :: else fi;
+    recall(0); recall(1); phase = RECONCILING
+  }
   d_step { drain(0); drain(1) }
   d_step { land(1, st[0]) }
   d_step { land(0, st[1]); phase = OPEN }
 }
 #endif
-
-/* One delete is as good as a later one. */
-#define LACKS(s) (st[s].write < acked && (st[s].present || ackedPresent))
 
 active proctype Invariant() {
   d_step {

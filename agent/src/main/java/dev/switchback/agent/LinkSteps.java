@@ -121,6 +121,7 @@ final class LinkSteps {
         requireAt(ofOld, everySlice());
         if (ofOld.reconciling() && ofNew.reconciling()) {
             requireReadmit(ofOld);
+            LinkSweep.levelFloors(ends);
             LinkSweep.recall(ends, epoch);
             old.courier().drain();
             takeBack(next.courier()::drain);

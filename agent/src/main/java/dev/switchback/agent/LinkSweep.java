@@ -4,6 +4,7 @@ import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.Version;
 import dev.switchback.stores.api.Ranges;
 import dev.switchback.stores.api.Standing;
+import dev.switchback.stores.api.StoreException;
 import dev.switchback.stores.api.Tombstones;
 import java.time.Duration;
 import java.time.Instant;
@@ -52,6 +53,17 @@ final class LinkSweep {
             }
         }
         return !unswept.isEmpty();
+    }
+
+    /** At a readmit: gives a restored store its floor back, so that no later write has a counter that a horizon has passed. */
+    static void levelFloors(Ends ends) {
+        for (End end : ends.both()) {
+            Tombstones own = end.side().tombstones();
+            long floor = ends.other(end).side().tombstones().horizon().floor();
+            if (own.horizon().floor() < floor && !own.raiseFloor(floor)) {
+                throw StoreException.notReady(end.name() + " has writers in the way of its floor");
+            }
+        }
     }
 
     /** At a readmit: gives each store back the tombstones that the other one's disk is too old to have taken. */

@@ -13,7 +13,7 @@ import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
-/** Follows move_outbox.sql, for outboxes that fit in one parcel. */
+/** Follows move_outbox.sql and move_landing.sql, for outboxes that fit in one parcel. */
 record MemoryOutbox(MemorySide side) implements Outbox {
     private static final String REASON = "it breaks a check";
 

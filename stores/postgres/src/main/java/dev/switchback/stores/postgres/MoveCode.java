@@ -4,7 +4,7 @@ import java.util.List;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 
-/** Fills in move_fences.sql, move_outbox.sql, move_ranges.sql, move_tombstones.sql and move_warming.sql. */
+/** Fills in move_fences.sql, move_landing.sql, move_outbox.sql, move_ranges.sql, move_tombstones.sql and move_warming.sql. */
 record MoveCode(Blueprint blueprint, Move move, LayoutCode layouts) {
 
     private static final String IN_LINK = " AND link = _link";
@@ -58,10 +58,10 @@ record MoveCode(Blueprint blueprint, Move move, LayoutCode layouts) {
     }
 
     private String outbox() {
-        return scope().with("tables", MappedTable.asOids(blueprint.tables()))
+        Scope scope = scope().with("tables", MappedTable.asOids(blueprint.tables()))
                 .with("keysWithinRecords", Sql.textArray(keysWithinRecords()))
-                .with("driftOfKeys", drift(blueprint.tables(), layouts::heldForKeys))
-                .render("move_outbox#functions");
+                .with("driftOfKeys", drift(blueprint.tables(), layouts::heldForKeys));
+        return scope.render("move_outbox#functions") + "\n" + scope.render("move_landing#functions");
     }
 
     /** The foreign keys that can only join rows of one record, each as {@code table name}. */

@@ -13,7 +13,7 @@ import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
-/** Calls the functions of move_outbox.sql. */
+/** Calls the functions of move_outbox.sql and move_landing.sql. */
 final class PostgresOutbox implements Outbox {
 
     private static final int RECORDS_AT_ONCE = 1_000;

@@ -1,5 +1,5 @@
--- A record's way to the other store: posted by its writer, taken, landed there, and cleared. Arrays travel as text, which
--- both servers read alike because each entry point pins the same settings.
+-- A record's way to the other store: posted by its writer, taken, and cleared or undone once move_landing.sql has answered.
+-- Arrays travel as text, which both servers read alike because each entry point pins the same settings.
 
 -- name: functions
 CREATE TYPE ${code}.drift AS (key ${code}.key, kind text);
@@ -7,7 +7,8 @@ CREATE TYPE ${code}.item AS (key ${code}.key, epoch bigint, counter bigint, reco
 CREATE TYPE ${code}.rejection AS (unit bigint, reason text, detail text, clash boolean);
 CREATE TYPE ${code}.parcel AS (
   size integer, stamps text, keys text, epochs text, counters text, records text, unfit text, units text, sequences text,
-  settled text); -- for each key, the counter past which no version has been acknowledged, where that is certain
+  -- For each key, the counter past which no version has been acknowledged, where that is certain. Then, for each key, such an epoch.
+  settled text);
 
 -- Stores at different amendments would misread each other's records, so a parcel names its own after its stamps.
 CREATE FUNCTION ${code}.require_same_amendment(_stamps bigint[]) RETURNS void LANGUAGE plpgsql STABLE AS $switchback$
@@ -164,6 +165,7 @@ DECLARE
   _keys ${code}.key[];
   _fitting integer;
   _slice integer;
+  _settled bigint[];
 BEGIN
   SELECT bool_and(f.alone), array_agg(f.epoch ORDER BY f.bucket) INTO alone, epochs FROM ${code}.valid_fences f WHERE link = _link;
   IF take.epochs IS NULL THEN
@@ -189,7 +191,10 @@ BEGIN
     parcel := ${code}.pack(_link, _keys, CASE WHEN NOT ${isOld} AND cardinality(_keys) > 1 THEN ${code}.units(_link, _keys) END);
     -- Its entries are cleared before any acknowledgement, but a restart may have brought them back.
     IF NOT ${isOld} AND take.reconciling AND NOT (SELECT doubt FROM ${move}.links WHERE link = _link) THEN
-      parcel.settled := ARRAY(SELECT (SELECT min(counter) - 1 FROM ${move}.outbox t WHERE link = _link AND ${versionMatches}) FROM unnest(_keys) k);
+      _settled := ARRAY(SELECT (SELECT min(counter) - 1 FROM ${move}.outbox t WHERE link = _link AND ${versionMatches}) FROM unnest(_keys) k);
+      -- Every write since the horizon has had a higher counter than it has.
+      parcel.settled := _settled || ARRAY(SELECT (SELECT h.epoch FROM ${move}.horizons h WHERE h.slice = ${sliceOfK} AND h.counter >= k.settled)
+                                          FROM unnest(_keys, _settled) k(${keyNames}, settled));
     END IF;
   END IF;
 END $switchback$;
@@ -211,193 +216,6 @@ BEGIN
     SELECT e.ctid FROM unnest(_keys::${code}.key[], _epochs::bigint[], _counters::bigint[]) k(${keyNames}, epoch, counter),
       LATERAL (SELECT ctid FROM ${move}.outbox t WHERE link = _link AND ${versionMatches} AND (t.epoch, t.counter) <= (k.epoch, k.counter) OFFSET 0) e));
   RETURN true;
-END $switchback$;
-
--- The mirror's fence. _stamps has one element for each bucket, null for those that nothing is sent for.
-CREATE FUNCTION ${code}.enter_as_mirror(_link integer, _stamps bigint[]) RETURNS void LANGUAGE plpgsql AS $switchback$
-BEGIN
-  PERFORM pg_advisory_xact_lock_shared(${structureLock}), pg_advisory_xact_lock_shared(${fenceLock}), set_config(${landing}, 'on', true);
-  IF (SELECT count(*) FILTER (WHERE _stamps[bucket + 1] IS NULL OR epoch = _stamps[bucket + 1] AND NOT authority)
-      FROM ${code}.valid_fences WHERE link = _link) <> ${buckets} THEN
-    PERFORM ${code}.require_valid(_link);
-    RAISE SQLSTATE 'SB503' USING MESSAGE = 'its fence is at another epoch';
-  END IF;
-END $switchback$;
-
--- Whoever changes the mirror's versions holds this until commit.
-CREATE FUNCTION ${code}.lock_link(_link integer) RETURNS void LANGUAGE plpgsql AS $switchback$
-BEGIN
-  PERFORM pg_advisory_xact_lock(${linkLocks} + _link);
-END $switchback$;
-
-CREATE FUNCTION ${code}.set_versions(_items ${code}.item[]) RETURNS void LANGUAGE plpgsql AS $switchback$
-BEGIN
-  INSERT INTO ${state}.versions SELECT (key).*, epoch, counter, 0 FROM unnest(_items)
-  ON CONFLICT (${keyNames}) DO UPDATE SET epoch = excluded.epoch, counter = excluded.counter;
-END $switchback$;
-
--- Whether deleting records and storing them again has no other effect.
-CREATE FUNCTION ${code}.may_replace() RETURNS boolean LANGUAGE sql STABLE AS $switchback$
-  SELECT (SELECT shape FROM ${state}.state) = ${code}.shape()
-     AND NOT EXISTS (SELECT FROM pg_constraint k JOIN pg_class c ON c.oid = k.conrelid JOIN pg_namespace n ON n.oid = c.relnamespace
-                     WHERE confrelid = ANY (${tables}) AND confdeltype IN ('c', 'n', 'd')
-                       AND format('%I.%I %s', nspname, relname, conname) <> ALL (${keysWithinRecords}))
-     AND NOT EXISTS (SELECT FROM pg_trigger WHERE ${isOld} AND tgrelid = ANY (${tables}) AND NOT tgisinternal AND tgname NOT LIKE 'switchback\_%'
-                       AND strpos(pg_get_triggerdef(oid), ${landing}) = 0)
-$switchback$;
-
--- Records that have swapped unique values can be updated in no order, so with _replace their rows go first.
-CREATE FUNCTION ${code}.put(_keys ${code}.key[], _records ${code}.record[], _replace boolean) RETURNS void LANGUAGE plpgsql AS $switchback$
-BEGIN
-  SET CONSTRAINTS ALL DEFERRED;
-  IF _replace THEN
-    PERFORM ${code}.store_exactly(_keys, '{}');
-  END IF;
-  PERFORM ${code}.store_exactly(_keys, _records);
-  SET CONSTRAINTS ALL IMMEDIATE;
-END $switchback$;
-
--- Stores the items and reads them back, in one subtransaction. When that fails, halving finds the units at fault.
-CREATE FUNCTION ${code}.try_items(_items ${code}.item[], _replace boolean) RETURNS SETOF ${code}.rejection LANGUAGE plpgsql AS $switchback$
-#variable_conflict use_column
-DECLARE
-  _keys ${code}.key[];
-  _records ${code}.record[];
-  _unfit boolean;
-  _reason text;
-  _units bigint[];
-BEGIN
-  SELECT array_agg(key), array_agg(record), bool_or(unfit) INTO _keys, _records, _unfit FROM unnest(_items);
-  IF _unfit THEN
-    RAISE check_violation USING MESSAGE = 'its rows hold something that the record cannot tell exactly';
-  END IF;
-  IF ${isOld} AND EXISTS (SELECT FROM ${move}.refused) THEN
-    SELECT r.reason INTO _reason FROM unnest(_items) i, LATERAL (SELECT (i.key).*) k,
-      LATERAL (SELECT reason FROM ${move}.refused t WHERE ${versionMatches} AND (t.epoch, t.counter) >= (i.epoch, i.counter) OFFSET 0) r;
-    IF FOUND THEN
-      RAISE check_violation USING MESSAGE = _reason;
-    END IF;
-  END IF;
-  PERFORM ${code}.put(_keys, _records, _replace);
-  PERFORM ${code}.require_same(_keys, _records, ${code}.load_old(_keys)), ${code}.set_versions(_items);
-  IF NOT ${isOld} AND EXISTS (SELECT FROM ${move}.misfits) THEN
-    DELETE FROM ${move}.misfits
-    WHERE ctid = ANY (ARRAY(SELECT (SELECT t.ctid FROM ${move}.misfits t WHERE ${versionMatches}) FROM unnest(_keys) k));
-  END IF;
-EXCEPTION WHEN ${dataErrors} THEN
-  _units := ARRAY(SELECT DISTINCT unit FROM unnest(_items) ORDER BY 1);
-  IF cardinality(_units) = 1 THEN
-    RETURN NEXT ROW(_units[1], ${reasonOfError}, SQLERRM, SQLSTATE IN ('23505', '23P01'));
-  ELSE
-    RETURN QUERY SELECT * FROM ${code}.try_items(ARRAY(SELECT i FROM unnest(_items) i WHERE unit <= _units[cardinality(_units) / 2]), _replace);
-    RETURN QUERY SELECT * FROM ${code}.try_items(ARRAY(SELECT i FROM unnest(_items) i WHERE unit > _units[cardinality(_units) / 2]), _replace);
-  END IF;
-END $switchback$;
-
-CREATE FUNCTION ${code}.rejected(_items ${code}.item[], _rejections ${code}.rejection[]) RETURNS ${code}.item[] LANGUAGE sql STABLE AS $switchback$
-  SELECT ARRAY(SELECT i FROM unnest(_items) i WHERE unit IN (SELECT unit FROM unnest(_rejections)))
-$switchback$;
-
--- The new store keeps what it cannot hold as misfits. The old store refuses it and returns those keys, or says why it may not.
--- Of the keys in _intact it is known to hold the last acknowledged version.
-CREATE FUNCTION ${code}.store_items(_link integer, _items ${code}.item[], _intact ${code}.key[], OUT _refused ${code}.key[], OUT _doubt text)
-LANGUAGE plpgsql AS $switchback$
-#variable_conflict use_column
-DECLARE
-  _rejections ${code}.rejection[] := ARRAY(SELECT r FROM ${code}.try_items(_items, false) r);
-  _still bigint[];
-  _keys ${code}.key[];
-BEGIN
-  IF _rejections <> '{}' THEN
-    -- One record may have wanted a unique value that a later one gave up.
-    _rejections := ARRAY(SELECT r FROM ${code}.try_items(${code}.rejected(_items, _rejections), false) r);
-    IF EXISTS (SELECT FROM unnest(_rejections) WHERE clash) AND ${code}.may_replace() THEN
-      _still := ARRAY(SELECT r.unit FROM ${code}.try_items(${code}.rejected(_items, ARRAY(SELECT r FROM unnest(_rejections) r WHERE clash)), true) r);
-      _rejections := ARRAY(SELECT r FROM unnest(_rejections) r WHERE NOT clash OR unit IN (SELECT unnest(_still)));
-    END IF;
-  END IF;
-  IF _rejections = '{}' THEN
-    RETURN;
-  END IF;
-  _items := ${code}.rejected(_items, _rejections);
-  _keys := ARRAY(SELECT key FROM unnest(_items));
-  IF NOT ${isOld} THEN
-    PERFORM ${code}.store_old(_keys, '{}'), ${code}.set_versions(_items);
-    INSERT INTO ${move}.misfits
-    SELECT _link, (key).*, ${code}.label_of(key), reason, detail, record::text FROM unnest(_items) i JOIN unnest(_rejections) r USING (unit)
-    ON CONFLICT (${keyNames}) DO UPDATE SET reason = excluded.reason, detail = excluded.detail, record = excluded.record;
-    RETURN;
-  END IF;
-  -- After a restore these may be acknowledged writes, which nothing may undo.
-  SELECT format('the old store has restarted, and cannot take back record %s: %s (if its disk is not old, rollback --detach --old-store-lost-nothing goes on)',
-                ${code}.label_of(key), reason) INTO _doubt
-  FROM unnest(_items) i JOIN unnest(_rejections) r USING (unit)
-  WHERE (SELECT doubt FROM ${move}.links WHERE link = _link) AND key NOT IN (SELECT unnest(_intact)) LIMIT 1;
-  IF FOUND THEN
-    RETURN;
-  END IF;
-  INSERT INTO ${move}.refused AS t SELECT (key).*, epoch, counter, reason FROM unnest(_items) i JOIN unnest(_rejections) r USING (unit)
-  ON CONFLICT (${keyNames}) DO UPDATE SET epoch = excluded.epoch, counter = excluded.counter, reason = excluded.reason
-  WHERE (t.epoch, t.counter) < (excluded.epoch, excluded.counter);
-  _refused := _keys;
-END $switchback$;
-
--- Stores those of the parcel's records that the mirror lacks. The link must be locked.
-CREATE FUNCTION ${code}.store_newer(_link integer, _parcel ${code}.parcel, OUT _refused ${code}.key[], OUT _doubt text)
-LANGUAGE plpgsql AS $switchback$
-#variable_conflict use_column
-DECLARE
-  _items ${code}.item[];
-BEGIN
-  _items := ARRAY(
-    SELECT i FROM unnest(${code}.unpack(_parcel)) i, LATERAL (SELECT (i.key).*) k
-    WHERE NOT EXISTS (SELECT FROM ${state}.versions t WHERE ${versionMatches} AND (t.epoch, t.counter) >= (i.epoch, i.counter) OFFSET 0)
-          AND NOT (EXISTS (SELECT FROM ${move}.horizons) AND ${code}.is_spent(i.key, i.epoch, i.counter))
-       -- A misfit may have wanted a unique value that has been given up since.
-       OR NOT ${isOld} AND EXISTS (SELECT FROM ${move}.misfits t WHERE ${versionMatches} OFFSET 0)
-          AND EXISTS (SELECT FROM ${state}.versions t WHERE ${versionMatches} AND (t.epoch, t.counter) = (i.epoch, i.counter) OFFSET 0)
-       -- A late courier must not take the undoing's higher version for its own success.
-       OR ${isOld} AND EXISTS (SELECT FROM ${move}.refused t WHERE ${versionMatches} AND (t.epoch, t.counter) >= (i.epoch, i.counter) OFFSET 0));
-  IF _items <> '{}' THEN
-    IF ${code}.owes() THEN
-      PERFORM ${code}.save_owed(ARRAY(SELECT key FROM unnest(_items)));
-    END IF;
-    SELECT * INTO _refused, _doubt FROM ${code}.store_items(_link, _items, CASE WHEN _parcel.settled IS NOT NULL THEN ARRAY(
-      SELECT ROW(${keyOfK})::${code}.key FROM unnest(_parcel.keys::${code}.key[], _parcel.settled::bigint[]) k(${keyNames}, settled)
-      WHERE coalesce((SELECT counter FROM ${state}.versions t WHERE ${versionMatches}), 0) >= k.settled) END);
-  END IF;
-END $switchback$;
-
--- Returns nothing once the mirror holds every version or a later one. Else its own records for the keys that it refused.
-CREATE FUNCTION ${code}.land(_link integer, _parcel ${code}.parcel, OUT doubt text, OUT reasons text[], OUT parcel ${code}.parcel)
-LANGUAGE plpgsql ${pinned} SET lock_timeout = '2s' AS $switchback$
-#variable_conflict use_column
-DECLARE
-  _refused ${code}.key[];
-  _began timestamptz := clock_timestamp();
-  _ignored text := ${code}.enter_as_mirror(_link, _parcel.stamps::bigint[]);
-BEGIN
-  -- A row that is locked in the new store is most likely a chunk's, which needs the link's lock to commit. Leaving the block frees that.
-  LOOP
-    BEGIN
-      _ignored := ${code}.lock_link(_link);
-      _ignored := set_config('lock_timeout', CASE WHEN ${isOld} THEN '2s' ELSE '1ms' END, true);
-      SELECT * INTO _refused, doubt FROM ${code}.store_newer(_link, _parcel);
-      _ignored := set_config('lock_timeout', '2s', true);
-      EXIT;
-    EXCEPTION WHEN lock_not_available THEN
-      IF clock_timestamp() >= _began + interval '2 seconds' THEN
-        RAISE;
-      END IF;
-    END;
-  END LOOP;
-  IF ${hasSequences} THEN
-    PERFORM ${code}.note_sequences(_link, _parcel.sequences::bigint[]);
-  END IF;
-  IF _refused IS NOT NULL THEN
-    reasons := ARRAY(SELECT (SELECT reason FROM ${move}.refused t WHERE ${versionMatches}) FROM unnest(_refused) k);
-    parcel := ${code}.pack(_link, _refused, NULL);
-  END IF;
 END $switchback$;
 
 -- Locks the records, and gives the items whose version this store is still at.

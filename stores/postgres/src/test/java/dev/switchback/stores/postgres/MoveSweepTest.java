@@ -134,6 +134,65 @@ class MoveSweepTest {
         assertBoth(VERSIONED, "1");
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aRejectedFirstWriteAfterASweepIsUndoneByTheReadmit(boolean sweptBeforeCutover) throws SQLException {
+        fill(!sweptBeforeCutover);
+        patch("1");
+        rig.sweep();
+        if (sweptBeforeCutover) {
+            rig.cutOver();
+        }
+        rig.forgetTheOldRun();
+        rejectedWriteInFlight();
+
+        rig.readmit().awaitRoutes();
+
+        assertBoth("SELECT tries FROM jobs WHERE id = 1", "1");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void butNotOnADiskFromBeforeTheLastAcknowledgedWrite(boolean sweptAfterTheWrite) throws SQLException {
+        fill(true);
+        String backup = backUp(rig.sweep().old);
+        patch("1");
+        if (sweptAfterTheWrite) {
+            rig.sweep();
+        }
+
+        assertTheReadmitWaitsOn(backup);
+    }
+
+    @Test
+    void norIfARestoreHadTakenTheFloorAwayBeforeThatWrite() throws SQLException {
+        fill(false);
+        String beforeTheSweep = backUp(rig.old);
+        String afterTheSweep = backUp(rig.sweep().old);
+        rig.old.alter(beforeTheSweep);
+        rig.readmit().awaitRoutes();
+        patch("1");
+        rig.verify().cutOver();
+
+        assertTheReadmitWaitsOn(afterTheSweep);
+    }
+
+    private void assertTheReadmitWaitsOn(String backup) throws SQLException {
+        rig.old.alter(backup);
+        rejectedWriteInFlight();
+
+        rig.readmit().awaitWaiting("cannot take back record 1");
+
+        rig.old.alter("ALTER TABLE jobs DROP CONSTRAINT few");
+        rig.awaitRoutes();
+        assertBoth("SELECT tries FROM jobs WHERE id = 1", "9");
+    }
+
+    private void rejectedWriteInFlight() throws SQLException {
+        rig.old.alter("ALTER TABLE jobs ADD CONSTRAINT few CHECK (tries < 9)");
+        rig.writeUnsettled("1", "{\"tries\": 9}");
+    }
+
     /** The statements that put the store's rows back as they are now, in another run of the server. */
     private static String backUp(Database store) throws SQLException {
         StringBuilder restore = new StringBuilder("BEGIN; SET LOCAL switchback.storing = 0;");
@@ -145,7 +204,7 @@ class MoveSweepTest {
         }
         return restore
                 + NAMES.fill(
-                        "ALTER SEQUENCE ${move}.floor RESTART; UPDATE ${state}.boot SET token = 'again', admitted = false; COMMIT");
+                        "ALTER SEQUENCE ${move}.floor RESTART; UPDATE ${state}.boot SET token = gen_random_uuid(), admitted = false; COMMIT");
     }
 
     private void fill(boolean cutOver) {

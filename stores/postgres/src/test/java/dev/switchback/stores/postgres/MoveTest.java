@@ -6,13 +6,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.Json;
 import dev.switchback.protocol.data.DataReply;
-import dev.switchback.protocol.data.Operation;
 import dev.switchback.protocol.data.Operation.Kind;
 import dev.switchback.protocol.orders.MigrationOrders;
 import dev.switchback.stores.api.Ranges;
 import dev.switchback.stores.api.StoreException;
 import java.sql.SQLException;
-import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
@@ -363,13 +361,7 @@ class MoveTest {
         adopt(STAYING_KEY).start().fill().cutOver();
         Rig.served(rig.send(Kind.PATCH, "1", "{\"note\": \"known\"}"));
         rig.forgetTheOldRun();
-        Operation write = rig.operation(Kind.PATCH, List.of("1"), "{\"note\": \"unknown\"}");
-        Rig.served(rig.side(false)
-                .shard()
-                .authority()
-                .write(List.of(write), Duration.ofSeconds(20))
-                .replies()
-                .getFirst());
+        rig.writeUnsettled("1", "{\"note\": \"unknown\"}");
     }
 
     @Test

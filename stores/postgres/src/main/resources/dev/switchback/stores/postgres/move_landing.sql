@@ -1,0 +1,200 @@
+-- What the mirror does with a parcel from the other store's outbox: it stores the records, keeps them as misfits, or refuses them.
+
+-- name: functions
+-- The mirror's fence. _stamps has one element for each bucket, null for those that nothing is sent for.
+CREATE FUNCTION ${code}.enter_as_mirror(_link integer, _stamps bigint[]) RETURNS void LANGUAGE plpgsql AS $switchback$
+BEGIN
+  PERFORM pg_advisory_xact_lock_shared(${structureLock}), pg_advisory_xact_lock_shared(${fenceLock}), set_config(${landing}, 'on', true);
+  IF (SELECT count(*) FILTER (WHERE _stamps[bucket + 1] IS NULL OR epoch = _stamps[bucket + 1] AND NOT authority)
+      FROM ${code}.valid_fences WHERE link = _link) <> ${buckets} THEN
+    PERFORM ${code}.require_valid(_link);
+    RAISE SQLSTATE 'SB503' USING MESSAGE = 'its fence is at another epoch';
+  END IF;
+END $switchback$;
+
+-- Whoever changes the mirror's versions holds this until commit.
+CREATE FUNCTION ${code}.lock_link(_link integer) RETURNS void LANGUAGE plpgsql AS $switchback$
+BEGIN
+  PERFORM pg_advisory_xact_lock(${linkLocks} + _link);
+END $switchback$;
+
+CREATE FUNCTION ${code}.set_versions(_items ${code}.item[]) RETURNS void LANGUAGE plpgsql AS $switchback$
+BEGIN
+  INSERT INTO ${state}.versions SELECT (key).*, epoch, counter, 0 FROM unnest(_items)
+  ON CONFLICT (${keyNames}) DO UPDATE SET epoch = excluded.epoch, counter = excluded.counter;
+END $switchback$;
+
+-- Whether deleting records and storing them again has no other effect.
+CREATE FUNCTION ${code}.may_replace() RETURNS boolean LANGUAGE sql STABLE AS $switchback$
+  SELECT (SELECT shape FROM ${state}.state) = ${code}.shape()
+     AND NOT EXISTS (SELECT FROM pg_constraint k JOIN pg_class c ON c.oid = k.conrelid JOIN pg_namespace n ON n.oid = c.relnamespace
+                     WHERE confrelid = ANY (${tables}) AND confdeltype IN ('c', 'n', 'd')
+                       AND format('%I.%I %s', nspname, relname, conname) <> ALL (${keysWithinRecords}))
+     AND NOT EXISTS (SELECT FROM pg_trigger WHERE ${isOld} AND tgrelid = ANY (${tables}) AND NOT tgisinternal AND tgname NOT LIKE 'switchback\_%'
+                       AND strpos(pg_get_triggerdef(oid), ${landing}) = 0)
+$switchback$;
+
+-- Records that have swapped unique values can be updated in no order, so with _replace their rows go first.
+CREATE FUNCTION ${code}.put(_keys ${code}.key[], _records ${code}.record[], _replace boolean) RETURNS void LANGUAGE plpgsql AS $switchback$
+BEGIN
+  SET CONSTRAINTS ALL DEFERRED;
+  IF _replace THEN
+    PERFORM ${code}.store_exactly(_keys, '{}');
+  END IF;
+  PERFORM ${code}.store_exactly(_keys, _records);
+  SET CONSTRAINTS ALL IMMEDIATE;
+END $switchback$;
+
+-- Stores the items and reads them back, in one subtransaction. When that fails, halving finds the units at fault.
+CREATE FUNCTION ${code}.try_items(_items ${code}.item[], _replace boolean) RETURNS SETOF ${code}.rejection LANGUAGE plpgsql AS $switchback$
+#variable_conflict use_column
+DECLARE
+  _keys ${code}.key[];
+  _records ${code}.record[];
+  _unfit boolean;
+  _reason text;
+  _units bigint[];
+BEGIN
+  SELECT array_agg(key), array_agg(record), bool_or(unfit) INTO _keys, _records, _unfit FROM unnest(_items);
+  IF _unfit THEN
+    RAISE check_violation USING MESSAGE = 'its rows hold something that the record cannot tell exactly';
+  END IF;
+  IF ${isOld} AND EXISTS (SELECT FROM ${move}.refused) THEN
+    SELECT r.reason INTO _reason FROM unnest(_items) i, LATERAL (SELECT (i.key).*) k,
+      LATERAL (SELECT reason FROM ${move}.refused t WHERE ${versionMatches} AND (t.epoch, t.counter) >= (i.epoch, i.counter) OFFSET 0) r;
+    IF FOUND THEN
+      RAISE check_violation USING MESSAGE = _reason;
+    END IF;
+  END IF;
+  PERFORM ${code}.put(_keys, _records, _replace);
+  PERFORM ${code}.require_same(_keys, _records, ${code}.load_old(_keys)), ${code}.set_versions(_items);
+  IF NOT ${isOld} AND EXISTS (SELECT FROM ${move}.misfits) THEN
+    DELETE FROM ${move}.misfits
+    WHERE ctid = ANY (ARRAY(SELECT (SELECT t.ctid FROM ${move}.misfits t WHERE ${versionMatches}) FROM unnest(_keys) k));
+  END IF;
+EXCEPTION WHEN ${dataErrors} THEN
+  _units := ARRAY(SELECT DISTINCT unit FROM unnest(_items) ORDER BY 1);
+  IF cardinality(_units) = 1 THEN
+    RETURN NEXT ROW(_units[1], ${reasonOfError}, SQLERRM, SQLSTATE IN ('23505', '23P01'));
+  ELSE
+    RETURN QUERY SELECT * FROM ${code}.try_items(ARRAY(SELECT i FROM unnest(_items) i WHERE unit <= _units[cardinality(_units) / 2]), _replace);
+    RETURN QUERY SELECT * FROM ${code}.try_items(ARRAY(SELECT i FROM unnest(_items) i WHERE unit > _units[cardinality(_units) / 2]), _replace);
+  END IF;
+END $switchback$;
+
+CREATE FUNCTION ${code}.rejected(_items ${code}.item[], _rejections ${code}.rejection[]) RETURNS ${code}.item[] LANGUAGE sql STABLE AS $switchback$
+  SELECT ARRAY(SELECT i FROM unnest(_items) i WHERE unit IN (SELECT unit FROM unnest(_rejections)))
+$switchback$;
+
+-- The new store keeps what it cannot hold as misfits. The old store refuses it and returns those keys, or says why it may not.
+-- Of the keys in _intact it is known to hold the last acknowledged version.
+CREATE FUNCTION ${code}.store_items(_link integer, _items ${code}.item[], _intact ${code}.key[], OUT _refused ${code}.key[], OUT _doubt text)
+LANGUAGE plpgsql AS $switchback$
+#variable_conflict use_column
+DECLARE
+  _rejections ${code}.rejection[] := ARRAY(SELECT r FROM ${code}.try_items(_items, false) r);
+  _still bigint[];
+  _keys ${code}.key[];
+BEGIN
+  IF _rejections <> '{}' THEN
+    -- One record may have wanted a unique value that a later one gave up.
+    _rejections := ARRAY(SELECT r FROM ${code}.try_items(${code}.rejected(_items, _rejections), false) r);
+    IF EXISTS (SELECT FROM unnest(_rejections) WHERE clash) AND ${code}.may_replace() THEN
+      _still := ARRAY(SELECT r.unit FROM ${code}.try_items(${code}.rejected(_items, ARRAY(SELECT r FROM unnest(_rejections) r WHERE clash)), true) r);
+      _rejections := ARRAY(SELECT r FROM unnest(_rejections) r WHERE NOT clash OR unit IN (SELECT unnest(_still)));
+    END IF;
+  END IF;
+  IF _rejections = '{}' THEN
+    RETURN;
+  END IF;
+  _items := ${code}.rejected(_items, _rejections);
+  _keys := ARRAY(SELECT key FROM unnest(_items));
+  IF NOT ${isOld} THEN
+    PERFORM ${code}.store_old(_keys, '{}'), ${code}.set_versions(_items);
+    INSERT INTO ${move}.misfits
+    SELECT _link, (key).*, ${code}.label_of(key), reason, detail, record::text FROM unnest(_items) i JOIN unnest(_rejections) r USING (unit)
+    ON CONFLICT (${keyNames}) DO UPDATE SET reason = excluded.reason, detail = excluded.detail, record = excluded.record;
+    RETURN;
+  END IF;
+  -- After a restore these may be acknowledged writes, which nothing may undo.
+  SELECT format('the old store has restarted, and cannot take back record %s: %s (if its disk is not old, rollback --detach --old-store-lost-nothing goes on)',
+                ${code}.label_of(key), reason) INTO _doubt
+  FROM unnest(_items) i JOIN unnest(_rejections) r USING (unit)
+  WHERE (SELECT doubt FROM ${move}.links WHERE link = _link) AND key NOT IN (SELECT unnest(_intact)) LIMIT 1;
+  IF FOUND THEN
+    RETURN;
+  END IF;
+  INSERT INTO ${move}.refused AS t SELECT (key).*, epoch, counter, reason FROM unnest(_items) i JOIN unnest(_rejections) r USING (unit)
+  ON CONFLICT (${keyNames}) DO UPDATE SET epoch = excluded.epoch, counter = excluded.counter, reason = excluded.reason
+  WHERE (t.epoch, t.counter) < (excluded.epoch, excluded.counter);
+  _refused := _keys;
+END $switchback$;
+
+-- The keys whose last acknowledged version is here. After a jump to the floor nobody has the counter before, so the horizon must tell.
+CREATE FUNCTION ${code}.intact(_parcel ${code}.parcel) RETURNS ${code}.key[] LANGUAGE plpgsql STABLE AS $switchback$
+#variable_conflict use_column
+DECLARE
+  _settled bigint[] := _parcel.settled;
+BEGIN
+  RETURN ARRAY(
+    SELECT ROW(${keyOfK})::${code}.key
+    FROM unnest(_parcel.keys::${code}.key[], _settled[:_parcel.size], _settled[_parcel.size + 1:]) k(${keyNames}, counter, epoch)
+    WHERE coalesce((SELECT t.counter FROM ${state}.versions t WHERE ${versionMatches}), 0) >= k.counter
+       OR EXISTS (SELECT FROM ${move}.horizons h WHERE h.slice = ${sliceOfK} AND (k.epoch, k.counter) <= (h.epoch, h.counter)));
+END $switchback$;
+
+-- Stores those of the parcel's records that the mirror lacks. The link must be locked.
+CREATE FUNCTION ${code}.store_newer(_link integer, _parcel ${code}.parcel, OUT _refused ${code}.key[], OUT _doubt text)
+LANGUAGE plpgsql AS $switchback$
+#variable_conflict use_column
+DECLARE
+  _items ${code}.item[];
+BEGIN
+  _items := ARRAY(
+    SELECT i FROM unnest(${code}.unpack(_parcel)) i, LATERAL (SELECT (i.key).*) k
+    WHERE NOT EXISTS (SELECT FROM ${state}.versions t WHERE ${versionMatches} AND (t.epoch, t.counter) >= (i.epoch, i.counter) OFFSET 0)
+          AND NOT (EXISTS (SELECT FROM ${move}.horizons) AND ${code}.is_spent(i.key, i.epoch, i.counter))
+       -- A misfit may have wanted a unique value that has been given up since.
+       OR NOT ${isOld} AND EXISTS (SELECT FROM ${move}.misfits t WHERE ${versionMatches} OFFSET 0)
+          AND EXISTS (SELECT FROM ${state}.versions t WHERE ${versionMatches} AND (t.epoch, t.counter) = (i.epoch, i.counter) OFFSET 0)
+       -- A late courier must not take the undoing's higher version for its own success.
+       OR ${isOld} AND EXISTS (SELECT FROM ${move}.refused t WHERE ${versionMatches} AND (t.epoch, t.counter) >= (i.epoch, i.counter) OFFSET 0));
+  IF _items <> '{}' THEN
+    IF ${code}.owes() THEN
+      PERFORM ${code}.save_owed(ARRAY(SELECT key FROM unnest(_items)));
+    END IF;
+    SELECT * INTO _refused, _doubt FROM ${code}.store_items(_link, _items, CASE WHEN _parcel.settled IS NOT NULL THEN ${code}.intact(_parcel) END);
+  END IF;
+END $switchback$;
+
+-- Returns nothing once the mirror holds every version or a later one. Else its own records for the keys that it refused.
+CREATE FUNCTION ${code}.land(_link integer, _parcel ${code}.parcel, OUT doubt text, OUT reasons text[], OUT parcel ${code}.parcel)
+LANGUAGE plpgsql ${pinned} SET lock_timeout = '2s' AS $switchback$
+#variable_conflict use_column
+DECLARE
+  _refused ${code}.key[];
+  _began timestamptz := clock_timestamp();
+  _ignored text := ${code}.enter_as_mirror(_link, _parcel.stamps::bigint[]);
+BEGIN
+  -- A row that is locked in the new store is most likely a chunk's, which needs the link's lock to commit. Leaving the block frees that.
+  LOOP
+    BEGIN
+      _ignored := ${code}.lock_link(_link);
+      _ignored := set_config('lock_timeout', CASE WHEN ${isOld} THEN '2s' ELSE '1ms' END, true);
+      SELECT * INTO _refused, doubt FROM ${code}.store_newer(_link, _parcel);
+      _ignored := set_config('lock_timeout', '2s', true);
+      EXIT;
+    EXCEPTION WHEN lock_not_available THEN
+      IF clock_timestamp() >= _began + interval '2 seconds' THEN
+        RAISE;
+      END IF;
+    END;
+  END LOOP;
+  IF ${hasSequences} THEN
+    PERFORM ${code}.note_sequences(_link, _parcel.sequences::bigint[]);
+  END IF;
+  IF _refused IS NOT NULL THEN
+    reasons := ARRAY(SELECT (SELECT reason FROM ${move}.refused t WHERE ${versionMatches}) FROM unnest(_refused) k);
+    parcel := ${code}.pack(_link, _refused, NULL);
+  END IF;
+END $switchback$;
