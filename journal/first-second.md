@@ -46,6 +46,15 @@ I did not separate how much of the flags' gain is the load generator's. Its paus
 The whole benchmark ran 80 minutes later, when the host was slower: the offline limit took 4.0 s for 2.8. The p99 held in all three runs, but the split took 17 s.
 
 **The cost.** On the small machines an ordinary write took about 1.1 ms with both flags and 0.9 without. On 32 cores its median was 2.1 to 2.3 ms with them, and 2.1 without.
+So I took the cost for small, and it is not. Timed alternately on the slower machine, `window --trial 3 --records 50000` carried these writes a second at a p99 of 20 ms:
+
+| | No migration | Both layouts |
+|---|---|---|
+| Without the flags | 11,000; 7,780 on a busy host; 10,090 | 8,485; 5,501; 7,780 |
+| With them, in the load generator too | 7,780; 7,135; 7,135 | 6,542; 7,135; 7,135 |
+
+**They cost about 29% of the highest rate.** They stay, because holding the p99 through a migration matters most, and routers and agents can be added. No speculation
+alone did nearly as well against the stall, and its highest rate has not been measured: try that next.
 
 ## Not built
 - **Rehearsing the rare paths at start-up.** The recording named over a hundred places, most of them in libraries, and a profile
