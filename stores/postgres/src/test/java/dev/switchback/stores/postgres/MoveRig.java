@@ -73,6 +73,7 @@ final class MoveRig implements AutoCloseable {
     private Epoch shapedAt = Epoch.NONE;
     private List<String> boots;
     private boolean readmit;
+    private String oldRun = "";
     private boolean paused = true;
     private long round = 1;
     private MigrationOrders.RepairSource repair;
@@ -115,6 +116,7 @@ final class MoveRig implements AutoCloseable {
     /** What a crash of the old server does to it, short of losing anything. */
     void forgetTheOldRun() throws SQLException {
         old.alter("UPDATE " + Names.of(Fixtures.DATASET).state() + ".boot SET token = 'again', admitted = false");
+        oldRun = "again";
     }
 
     /** False if the sweep could not begin, and an agent would try again later. */
@@ -129,8 +131,11 @@ final class MoveRig implements AutoCloseable {
 
     /** Returns once the intent is out. */
     MoveRig readmit() {
-        awaitFacts(facts -> facts.mirror() != null && !facts.admitted());
+        // Unlike a crash, forgetTheOldRun ends no session, so a look under way may still name the run before.
+        awaitFacts(facts ->
+                facts.mirror() != null && !facts.admitted() && facts.boot().startsWith(oldRun));
         boots = reports.stream().map(report -> report.facts().boot()).toList();
+        oldRun = "";
         readmit = true;
         raise();
         readmit = false;
