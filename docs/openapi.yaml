@@ -419,12 +419,14 @@ components:
         add_to_old: {type: string, description: "The file's `from.add`."}
         placement: {$ref: "#/components/schemas/Placement"}
         detach_after: {$ref: "#/components/schemas/Duration"}
+        when_down: {type: string, enum: [suspend, wait], default: suspend}
         target: {$ref: "#/components/schemas/Store", description: "Outside a command, a store that has yet to be defined."}
     IndexPlan:
       type: object
       required: [migration, dataset, reversible_for, index, alias, store, document]
       properties:
         migration: {type: string}
+        when_down: {type: string, enum: [suspend, wait], default: suspend}
         dataset: {type: string}
         reversible_for: {$ref: "#/components/schemas/Duration"}
         index: {type: string}

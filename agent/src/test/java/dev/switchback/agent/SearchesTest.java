@@ -10,6 +10,7 @@ import dev.switchback.protocol.search.IndexLayout;
 import dev.switchback.protocol.search.IndexPlan;
 import dev.switchback.protocol.search.SearchReply;
 import dev.switchback.protocol.search.SearchRequest;
+import dev.switchback.protocol.spec.WhenDown;
 import dev.switchback.stores.api.Checkpoints;
 import dev.switchback.stores.api.Feed;
 import dev.switchback.stores.api.SearchStore;
@@ -92,7 +93,18 @@ class SearchesTest {
     private static IndexLayout layout(String name, long id) {
         return new IndexLayout(
                 new LayoutId(id),
-                new IndexPlan(name, "people", Duration.ZERO, "staff", "staff", "search", null, "{}", "{}", "SELECT"),
+                new IndexPlan(
+                        name,
+                        "people",
+                        Duration.ZERO,
+                        "staff",
+                        "staff",
+                        "search",
+                        null,
+                        "{}",
+                        "{}",
+                        "SELECT",
+                        WhenDown.SUSPEND),
                 new IndexDesign(null, 0));
     }
 }

@@ -9,8 +9,8 @@ import tools.jackson.databind.JsonNode;
 
 /** The forms in which log entries and snapshots are stored: JSON, with the format's version beside the content. */
 final class Stored {
-    /** Format 2 adds moves and services, 3 search indexes, and 4 recovery and more, so earlier ones read as they are. */
-    private static final int FORMAT = 4;
+    /** Each format only adds to the one before, so earlier ones read as they are. Format 5 adds suspensions. */
+    private static final int FORMAT = 5;
 
     private Stored() {}
 

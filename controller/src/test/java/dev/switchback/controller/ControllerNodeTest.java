@@ -27,6 +27,7 @@ import dev.switchback.protocol.spec.DatasetSpec;
 import dev.switchback.protocol.spec.Plan;
 import dev.switchback.protocol.spec.StoreSpec;
 import dev.switchback.protocol.spec.TableSpec;
+import dev.switchback.protocol.spec.WhenDown;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -63,7 +64,8 @@ class ControllerNodeTest {
             null,
             null,
             null,
-            null);
+            null,
+            WhenDown.SUSPEND);
     private static final Command START = new Command.Start(PLAN, Throttle.DEFAULT, false, null);
 
     private Trio trio;
@@ -145,7 +147,8 @@ class ControllerNodeTest {
                 null,
                 null,
                 null,
-                Duration.ofMillis(100));
+                Duration.ofMillis(100),
+                WhenDown.SUSPEND);
         client = trio.only((trio.leader() + 1) % 3);
         try (var _ = new ObedientAgent("agent-0", trio)) {
             adopt();

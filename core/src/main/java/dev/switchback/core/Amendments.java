@@ -101,6 +101,7 @@ final class Amendments {
                 null,
                 plan.addToOld(),
                 plan.placement(),
-                plan.detachAfter());
+                plan.detachAfter(),
+                plan.whenDown());
     }
 }

@@ -11,6 +11,7 @@ import dev.switchback.protocol.search.IndexOrders;
 import dev.switchback.protocol.search.IndexPlan;
 import dev.switchback.protocol.search.IndexReport;
 import dev.switchback.protocol.search.SearchStoreSpec;
+import dev.switchback.protocol.spec.WhenDown;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -48,7 +49,17 @@ final class IndexScenario {
     static IndexPlan plan(String migration, String index, String alias, String existing) {
         String json = existing == null ? "{}" : null;
         return new IndexPlan(
-                migration, Scenario.DATASET, Scenario.WINDOW, index, alias, "search", existing, json, json, "SELECT 1");
+                migration,
+                Scenario.DATASET,
+                Scenario.WINDOW,
+                index,
+                alias,
+                "search",
+                existing,
+                json,
+                json,
+                "SELECT 1",
+                WhenDown.SUSPEND);
     }
 
     static Command start(IndexPlan plan) {

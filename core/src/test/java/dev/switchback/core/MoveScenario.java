@@ -19,6 +19,7 @@ import dev.switchback.protocol.spec.Placement;
 import dev.switchback.protocol.spec.Plan;
 import dev.switchback.protocol.spec.Slicing;
 import dev.switchback.protocol.spec.StoreSpec;
+import dev.switchback.protocol.spec.WhenDown;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.HashMap;
@@ -67,7 +68,8 @@ final class MoveScenario {
                 null,
                 null,
                 placement,
-                detachAfter);
+                detachAfter,
+                WhenDown.SUSPEND);
     }
 
     static Command rollback(boolean all, boolean detach, boolean lostNothing) {

@@ -25,6 +25,7 @@ import dev.switchback.protocol.spec.Plan;
 import dev.switchback.protocol.spec.Slicing;
 import dev.switchback.protocol.spec.StoreSpec;
 import dev.switchback.protocol.spec.TableSpec;
+import dev.switchback.protocol.spec.WhenDown;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -84,7 +85,8 @@ final class Scenario {
                         null,
                         null,
                         null,
-                        null),
+                        null,
+                        WhenDown.SUSPEND),
                 Throttle.DEFAULT,
                 false,
                 null);

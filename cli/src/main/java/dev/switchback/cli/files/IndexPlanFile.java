@@ -22,7 +22,7 @@ public record IndexPlanFile(IndexPlan plan, @Nullable SearchStoreDefinition stor
 
     static IndexPlanFile parse(YamlValue document) {
         refuseMisplaced(document);
-        Fields file = document.fields("migration", "dataset", "reversible_for", "index");
+        Fields file = document.fields("migration", "dataset", "reversible_for", "when_down", "index");
         Fields index = new Fields(file.required("index"), OF_THE_INDEX);
         YamlValue store = index.required("store");
         SearchStoreDefinition definition = SearchStoreDefinition.in(store);
@@ -39,7 +39,8 @@ public record IndexPlanFile(IndexPlan plan, @Nullable SearchStoreDefinition stor
                 existing,
                 json(index, "settings", existing),
                 json(index, "mappings", existing),
-                index.required("document").query());
+                index.required("document").query(),
+                PlanFile.whenDown(file));
         return new IndexPlanFile(plan, definition);
     }
 

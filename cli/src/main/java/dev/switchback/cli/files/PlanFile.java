@@ -3,8 +3,10 @@ package dev.switchback.cli.files;
 import dev.switchback.protocol.spec.Naming;
 import dev.switchback.protocol.spec.Plan;
 import dev.switchback.protocol.spec.TableSpec;
+import dev.switchback.protocol.spec.WhenDown;
 import java.time.Duration;
 import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -26,7 +28,15 @@ public record PlanFile(Plan plan, @Nullable StoreDefinition store) implements An
             throw document.error("this is a dataset, not a plan; give it to 'switchback adopt'");
         }
         Fields file = document.fields(
-                "migration", "dataset", "reversible_for", "to", "normalize", "from", "detach_after", "index");
+                "migration",
+                "dataset",
+                "reversible_for",
+                "to",
+                "normalize",
+                "from",
+                "detach_after",
+                "when_down",
+                "index");
         Fields to = file.required("to")
                 .fields(
                         "store",
@@ -57,7 +67,8 @@ public record PlanFile(Plan plan, @Nullable StoreDefinition store) implements An
                 to.optional("placement").map(DatasetFile::placement).orElse(null),
                 file.optional("detach_after")
                         .map(limit -> limit.parsed(Durations::parse))
-                        .orElse(null));
+                        .orElse(null),
+                whenDown(file));
         return new PlanFile(plan, definition);
     }
 
@@ -65,6 +76,13 @@ public record PlanFile(Plan plan, @Nullable StoreDefinition store) implements An
         return file.optional("reversible_for")
                 .map(window -> window.parsed(Durations::parse))
                 .orElse(DEFAULT_WINDOW);
+    }
+
+    static WhenDown whenDown(Fields file) {
+        return WhenDown.orDefault(file.optional("when_down")
+                .map(choice -> WhenDown.valueOf(
+                        choice.oneOf(List.of("suspend", "wait")).toUpperCase(Locale.ROOT)))
+                .orElse(null));
     }
 
     private static Optional<YamlValue> inEither(Fields file, Fields to, String field) {

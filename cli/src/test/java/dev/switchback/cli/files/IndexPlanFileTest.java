@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.switchback.protocol.search.IndexPlan;
 import dev.switchback.protocol.search.SearchStoreSpec;
+import dev.switchback.protocol.spec.WhenDown;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -42,7 +43,8 @@ class IndexPlanFileTest {
                         null,
                         "{}",
                         "{}",
-                        "SELECT name FROM record"));
+                        "SELECT name FROM record",
+                        WhenDown.SUSPEND));
         assertThat(read(HEAD + "  existing: legacy\n  alias: staff\n").plan())
                 .extracting(IndexPlan::existing, IndexPlan::alias, IndexPlan::settings, IndexPlan::mappings)
                 .containsExactly("legacy", "staff", null, null);

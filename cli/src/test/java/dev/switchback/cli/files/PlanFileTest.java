@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.switchback.protocol.spec.Plan;
 import dev.switchback.protocol.spec.TableSpec;
+import dev.switchback.protocol.spec.WhenDown;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -68,7 +69,8 @@ class PlanFileTest {
                 null,
                 null,
                 null,
-                null);
+                null,
+                WhenDown.SUSPEND);
 
         assertThat(read(SPLIT)).isEqualTo(expected);
         assertThat(read("\uFEFF" + SPLIT.replace("\n", "\r\n"))).isEqualTo(expected);
@@ -90,7 +92,8 @@ class PlanFileTest {
                         null,
                         null,
                         null,
-                        null));
+                        null,
+                        WhenDown.SUSPEND));
     }
 
     @Test

@@ -1,5 +1,6 @@
 package dev.switchback.protocol.search;
 
+import dev.switchback.protocol.spec.WhenDown;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
@@ -11,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param existing the name of an index, or of an alias of one, to adopt as the first layout
  * @param settings a JSON object, as OpenSearch takes it; absent with {@code existing}, as {@code mappings} is
  * @param document a query over one {@code record}, whose one row is the document. With no row, the record has none.
+ * @param whenDown what writes do while this plan's layout is out of reach, for as long as the layout lasts
  */
 public record IndexPlan(
         String migration,
@@ -22,4 +24,10 @@ public record IndexPlan(
         @Nullable String existing,
         @Nullable String settings,
         @Nullable String mappings,
-        String document) {}
+        String document,
+        WhenDown whenDown) {
+
+    public IndexPlan {
+        whenDown = WhenDown.orDefault(whenDown);
+    }
+}

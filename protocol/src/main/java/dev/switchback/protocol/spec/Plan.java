@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param addToOld SQL that gives new-only columns a home in the old layout
  * @param placement in a move, how the new store's shards share the records; by default as the old ones do
  * @param detachAfter in a move, how long the new store may be out of reach before it is detached unasked
+ * @param whenDown in a move, what writes do while a new store that has never served is out of reach
  */
 public record Plan(
         String migration,
@@ -31,7 +32,12 @@ public record Plan(
         @Nullable String normalize,
         @Nullable String addToOld,
         @Nullable Placement placement,
-        @Nullable Duration detachAfter) {
+        @Nullable Duration detachAfter,
+        WhenDown whenDown) {
+
+    public Plan {
+        whenDown = WhenDown.orDefault(whenDown);
+    }
 
     public Plan creating(String sql) {
         return new Plan(
@@ -47,7 +53,8 @@ public record Plan(
                 normalize,
                 addToOld,
                 placement,
-                detachAfter);
+                detachAfter,
+                whenDown);
     }
 
     public boolean keeps(TableSpec table) {

@@ -5,6 +5,7 @@ import dev.switchback.protocol.spec.DatasetSpec;
 import dev.switchback.protocol.spec.Placement;
 import dev.switchback.protocol.spec.Plan;
 import dev.switchback.protocol.spec.TableSpec;
+import dev.switchback.protocol.spec.WhenDown;
 import java.time.Duration;
 import java.util.List;
 
@@ -40,7 +41,8 @@ public final class Items {
                 null,
                 null,
                 move ? PLACEMENT : null,
-                detachAfter);
+                detachAfter,
+                WhenDown.SUSPEND);
     }
 
     public static List<String> key(int id) {

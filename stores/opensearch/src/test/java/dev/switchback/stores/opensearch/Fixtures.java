@@ -8,6 +8,7 @@ import dev.switchback.protocol.search.IndexDesign;
 import dev.switchback.protocol.search.IndexLayout;
 import dev.switchback.protocol.search.IndexPlan;
 import dev.switchback.protocol.search.SearchStoreSpec;
+import dev.switchback.protocol.spec.WhenDown;
 import dev.switchback.stores.api.SearchStore.Document;
 import dev.switchback.stores.api.StoreException;
 import java.net.http.HttpClient;
@@ -33,11 +34,22 @@ final class Fixtures {
 
     static IndexPlan building(String index, String settings, String mappings) {
         return new IndexPlan(
-                "build", "people", Duration.ZERO, index, index, "search", null, json(settings), json(mappings), "");
+                "build",
+                "people",
+                Duration.ZERO,
+                index,
+                index,
+                "search",
+                null,
+                json(settings),
+                json(mappings),
+                "",
+                WhenDown.SUSPEND);
     }
 
     static IndexPlan adopting(String index, String existing) {
-        return new IndexPlan("adopt", "people", Duration.ZERO, index, index, "search", existing, null, null, "");
+        return new IndexPlan(
+                "adopt", "people", Duration.ZERO, index, index, "search", existing, null, null, "", WhenDown.SUSPEND);
     }
 
     static IndexLayout layout(String index, long id) {

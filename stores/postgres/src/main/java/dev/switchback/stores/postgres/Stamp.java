@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  */
 record Stamp(int format, int amendment, boolean rulesOwed, boolean valuesOwed) {
     /** The version of the generated functions. Raise it in each release that changes them, and agents replace the older ones. */
-    static final int FORMAT = 2;
+    static final int FORMAT = 3;
 
     static final Stamp FRESH = new Stamp(FORMAT, 0, false, false);
 

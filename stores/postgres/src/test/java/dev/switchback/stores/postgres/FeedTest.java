@@ -15,6 +15,7 @@ import dev.switchback.protocol.search.IndexDesign;
 import dev.switchback.protocol.search.IndexLayout;
 import dev.switchback.protocol.search.IndexOrders;
 import dev.switchback.protocol.search.IndexPlan;
+import dev.switchback.protocol.spec.WhenDown;
 import dev.switchback.stores.api.Checkpoints;
 import dev.switchback.stores.api.Feed;
 import dev.switchback.stores.api.Ranges;
@@ -503,7 +504,17 @@ class FeedTest {
 
     private static IndexPlan plan(String document) {
         return new IndexPlan(
-                "first", Fixtures.DATASET, Duration.ZERO, "notes", "notes", "search", null, "{}", "{}", document);
+                "first",
+                Fixtures.DATASET,
+                Duration.ZERO,
+                "notes",
+                "notes",
+                "search",
+                null,
+                "{}",
+                "{}",
+                document,
+                WhenDown.SUSPEND);
     }
 
     private static List<String> keysOf(List<Feed.Entry> entries) {

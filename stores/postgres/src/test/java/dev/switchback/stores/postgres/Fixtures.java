@@ -5,6 +5,7 @@ import dev.switchback.protocol.spec.DatasetSpec;
 import dev.switchback.protocol.spec.Placement;
 import dev.switchback.protocol.spec.Plan;
 import dev.switchback.protocol.spec.TableSpec;
+import dev.switchback.protocol.spec.WhenDown;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URISyntaxException;
@@ -77,7 +78,8 @@ final class Fixtures {
                 optional(to, "normalize"),
                 optional(to, "add"),
                 placement,
-                null);
+                null,
+                WhenDown.SUSPEND);
     }
 
     private static List<String> names(JsonNode list) {

@@ -21,6 +21,7 @@ import dev.switchback.protocol.spec.Placement;
 import dev.switchback.protocol.spec.Plan;
 import dev.switchback.protocol.spec.Slicing;
 import dev.switchback.protocol.spec.StoreSpec;
+import dev.switchback.protocol.spec.WhenDown;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -101,7 +102,8 @@ final class PlanningRig implements AutoCloseable {
                 to.normalize(),
                 to.addToOld(),
                 placement,
-                null);
+                null,
+                WhenDown.SUSPEND);
         return new Inspection.OfPlan(store("main", old), slicing, layout, plan, store("next", shards));
     }
 
