@@ -60,6 +60,9 @@ final class FleetVerbs {
                 description = "An OpenSearch server too, as the store 'search'. It is fetched if need be.")
         private boolean search;
 
+        @Option(names = "--search-nodes", paramLabel = "N", description = "Like --search, with a cluster of N nodes.")
+        private @Nullable Integer searchNodes;
+
         @Override
         ExitCode run() {
             Optional<FleetSpec> existing = Fleet.spec(dir());
@@ -70,7 +73,7 @@ final class FleetVerbs {
             if (dryRun && fits) {
                 String message = "would start " + (existing.isPresent() ? "whatever is down of the" : "a new")
                         + " fleet in " + dir() + ", with " + Figures.counted(spec.shards(), "shard") + ", "
-                        + (spec.search() ? "a search server, " : "")
+                        + spec.describeSearch()
                         + Figures.counted(spec.routers(), "router") + " and " + spec.agents() + " agents";
                 output().outcome(
                                 true,
@@ -88,12 +91,14 @@ final class FleetVerbs {
 
         private FleetSpec sizes(FleetSpec otherwise) {
             try {
-                return new FleetSpec(
+                FleetSpec spec = new FleetSpec(
                         Objects.requireNonNullElse(shards, otherwise.shards()),
                         Objects.requireNonNullElse(routers, otherwise.routers()),
                         Objects.requireNonNullElse(agents, otherwise.agents()),
                         Objects.requireNonNullElse(stores, otherwise.extraStores()),
-                        search || otherwise.search());
+                        search || otherwise.search(),
+                        otherwise.searchNodes());
+                return searchNodes == null ? spec : spec.withSearchNodes(searchNodes);
             } catch (ProblemException impossible) {
                 throw misuse(impossible.problem().detail());
             }
@@ -102,8 +107,10 @@ final class FleetVerbs {
         private String describe(FleetInfo fleet) {
             Table table = new Table("NODE", "ADDRESS");
             fleet.stores().forEach((store, urls) -> rows(table, store, urls));
-            if (fleet.search() != null) {
-                table.row("search", fleet.search());
+            if (fleet.searchNodes().size() == 1) {
+                table.row("search", fleet.searchNodes().getFirst());
+            } else {
+                rows(table, "search", fleet.searchNodes());
             }
             rows(table, "controller", fleet.controllers());
             rows(table, "agent", fleet.agents());

@@ -98,6 +98,7 @@ public final class Fleet {
         return new FleetInfo(
                 fleet.storeUrls(FleetFile.OWNER + ":" + fleet.ownerPassword()),
                 fleet.httpUrls(Role.OPENSEARCH).stream().findFirst().orElse(null),
+                fleet.httpUrls(Role.OPENSEARCH),
                 fleet.httpUrls(Role.ROUTER),
                 fleet.httpUrls(Role.CONTROLLER),
                 fleet.httpUrls(Role.AGENT),

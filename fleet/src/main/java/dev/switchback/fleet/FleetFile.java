@@ -34,9 +34,8 @@ record FleetFile(
         List<Member> members = new ArrayList<>();
         add(members, "controller", Role.CONTROLLER, CONTROLLERS, ports);
         spec.shardsByStore().forEach((store, shards) -> add(members, store, Role.POSTGRES, shards, ports));
-        if (spec.search()) {
-            members.add(
-                    new Member(FleetSpec.SEARCH_STORE, Role.OPENSEARCH, List.of(ports.getAsInt(), ports.getAsInt())));
+        for (String node : spec.searchNodeNames()) {
+            members.add(new Member(node, Role.OPENSEARCH, List.of(ports.getAsInt(), ports.getAsInt())));
         }
         add(members, "agent", Role.AGENT, spec.agents(), ports);
         add(members, "router", Role.ROUTER, spec.routers(), ports);

@@ -8,12 +8,14 @@ import org.jspecify.annotations.Nullable;
  * How to reach a fleet.
  *
  * @param stores for each store, its shards' libpq URLs, with the password of the role that owns the database
- * @param search the URL of the OpenSearch server, if the fleet has one
+ * @param search the URL of the first OpenSearch node, if the fleet has any
+ * @param searchNodes the URLs of them all
  * @param processes those that are running or paused
  */
 public record FleetInfo(
         Map<String, List<String>> stores,
         @Nullable String search,
+        List<String> searchNodes,
         List<String> routers,
         List<String> controllers,
         List<String> agents,

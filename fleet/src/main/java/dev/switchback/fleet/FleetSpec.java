@@ -3,10 +3,12 @@ package dev.switchback.fleet;
 import dev.switchback.protocol.ProblemException;
 import java.util.Collections;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 
 /**
  * The size of a fleet.
@@ -14,9 +16,11 @@ import java.util.regex.Pattern;
  * @param shards the number of PostgreSQL servers in the store {@code main}
  * @param agents raised to two if lower, so that one can always take over from another
  * @param extraStores the number of shards in each further store
- * @param search there is an OpenSearch server too, as the store {@code search}
+ * @param search there is OpenSearch too, as the store {@code search}
+ * @param searchNodes how many nodes that has: raised to one if there is to be any
  */
-public record FleetSpec(int shards, int routers, int agents, Map<String, Integer> extraStores, boolean search) {
+public record FleetSpec(
+        int shards, int routers, int agents, Map<String, Integer> extraStores, boolean search, int searchNodes) {
     static final String SEARCH_STORE = "search";
     private static final String MAIN_STORE = "main";
     private static final int MAX_OF_A_KIND = 1024;
@@ -29,8 +33,14 @@ public record FleetSpec(int shards, int routers, int agents, Map<String, Integer
         requireCount("agents", agents);
         agents = Math.max(2, agents);
         extraStores = Collections.unmodifiableMap(new TreeMap<>(extraStores));
+        if (search || searchNodes != 0) {
+            search = true;
+            searchNodes = searchNodes == 0 ? 1 : searchNodes;
+            requireCount("search nodes", searchNodes);
+        }
+        boolean searchNameIsTaken = search;
         extraStores.forEach((name, count) -> {
-            if (TAKEN_NAMES.contains(name) || (search && name.equals(SEARCH_STORE))) {
+            if (TAKEN_NAMES.contains(name) || (searchNameIsTaken && name.equals(SEARCH_STORE))) {
                 throw invalid("a further store cannot be named " + name + ", because the fleet uses that name");
             }
             if (!STORE_NAME.matcher(name).matches()) {
@@ -45,8 +55,33 @@ public record FleetSpec(int shards, int routers, int agents, Map<String, Integer
         this(shards, routers, agents, extraStores, false);
     }
 
+    public FleetSpec(int shards, int routers, int agents, Map<String, Integer> extraStores, boolean search) {
+        this(shards, routers, agents, extraStores, search, 0);
+    }
+
     public FleetSpec withSearch() {
-        return new FleetSpec(shards, routers, agents, extraStores, true);
+        return withSearchNodes(1);
+    }
+
+    public FleetSpec withSearchNodes(int count) {
+        requireCount("search nodes", count);
+        return new FleetSpec(shards, routers, agents, extraStores, true, count);
+    }
+
+    /** A lone server has the store's own name. */
+    List<String> searchNodeNames() {
+        return IntStream.range(0, searchNodes)
+                .mapToObj(node -> searchNodes == 1 ? SEARCH_STORE : SEARCH_STORE + "-" + node)
+                .toList();
+    }
+
+    /** For the middle of a list: empty, or ends in a comma and a space. */
+    public String describeSearch() {
+        return switch (searchNodes) {
+            case 0 -> "";
+            case 1 -> "a search server, ";
+            default -> searchNodes + " search nodes, ";
+        };
     }
 
     /** Every store's number of shards, {@code main} first. */
@@ -57,8 +92,7 @@ public record FleetSpec(int shards, int routers, int agents, Map<String, Integer
     }
 
     String describe() {
-        return "shards " + shardsByStore() + ", " + (search ? "a search server, " : "") + routers + " routers and "
-                + agents + " agents";
+        return "shards " + shardsByStore() + ", " + describeSearch() + routers + " routers and " + agents + " agents";
     }
 
     private static void requireCount(String what, int count) {

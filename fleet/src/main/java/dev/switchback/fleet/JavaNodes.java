@@ -111,7 +111,7 @@ final class JavaNodes implements Launcher {
 
     private String raftPeers() {
         return fleet.withRole(Role.CONTROLLER).stream()
-                .map(controller -> controller.name() + "=" + controller.raftAddress())
+                .map(controller -> controller.name() + "=" + controller.peerAddress())
                 .collect(Collectors.joining(","));
     }
 

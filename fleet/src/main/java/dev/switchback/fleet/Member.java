@@ -6,7 +6,7 @@ import java.util.Locale;
 /**
  * A process that the fleet should have.
  *
- * @param ports the one for clients, and for a controller or the search server also the one for its peers
+ * @param ports the one for clients, and for a controller or a search node also the one for its peers
  */
 record Member(String name, Role role, List<Integer> ports) {
     static final String HOST = "127.0.0.1";
@@ -31,7 +31,7 @@ record Member(String name, Role role, List<Integer> ports) {
         return "http://" + HOST + ":" + port();
     }
 
-    String raftAddress() {
+    String peerAddress() {
         return HOST + ":" + ports.get(1);
     }
 }

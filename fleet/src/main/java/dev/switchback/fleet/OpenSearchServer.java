@@ -12,8 +12,9 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 
-/** Knows how to run the fleet's one search server. */
+/** Knows how to run the fleet's search nodes, which form one cluster. */
 final class OpenSearchServer implements Launcher {
     private static final String HEAP_VARIABLE = "SWITCHBACK_SEARCH_HEAP";
     private static final Pattern HEAP_SIZE = Pattern.compile("(?i)(\\d{1,6}) ?([mg])b?");
@@ -44,9 +45,11 @@ final class OpenSearchServer implements Launcher {
 
     private final Map<String, Long> answeringSinceNanos = new ConcurrentHashMap<>();
     private final Folder folder;
+    private final List<Member> nodes;
 
-    OpenSearchServer(Folder folder) {
+    OpenSearchServer(Folder folder, FleetFile fleet) {
         this.folder = folder;
+        this.nodes = fleet.withRole(Member.Role.OPENSEARCH);
     }
 
     @Override
@@ -74,6 +77,7 @@ final class OpenSearchServer implements Launcher {
                 "-Enetwork.host=" + Member.HOST,
                 "-Ehttp.port=" + server.port(),
                 "-Etransport.port=" + server.ports().get(1)));
+        words.addAll(discovery());
         ProcessBuilder command = new ProcessBuilder(words);
         command.environment().clear();
         command.environment().putAll(Map.of("PATH", System.getenv("PATH"), "LC_ALL", "C.UTF-8"));
@@ -92,6 +96,17 @@ final class OpenSearchServer implements Launcher {
                 server.httpUrl() + "/_cluster/health?" + wanted + "wait_for_no_initializing_shards=true&timeout=0s");
     }
 
+    private List<String> discovery() {
+        if (nodes.size() == 1) {
+            return List.of("-Ediscovery.type=single-node");
+        }
+        return List.of(
+                "-Ediscovery.seed_hosts="
+                        + nodes.stream().map(Member::peerAddress).collect(Collectors.joining(",")),
+                "-Ecluster.initial_cluster_manager_nodes="
+                        + nodes.stream().map(Member::name).collect(Collectors.joining(",")));
+    }
+
     /** Every write waits for the server, so its pauses count. A small heap is for tests, which end before compiling well pays off. */
     private static List<String> collector(long heapMb) {
         return heapMb < LEAST_ZGC_HEAP_MB
@@ -99,12 +114,12 @@ final class OpenSearchServer implements Launcher {
                 : List.of("-XX:+UseZGC", "-XX:+AlwaysPreTouch");
     }
 
-    private static long heapMb() {
+    private long heapMb() {
         String chosen = System.getenv().getOrDefault(HEAP_VARIABLE, "").strip();
         if (chosen.isEmpty()) {
             long memory = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class)
                     .getTotalMemorySize();
-            return Math.clamp((memory >> 20) / 16, SMALL_HEAP_MB, LARGEST_HEAP_MB);
+            return Math.clamp((memory >> 20) / 16 / nodes.size(), SMALL_HEAP_MB, LARGEST_HEAP_MB);
         }
         Matcher size = HEAP_SIZE.matcher(chosen);
         long heapMb =

@@ -11,7 +11,7 @@ import java.util.Objects;
 import java.util.UUID;
 
 /**
- * The search server's settings and data.
+ * A search node's settings and data.
  *
  * <p>OpenSearch refuses to run as root, and resolves every path from the top, so its user must be able to pass through
  * all the folders above its own. Under root, the folder is therefore lent, while the server is up, to the nearest place
@@ -29,8 +29,8 @@ final class SearchFolder {
         this.root = folder.root();
         this.atRest = folder.data(server.name()).resolve("node");
         this.link = folder.data(server.name()).resolve("lent");
-        this.nameWhileLent =
-                ".switchback-search-" + UUID.nameUUIDFromBytes(root.toString().getBytes(StandardCharsets.UTF_8));
+        this.nameWhileLent = ".switchback-" + server.name() + "-"
+                + UUID.nameUUIDFromBytes(root.toString().getBytes(StandardCharsets.UTF_8));
     }
 
     /** Makes the folder if there is none, and returns where the server can reach it. */

@@ -42,7 +42,7 @@ final class Startup {
         this.fleet = fleet;
         this.postgres = new PostgresServers(folder, fleet, install);
         this.nodes = new JavaNodes(folder, fleet);
-        this.search = new OpenSearchServer(folder);
+        this.search = new OpenSearchServer(folder, fleet);
     }
 
     void run() throws IOException, InterruptedException {
@@ -139,10 +139,11 @@ final class Startup {
                 fleet.storeUrls(FleetFile.OWNER).entrySet()) {
             commit(controllers, new Command.DefineStore(new StoreSpec(store.getKey(), store.getValue())));
         }
-        for (Member server : fleet.withRole(Role.OPENSEARCH)) {
+        if (fleet.spec().search()) {
             commit(
                     controllers,
-                    new Command.DefineSearchStore(new SearchStoreSpec(server.name(), List.of(server.httpUrl()))));
+                    new Command.DefineSearchStore(
+                            new SearchStoreSpec(FleetSpec.SEARCH_STORE, fleet.httpUrls(Role.OPENSEARCH))));
         }
     }
 

@@ -1,6 +1,5 @@
-# Switchback's local fleet: one server on this machine. Its paths and ports are on the command line.
+# Switchback's local fleet: one node on this machine. Its paths, ports and peers are on the command line.
 cluster.name: switchback
-discovery.type: single-node
 
 # The defaults are shares of the disk, and would stop writes on a large disk that has many gigabytes left.
 cluster.routing.allocation.disk.watermark.low: 200mb

@@ -169,6 +169,25 @@ class FleetTest {
     }
 
     @Test
+    void searchNodesFormOneClusterThatTheStoreListsWhole() throws Exception {
+        FleetInfo fleet = Fleet.up(dir, SMALL.withSearchNodes(3));
+
+        assertThat(pids(fleet)).containsKeys("search-0", "search-1", "search-2");
+        assertThat(fleet.searchNodes()).hasSize(3).first().isEqualTo(fleet.search());
+        assertThat(status("GET", fleet.search() + "/_cluster/health?wait_for_nodes=3&timeout=0s"))
+                .isEqualTo(200);
+        assertThat(events())
+                .contains(Json.text(new Command.DefineSearchStore(new SearchStoreSpec("search", fleet.searchNodes()))));
+    }
+
+    @Test
+    void sizesThatSayOnlyThatThereIsSearchMeanOneServer() {
+        String sizes = "{\"shards\": 1, \"routers\": 1, \"agents\": 2, \"extra_stores\": {}, \"search\": true}";
+
+        assertThat(Json.read(sizes, FleetSpec.class)).isEqualTo(SMALL.withSearch());
+    }
+
+    @Test
     void upRestartsAControllerThatDiesWhileItWaitsForAnotherNode() throws Exception {
         Map<String, Long> before = pids(Fleet.up(dir, SMALL));
         Path unready = Files.createFile(dir.resolve("agent-0.unready"));

@@ -120,7 +120,7 @@ public final class Members {
     private Launcher launcher(String name) {
         return switch (member(name).role()) {
             case POSTGRES -> postgres;
-            case OPENSEARCH -> new OpenSearchServer(folder);
+            case OPENSEARCH -> new OpenSearchServer(folder, fleet);
             case CONTROLLER, AGENT, ROUTER -> new JavaNodes(folder, fleet);
         };
     }

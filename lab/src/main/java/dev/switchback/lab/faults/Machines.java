@@ -151,6 +151,7 @@ public final class Machines implements AutoCloseable {
         return new FleetInfo(
                 stores,
                 fleet.search(),
+                fleet.searchNodes(),
                 relayed(fleet.routers(), caller),
                 relayed(fleet.controllers(), caller),
                 fleet.agents(),

@@ -39,7 +39,7 @@ public final class LoneSearchServer {
     }
 
     private void launch() throws IOException, InterruptedException {
-        OpenSearchServer server = new OpenSearchServer(folder);
+        OpenSearchServer server = new OpenSearchServer(folder, fleet);
         Daemon daemon = Daemon.launch(folder, member.name(), server.command(member));
         while (!server.isReady(member)) {
             if (daemon.state() == Daemon.State.GONE) {
