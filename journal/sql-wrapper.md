@@ -55,3 +55,26 @@ alternating cutovers and rollbacks:
 
 A service is slower because a backend whose store has closed answers 421 only once the routes name the other store. Answering at once
 would shorten that, but would turn each readmit into an error for an application that has no router above it.
+
+## Behaving as the driver does
+
+Three reports had one cause: the wrapper kept its own idea of the connection's state, and the server had another.
+`setSchema(b); rollback(); setSchema(b)` left the old schema, because the second call was skipped as a repeat of one that the rollback had undone.
+`setBlob` as a transaction's first call failed with `25P01`. And an error for which HikariCP drops a connection, such as `0A000`, came out as a
+retryable `40001`. The manual also admitted that `SET` was lost at a handoff, which for a tenant's id or a time zone is a wrong answer.
+
+| Option for settings | Fault |
+|---|---|
+| Keep a stack of setters, and pop it at each rollback and savepoint | It copies the server's rules, and misses `ROLLBACK TO` as SQL text, a failed commit, and `SET` itself. |
+| Read all of `pg_settings` with the source `session` after each transaction | A round trip for everyone. It hides custom settings, and would carry one pool's own set-up to another store. |
+| Note the names that a transaction mentions, and read those back when it ends (built) | A setting that only a function's body names is missed. |
+
+A session lock or a `LISTEN` cannot be carried, and to lose a lock in silence is worse than an error. So that connection is closed when it
+has to change server, which is what the plain driver's user sees when a server goes away.
+
+For large objects we did not list the methods that need a transaction. Any call that the driver refuses with `25P01`, with auto-commit off
+and no transaction open, is made again inside one.
+
+`LikeTheDriverTest` makes the same calls on the driver and on the wrapper, with 20 seeded sequences of settings, savepoints, commits and
+rollbacks that have a handoff after each transaction. All seven of its tests failed before. Two were for faults that nobody had
+reported: `closeOnCompletion` had no effect on `isClosed`, and one bad isolation level broke every later statement.

@@ -1,11 +1,19 @@
 package dev.switchback.client;
 
+import java.sql.Blob;
+import java.sql.Clob;
+import java.sql.DatabaseMetaData;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** A result set or the database's metadata. Asked for what it came from, it gives our object and not the driver's. */
+/** A result set, a large object or the database's metadata. Asked for what it came from, it gives our object and not the driver's. */
 final class Dependent extends Facade {
+    private static final List<Class<?>> KINDS =
+            List.of(ResultSet.class, DatabaseMetaData.class, Blob.class, Clob.class);
+
     private final Object target;
     private final LogicalConnection connection;
     private final @Nullable Object statement;
@@ -18,12 +26,12 @@ final class Dependent extends Facade {
 
     /** Returns anything else as it is. */
     static @Nullable Object wrap(@Nullable Object value, LogicalConnection connection, @Nullable Object statement) {
-        if (value instanceof ResultSet) {
-            return new Dependent(value, connection, statement).as(ResultSet.class);
+        for (Class<?> kind : KINDS) {
+            if (kind.isInstance(value)) {
+                return new Dependent(Objects.requireNonNull(value), connection, statement).as(kind);
+            }
         }
-        return value instanceof java.sql.DatabaseMetaData
-                ? new Dependent(value, connection, null).as(java.sql.DatabaseMetaData.class)
-                : value;
+        return value;
     }
 
     @Override
@@ -37,7 +45,7 @@ final class Dependent extends Facade {
                 default -> wrap(call.on(target), connection, statement);
             };
         } catch (SQLException failed) {
-            throw connection.explain(failed);
+            return wrap(connection.orInTransaction(failed, session -> call.on(target)), connection, statement);
         }
     }
 }

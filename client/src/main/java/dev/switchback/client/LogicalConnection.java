@@ -3,9 +3,7 @@ package dev.switchback.client;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -14,11 +12,14 @@ import org.jspecify.annotations.Nullable;
 final class LogicalConnection extends Facade {
     private final Stores stores;
     private final @Nullable String placementValue;
-    private final Map<String, Call> settings = new LinkedHashMap<>();
+    private final Settings settings = new Settings();
     private final Set<LogicalStatement> statements = new HashSet<>();
     private volatile @Nullable Session session;
     private volatile boolean aborted;
     private @Nullable Transaction transaction;
+    /** The driver would have begun a transaction with it. One of ours holds the fence, so it waits for a statement. */
+    private @Nullable Call firstSchema;
+
     private boolean autoCommit = true;
     private boolean closed;
 
@@ -101,7 +102,8 @@ final class LogicalConnection extends Facade {
                 return current == null || current.isBroken() ? null : call.on(current.connection());
             }
             default -> {
-                return Dependent.wrap(passOn(call), this, null);
+                return Dependent.wrap(
+                        firstSchema == null ? passOn(call) : execute(on -> call.on(on.connection())), this, null);
             }
         }
         return null;
@@ -113,12 +115,12 @@ final class LogicalConnection extends Facade {
 
     @Nullable
     Object execute(Execution execution) throws SQLException {
-        return execute(null, execution);
+        return execute(null, SqlText.Effects.NONE, execution);
     }
 
     /** Runs it in the open transaction, or in a new one at that isolation; in auto-commit mode, that is settled before this returns. */
     @Nullable
-    Object execute(@Nullable String isolation, Execution execution) throws SQLException {
+    Object execute(@Nullable String isolation, SqlText.Effects effects, Execution execution) throws SQLException {
         requireOpen();
         if (transaction == null) {
             transaction = new Transaction(stores, placementValue, search(true, isolation));
@@ -127,7 +129,13 @@ final class LogicalConnection extends Facade {
         try {
             Object result;
             try {
-                result = execution.run(Objects.requireNonNull(session));
+                Session current = Objects.requireNonNull(session);
+                if (firstSchema != null) {
+                    settings.make(firstSchema, current);
+                    firstSchema = null;
+                }
+                settings.expect(effects);
+                result = execution.run(current);
             } catch (SQLException failed) {
                 if (!autoCommit) {
                     throw running.explain(failed);
@@ -146,13 +154,22 @@ final class LogicalConnection extends Facade {
         }
     }
 
+    /** Large objects are read and written by calls other than executions, and the driver begins a transaction for them. */
+    @Nullable
+    Object orInTransaction(SQLException failure, Execution again) throws SQLException {
+        if (autoCommit || transaction != null || !SqlFailures.is(failure, "25P01")) {
+            throw explain(failure);
+        }
+        return execute(again);
+    }
+
     /** A session for what needs no transaction, such as preparing a statement. */
     Session anySession() throws SQLException {
         Session current = session;
         return current != null && !current.isBroken() ? current : configuredSession();
     }
 
-    SQLException explain(SQLException failure) {
+    private SQLException explain(SQLException failure) {
         return transaction == null ? failure : transaction.explain(failure);
     }
 
@@ -166,10 +183,13 @@ final class LogicalConnection extends Facade {
         if (transaction != null) {
             return call.on(current.connection());
         }
-        try (Watch unused =
-                new Watch(current, stores.routes(), () -> stores.pointAwayFrom(current.server(), placementValue))) {
+        try (Watch unused = watch(current)) {
             return call.on(current.connection());
         }
+    }
+
+    private Watch watch(Session idle) {
+        return new Watch(idle, stores.routes(), () -> stores.pointAwayFrom(idle.server(), placementValue));
     }
 
     private Session configuredSession() throws SQLException {
@@ -184,20 +204,32 @@ final class LogicalConnection extends Facade {
         session = found.session();
         if (previous != null && previous != found.session()) {
             previous.retire();
+            if (settings.areAnchored()) {
+                found.session().rollBack();
+                close();
+                throw SqlFailures.misuse(
+                        "the connection is closed: it had to leave "
+                                + previous.server().store()
+                                + ", and its session locks, LISTEN or latest settings could not follow",
+                        "08003");
+            }
         }
         return found;
     }
 
     /** Between transactions it is only noted, because the next one may not run on this session. */
     private void set(Call call) throws SQLException {
-        boolean oneProperty =
-                call.name().equals("setClientInfo") && call.arguments().size() == 2;
-        String name = oneProperty ? call.name() + call.arguments().get(0) : call.name();
+        Settings.check(call);
         if (transaction != null) {
-            Objects.requireNonNull(session).apply(name, call);
+            execute(on -> {
+                settings.make(call, on);
+                return null;
+            });
+        } else if (!autoCommit && call.name().equals("setSchema")) {
+            firstSchema = call;
+        } else {
+            settings.note(call);
         }
-        settings.remove(name);
-        settings.put(name, call);
     }
 
     private void setAutoCommit(boolean on) throws SQLException {
@@ -210,15 +242,34 @@ final class LogicalConnection extends Facade {
     private void commit() throws SQLException {
         Transaction ending = transaction;
         transaction = null;
+        if (firstSchema != null) {
+            settings.note(firstSchema);
+            firstSchema = null;
+        }
         if (ending != null) {
-            ending.commit();
+            try {
+                ending.commit();
+            } finally {
+                readSettingsBack(ending.mayHaveCommitted());
+            }
         }
     }
 
     private void rollBack() {
+        firstSchema = null;
         if (transaction != null) {
             transaction.rollBack();
             transaction = null;
+        }
+        readSettingsBack(false);
+    }
+
+    private void readSettingsBack(boolean mayHaveCommitted) {
+        Session current = session;
+        if (current != null && !closed && settings.areInDoubt()) {
+            try (Watch unused = watch(current)) {
+                settings.readBack(current, mayHaveCommitted);
+            }
         }
     }
 

@@ -11,6 +11,8 @@ final class LogicalStatement extends Facade {
     private final LogicalConnection connection;
     private final Call creation;
     private final Replay replay = new Replay();
+    private final SqlText.Effects prepared;
+    private SqlText.Effects batched = SqlText.Effects.NONE;
     private volatile @Nullable Statement statement;
     private @Nullable Session session;
     private boolean closed;
@@ -19,9 +21,7 @@ final class LogicalStatement extends Facade {
         this.connection = connection;
         this.creation = creation;
         int firstOption = creation.name().equals("createStatement") ? 0 : 1;
-        if (firstOption == 1) {
-            SqlText.refuseTransactionControl(creation.argument(0, String.class));
-        }
+        this.prepared = firstOption == 1 ? SqlText.vet(creation.argument(0, String.class)) : SqlText.Effects.NONE;
         if (creation.arguments().size() >= firstOption + 2
                 && creation.argument(firstOption + 1, Integer.class) == ResultSet.CONCUR_UPDATABLE) {
             throw SqlFailures.unsupported("an updatable result set would write outside the transaction that read it");
@@ -39,7 +39,8 @@ final class LogicalStatement extends Facade {
                 return null;
             }
             case "isClosed" -> {
-                return closed;
+                // The driver closes its own on completion, if it was told to.
+                return closed || (current != null && session != null && !session.isBroken() && current.isClosed());
             }
             case "cancel" -> {
                 return current == null ? null : call.on(current);
@@ -52,11 +53,13 @@ final class LogicalStatement extends Facade {
         if (name.equals("getConnection")) {
             return connection.proxy();
         }
-        if ((name.startsWith("execute") || name.equals("addBatch"))
-                && !call.arguments().isEmpty()) {
-            SqlText.refuseTransactionControl(call.argument(0, String.class));
+        boolean bringsSql = (name.startsWith("execute") || name.equals("addBatch"))
+                && !call.arguments().isEmpty();
+        SqlText.Effects effects = bringsSql ? SqlText.vet(call.argument(0, String.class)) : prepared.and(batched);
+        if (bringsSql && name.equals("addBatch")) {
+            batched = batched.and(effects);
         }
-        return Dependent.wrap(name.startsWith("execute") ? execute(call) : passOn(call), connection, proxy());
+        return Dependent.wrap(name.startsWith("execute") ? execute(call, effects) : passOn(call), connection, proxy());
     }
 
     void close() {
@@ -71,23 +74,28 @@ final class LogicalStatement extends Facade {
             // Results stay where they are, also on a session that the connection has left or lost.
             boolean usable =
                     session != null && (!session.isBroken() || call.name().startsWith("get"));
-            Object result = call.on(current != null && usable ? current : on(connection.anySession()));
-            replay.note(call);
-            return result;
+            return passOn(call, current != null && usable ? current : on(connection.anySession()));
         } catch (SQLException failed) {
-            throw connection.explain(failed);
+            return connection.orInTransaction(failed, running -> passOn(call, on(running)));
         }
     }
 
-    private @Nullable Object execute(Call call) throws SQLException {
+    private @Nullable Object passOn(Call call, Statement target) throws SQLException {
+        Object result = call.on(target);
+        replay.note(call);
+        return result;
+    }
+
+    private @Nullable Object execute(Call call, SqlText.Effects effects) throws SQLException {
         boolean succeeded = false;
         try {
-            Object result = connection.execute(isolationSetBy(call), running -> run(call, on(running)));
+            Object result = connection.execute(isolationSetBy(call), effects, running -> run(call, on(running)));
             succeeded = true;
             return result;
         } finally {
             if (call.name().endsWith("Batch")) {
                 replay.clearBatch();
+                batched = SqlText.Effects.NONE;
             }
             // Results that were not settled must not be within reach, nor a batch that was never sent.
             if (!succeeded) {

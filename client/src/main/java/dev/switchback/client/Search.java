@@ -30,7 +30,7 @@ final class Search {
 
     private final Stores stores;
     private final @Nullable String placementValue;
-    private final Map<String, Call> settings;
+    private final Settings settings;
     private final boolean begin;
     private final @Nullable String isolation;
     private final Backoff backoff;
@@ -44,7 +44,7 @@ final class Search {
     Search(
             Stores stores,
             @Nullable String placementValue,
-            Map<String, Call> settings,
+            Settings settings,
             boolean begin,
             @Nullable String isolation) {
         this.isolation = isolation;
@@ -147,7 +147,7 @@ final class Search {
     private Found open(Session session) throws SQLException {
         try (Watch unused = new Watch(session, stores.routes(), () -> isInVain(session.server()))) {
             try {
-                session.adopt(settings);
+                settings.bringUp(session);
                 return new Found(session, begin ? beginOn(session.connection()) : null);
             } catch (SQLException refused) {
                 session.rollBack();

@@ -3,8 +3,6 @@ package dev.switchback.client;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
-import java.util.HashMap;
-import java.util.Map;
 import java.util.concurrent.ScheduledFuture;
 import java.util.concurrent.TimeUnit;
 
@@ -17,8 +15,8 @@ final class Session {
 
     private final Server server;
     private final Connection connection;
-    private final Map<String, Call> applied = new HashMap<>();
     private volatile boolean broken;
+    private long settingsUpTo;
     private int statements;
     private boolean retired;
 
@@ -43,19 +41,18 @@ final class Session {
         }
     }
 
-    /** Makes those of the application's settings that it has not made yet. */
-    void adopt(Map<String, Call> settings) throws SQLException {
-        connection.setAutoCommit(true);
-        for (Map.Entry<String, Call> setting : settings.entrySet()) {
-            apply(setting.getKey(), setting.getValue());
-        }
+    /** Whether this failure is the loss of the connection. A pool also drops one for an error that the server answered with. */
+    boolean isLostIn(SQLException failure) {
+        return broken || (isBroken() && (failure.getSQLState() == null || SqlFailures.is(failure, "08", "57P")));
     }
 
-    void apply(String name, Call setting) throws SQLException {
-        if (!setting.equals(applied.get(name))) {
-            setting.on(connection);
-            applied.put(name, setting);
-        }
+    /** The number of the last of the application's {@link Settings} that it has. */
+    long settingsUpTo() {
+        return settingsUpTo;
+    }
+
+    void hasSettingsUpTo(long number) {
+        settingsUpTo = number;
     }
 
     /** Never fails: the server rolls back for a connection that is cut. */

@@ -33,6 +33,10 @@ final class SqlFailures {
                 "the transaction may or may not have been applied: " + why, "08007", cause);
     }
 
+    static SQLException aborted(SQLException cause) {
+        return new java.sql.SQLNonTransientException("an earlier error has aborted the transaction", "25P02", cause);
+    }
+
     static SQLException misuse(String message, String state) {
         return new java.sql.SQLNonTransientException(message, state);
     }

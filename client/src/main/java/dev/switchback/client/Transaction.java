@@ -26,6 +26,8 @@ final class Transaction {
     private final @Nullable SqlTicket ticket;
     private final @Nullable Watch watch;
     private boolean awaitingReads;
+    private boolean commitSent;
+    private @Nullable SQLException endedBy;
 
     Transaction(Stores stores, @Nullable String placementValue, Search.Found found) {
         SqlTicket given = found.ticket();
@@ -45,7 +47,14 @@ final class Transaction {
     /** What the application is told of a failure before the commit. */
     SQLException explain(SQLException failure) {
         if (session.isBroken()) {
-            return SqlFailures.runAgain("the connection to " + session.server().store() + " was lost", failure);
+            boolean isFirst = endedBy == null;
+            endedBy = endedBy != null
+                    ? endedBy
+                    : session.isLostIn(failure)
+                            ? SqlFailures.runAgain(
+                                    "the connection to " + session.server().store() + " was lost", failure)
+                            : failure;
+            return isFirst || SqlFailures.is(endedBy, "40001") ? endedBy : SqlFailures.aborted(endedBy);
         }
         return SqlFailures.is(failure, SqlTicket.NOT_AUTHORITY) && !(failure instanceof NotAuthorityException)
                 ? new NotAuthorityException(String.valueOf(failure.getMessage()), failure)
@@ -57,6 +66,7 @@ final class Transaction {
         long id;
         try {
             checkBeforeCommit();
+            commitSent = true;
             id = commitOnServer();
         } catch (SQLException failed) {
             rollBack();
@@ -67,6 +77,10 @@ final class Transaction {
             rollBack();
         }
         settle(id);
+    }
+
+    boolean mayHaveCommitted() {
+        return commitSent;
     }
 
     void rollBack() {
@@ -152,7 +166,7 @@ final class Transaction {
             return run(IDENTIFY + "; COMMIT");
         } catch (SQLException failed) {
             // The server can go down, or be shut down, between saving the commit and answering.
-            if (session.isBroken()
+            if (session.isLostIn(failed)
                     || failed.getSQLState() == null
                     || SqlFailures.is(failed, "08", "53", "57P", "58", "XX")) {
                 throw SqlFailures.unknown(

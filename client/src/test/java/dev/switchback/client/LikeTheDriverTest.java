@@ -1,0 +1,272 @@
+package dev.switchback.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.zaxxer.hikari.HikariDataSource;
+import java.io.ByteArrayInputStream;
+import java.sql.Blob;
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Savepoint;
+import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.Stream;
+import javax.sql.DataSource;
+import javax.sql.rowset.serial.SerialBlob;
+import javax.sql.rowset.serial.SerialClob;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** The same calls are made on the plain driver and on the wrapper, and must have the same results. */
+class LikeTheDriverTest extends SqlFixture {
+    private static final String STATE = """
+            SELECT concat_ws('|', current_setting('search_path'), current_setting('application_name'), current_setting('TimeZone'),
+                             current_user, nullif(current_setting('app.tenant', true), ''), current_setting('transaction_isolation'))""";
+
+    private final FakeShard plain = new FakeShard();
+    private long epoch = 3;
+
+    private interface Step {
+        Object on(Connection connection) throws SQLException;
+    }
+
+    private interface Action {
+        void on(Connection connection) throws SQLException;
+    }
+
+    @BeforeEach
+    void furnish() {
+        // The begin function must not depend on the settings under test.
+        Stream.of(main, leave, plain).forEach(shard -> shard.execute("""
+                CREATE SCHEMA a; CREATE SCHEMA b; CREATE TABLE files (id int, content oid);
+                GRANT USAGE ON SCHEMA switchbacksql_notes TO PUBLIC;
+                ALTER FUNCTION switchbacksql_notes.begin SECURITY DEFINER SET search_path = public"""));
+    }
+
+    @Test
+    void aSchemaThatWasRolledBackCanBeSetAgain() throws SQLException {
+        assertThat(alike(
+                        doing(connection -> connection.setAutoCommit(false)),
+                        query("SELECT 1"),
+                        doing(connection -> connection.setSchema("b")),
+                        doing(Connection::rollback),
+                        Connection::getSchema,
+                        doing(connection -> connection.setSchema("b")),
+                        query("SELECT current_schema")))
+                .endsWith("public", "done", "[b]");
+    }
+
+    @Test
+    void settingsComeAndGoWithTheirTransactionsAndFollowEveryHandoff() throws SQLException {
+        Map<String, Step> moves = new LinkedHashMap<>();
+        for (String name : List.of("a", "b")) {
+            moves.put("setSchema " + name, doing(connection -> connection.setSchema(name)));
+            moves.put("setClientInfo " + name, doing(connection -> connection.setClientInfo("ApplicationName", name)));
+            moves.put("undone setSchema " + name, doing(connection -> {
+                if (!connection.getAutoCommit()) {
+                    Savepoint before = connection.setSavepoint();
+                    connection.setSchema(name);
+                    connection.rollback(before);
+                }
+            }));
+        }
+        Stream.of(
+                        "SET search_path TO b, a",
+                        "set schema 'a'",
+                        "SELECT 1; /* tenant */ SET SESSION \"app\".tenant = '7'",
+                        "SELECT set_config('app.tenant', upper('x'), false)",
+                        "SELECT set_config('app.tenant', 'for now', true)",
+                        "SET LOCAL app.tenant = 'local'",
+                        "SET TIME ZONE 'Asia/Tokyo'",
+                        "SET ROLE pg_monitor",
+                        "RESET ROLE",
+                        "RESET app.tenant",
+                        "SET SESSION CHARACTERISTICS AS TRANSACTION ISOLATION LEVEL REPEATABLE READ")
+                .forEach(sql -> moves.put(sql, execute(sql)));
+        moves.put("commit", doing(Connection::commit));
+        moves.put("rollback", doing(Connection::rollback));
+        moves.put("manual", doing(connection -> connection.setAutoCommit(false)));
+        moves.put("auto", doing(connection -> connection.setAutoCommit(true)));
+        moves.put("getSchema", Connection::getSchema);
+        moves.put("state", query(STATE));
+        List<String> names = List.copyOf(moves.keySet());
+
+        for (int seed = 0; seed < 20; seed++) {
+            Random random = new Random(seed);
+            List<String> done = new ArrayList<>();
+            try (Connection expected = plain.source().getConnection();
+                    Connection wrapped = both().getConnection()) {
+                for (int round = 0; round < 4; round++) {
+                    Stream<String> chosen = random.ints(5, 0, names.size()).mapToObj(names::get);
+                    Stream<String> ending = Stream.of(random.nextBoolean() ? "commit" : "rollback", "state", "commit");
+                    String mode = random.nextBoolean() ? "manual" : "auto";
+                    for (String name : Stream.of(Stream.of("state", "commit", mode), chosen, ending)
+                            .flatMap(part -> part)
+                            .toList()) {
+                        done.add(name);
+                        assertThat(outcome(moves.get(name), wrapped))
+                                .as("seed %d: %s", seed, done)
+                                .isEqualTo(outcome(moves.get(name), expected));
+                    }
+                    handOver();
+                    done.add("HANDOFF");
+                }
+            }
+        }
+    }
+
+    @Test
+    void anErrorThatMakesAPoolDropTheConnectionIsNotCalledRetryable() throws SQLException {
+        String unsupported = "SELECT count(*) FROM notes FOR UPDATE";
+        main.execute("""
+                CREATE FUNCTION refuse() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RAISE feature_not_supported; END';
+                CREATE CONSTRAINT TRIGGER refuse AFTER INSERT ON notes INITIALLY DEFERRED
+                  FOR EACH ROW WHEN (NEW.id = 13) EXECUTE FUNCTION refuse()""");
+        try (HikariDataSource below = new HikariDataSource()) {
+            below.setDataSource(main.source());
+            try (Connection connection =
+                    builder().store("main", List.of(below)).build().getConnection()) {
+                assertState("0A000", () -> FakeShard.texts(connection, unsupported));
+                assertState("0A000", () -> insert(connection, 13));
+                connection.setAutoCommit(false);
+                insert(connection, 1);
+                assertState("0A000", () -> FakeShard.texts(connection, unsupported));
+                assertState("25P02", () -> insert(connection, 2));
+                assertState("25P02", connection::commit);
+                insert(connection, 3);
+                connection.commit();
+            }
+        }
+        assertThat(main.ids()).containsExactly("3");
+    }
+
+    @Test
+    void aLargeObjectMayBeTheFirstThingThatATransactionTouches() throws SQLException {
+        byte[] content = {1, 2, 3};
+        Step read = connection -> {
+            try (Statement statement = connection.createStatement();
+                    ResultSet rows = statement.executeQuery("SELECT content FROM files")) {
+                rows.next();
+                Blob blob = rows.getBlob(1);
+                connection.commit();
+                return blob.length();
+            }
+        };
+        assertThat(alike(
+                        storing(insert -> insert.setBlob(1, new SerialBlob(content))),
+                        doing(connection -> connection.setAutoCommit(false)),
+                        storing(insert -> insert.setBlob(1, new ByteArrayInputStream(content))),
+                        storing(insert -> insert.setObject(1, new SerialBlob(content))),
+                        storing(insert -> insert.setClob(1, new SerialClob("abc".toCharArray()))),
+                        read,
+                        query("SELECT count(*) FROM files WHERE length(lo_get(content)) = 3")))
+                .containsExactly("25P01", "done", "done", "done", "done", "3", "[3]");
+    }
+
+    @Test
+    void aBadSettingIsRefusedAtOnceAndChangesNothing() throws SQLException {
+        assertThat(alike(
+                        doing(connection -> connection.setTransactionIsolation(Connection.TRANSACTION_NONE)),
+                        doing(connection -> connection.setHoldability(7)),
+                        doing(connection -> connection.setNetworkTimeout(Runnable::run, -1)),
+                        query("SELECT 1")))
+                .endsWith("[1]");
+    }
+
+    @Test
+    void aStatementClosesOnCompletion() throws SQLException {
+        assertThat(alike(connection -> {
+                    Statement statement = connection.createStatement();
+                    statement.closeOnCompletion();
+                    statement.executeQuery("SELECT 1").close();
+                    return statement.isClosed();
+                }))
+                .containsExactly("true");
+    }
+
+    @Test
+    void aConnectionThatCannotTakeItsLockAlongFailsAsALostOneDoes() throws SQLException {
+        try (Connection holder = both().getConnection();
+                Connection listener = both().getConnection();
+                Connection done = both().getConnection()) {
+            FakeShard.texts(holder, "SELECT pg_advisory_lock(42)");
+            update(listener, "LISTEN news");
+            FakeShard.texts(done, "SELECT pg_try_advisory_lock(43)");
+            FakeShard.texts(done, "SELECT pg_advisory_unlock_all()");
+            insert(holder, 1);
+            cutOver();
+
+            assertState("08003", () -> insert(holder, 2));
+            assertState("08003", () -> insert(listener, 3));
+            insert(done, 4);
+            assertThat(holder.isClosed()).isTrue();
+        }
+        assertThat(leave.ids()).containsExactly("4");
+    }
+
+    private void handOver() {
+        boolean toNew = ++epoch % 2 == 0;
+        (toNew ? main : leave).close();
+        (toNew ? leave : main).open(ticket(toNew ? NEW : OLD, epoch, 1));
+        route(toNew ? NEW : OLD, epoch, 1);
+    }
+
+    private List<String> alike(Step... steps) throws SQLException {
+        List<String> outcomes = outcomes(both(), steps);
+        assertThat(outcomes).isEqualTo(outcomes(plain.source(), steps));
+        return outcomes;
+    }
+
+    private static List<String> outcomes(DataSource source, Step... steps) throws SQLException {
+        try (Connection connection = source.getConnection()) {
+            return Stream.of(steps).map(step -> outcome(step, connection)).toList();
+        }
+    }
+
+    private static String outcome(Step step, Connection connection) {
+        try {
+            return String.valueOf(step.on(connection));
+        } catch (SQLException failure) {
+            return failure.getSQLState();
+        }
+    }
+
+    private static Step doing(Action action) {
+        return connection -> {
+            action.on(connection);
+            return "done";
+        };
+    }
+
+    private static Step query(String sql) {
+        return connection -> FakeShard.texts(connection, sql);
+    }
+
+    private static Step execute(String sql) {
+        return doing(connection -> {
+            try (Statement statement = connection.createStatement()) {
+                statement.execute(sql);
+            }
+        });
+    }
+
+    private interface Binding {
+        void on(PreparedStatement insert) throws SQLException;
+    }
+
+    private static Step storing(Binding binding) {
+        return doing(connection -> {
+            try (PreparedStatement insert = connection.prepareStatement("INSERT INTO files VALUES (1, ?)")) {
+                binding.on(insert);
+                insert.executeUpdate();
+                connection.commit();
+            }
+        });
+    }
+}
