@@ -51,7 +51,8 @@ record Amender(Inspector inspector, Inspection.OfAmendment request) {
         Refit refit = new Refit(site, request.old(), next, move, amendment);
         return inspector.onShard(store, 0, (session, _) -> {
             // One snapshot keeps writers' changes out of the comparisons.
-            session.begin("ISOLATION LEVEL REPEATABLE READ").execute("SET LOCAL lock_timeout = '500ms'");
+            session.beginSnapshot("", Installed.require(session, names()).tables())
+                    .execute("SET LOCAL lock_timeout = '500ms'");
             try {
                 session.execute(Sql.lines(refit.missingColumns(session), AddedColumn::statement));
                 Blueprint blueprint = refit.blueprint(session, Installed.require(session, names()));

@@ -104,6 +104,7 @@ sealed interface Batches {
     final class Fetched implements Batches {
         private final Inspector inspector;
         private final StoreSpec old;
+        private final Names real;
         private final Scope scope;
         private final int newShard;
         private final String standIn;
@@ -113,6 +114,7 @@ sealed interface Batches {
         Fetched(Inspector inspector, StoreSpec old, Names real, Slicing next, int newShard, String standIn) {
             this.inspector = inspector;
             this.old = old;
+            this.real = real;
             this.scope = real.scope()
                     .with(
                             "goesThere",
@@ -141,7 +143,7 @@ sealed interface Batches {
         }
 
         private Passed fetch(Session session) {
-            session.begin("ISOLATION LEVEL REPEATABLE READ READ ONLY")
+            session.beginSnapshot("READ ONLY", Installed.require(session, real).tables())
                     .execute(new Scope().render("definitions#pin_formats"));
             return Passed.read(session, scope, "misfits#next_records", last, SIZE);
         }

@@ -167,7 +167,6 @@ record Blueprint(
         LayoutCode layouts = new LayoutCode(this);
         MoveCode moving = move == null ? null : new MoveCode(this, move, layouts);
         List<String> parts = new ArrayList<>(List.of(
-                "CREATE SCHEMA " + keys.names().code() + ";",
                 Stamp.FRESH.statements(keys.names()),
                 pins().views(),
                 scope().with("ruledTables", Sql.textArray(ruledTables()))
@@ -194,6 +193,7 @@ record Blueprint(
             parts.add(moving.functions());
         }
         parts.add(new TriggerCode(this).functions(session, layouts));
-        session.execute(String.join("\n", parts));
+        session.execute(
+                "CREATE SCHEMA " + keys.names().code() + ";\n" + new Rewrites(this).guarding(String.join("\n", parts)));
     }
 }

@@ -106,7 +106,7 @@ record Origin(
     }
 
     static Sample sample(Session session, Names names) {
-        session.begin("ISOLATION LEVEL REPEATABLE READ READ ONLY")
+        session.beginSnapshot("READ ONLY", Installed.require(session, names).tables())
                 .execute(new Scope().render("definitions#pin_formats"));
         return session.records(names.scope().with("sample", Rehearsal.SAMPLE).render("survey#sample"), Sample.class)
                 .getFirst();

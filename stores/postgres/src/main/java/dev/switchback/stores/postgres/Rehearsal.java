@@ -46,7 +46,7 @@ record Rehearsal(
         Plan plan = request.plan();
         Names real = Names.of(plan.dataset());
         Names names = Names.of(id);
-        session.begin("ISOLATION LEVEL REPEATABLE READ");
+        session.beginSnapshot("", Installed.require(session, real).tables());
         Keys keys = new Keys(
                 names,
                 request.slicing(),

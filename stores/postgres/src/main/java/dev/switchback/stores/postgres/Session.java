@@ -1,6 +1,7 @@
 package dev.switchback.stores.postgres;
 
 import dev.switchback.protocol.Json;
+import dev.switchback.stores.api.StoreException;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
@@ -10,6 +11,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -35,9 +37,21 @@ final class Session implements AutoCloseable {
 
     /** Begins a transaction, which {@link #close} rolls back unless {@link #commit} came first. */
     Session begin(String mode) {
+        return open(opening(mode));
+    }
+
+    /** Begins a transaction that sees these tables in one snapshot. It locks them first, for the reason in rewrites.sql. */
+    Session beginSnapshot(String access, List<String> tables) {
+        List<String> existing = tables.stream().filter(this::hasRelation).toList();
+        return open("BEGIN ISOLATION LEVEL REPEATABLE READ " + access + "; SET LOCAL lock_timeout = '2s';\n"
+                + (existing.isEmpty() ? "" : "LOCK TABLE " + String.join(", ", existing) + " IN ACCESS SHARE MODE;\n")
+                + settings.eachTransaction());
+    }
+
+    private Session open(String opening) {
         began = true;
         // The timeout frees the locks of an agent that is paused or cut off in the middle.
-        execute(opening(mode)
+        execute(opening
                 + "SET LOCAL idle_in_transaction_session_timeout = '3s'; SET LOCAL lock_timeout = '2s';"
                 + " SET LOCAL client_min_messages = error");
         return this;
@@ -107,7 +121,21 @@ final class Session implements AutoCloseable {
             if (wrapped) {
                 rollBackAfter(e);
             }
-            throw Errors.translate(e);
+            Optional<String> lock = began ? Optional.empty() : Rewrites.lockAfter(e);
+            return runAfter(lock.orElseThrow(() -> Errors.translate(e)), sql, call);
+        }
+    }
+
+    private <T> T runAfter(String lock, String sql, Call<T> call) {
+        try {
+            begin("").execute(lock);
+            T result = run(sql, call);
+            commit("");
+            return result;
+        } catch (StoreException e) {
+            rollBackAfter(e);
+            began = false;
+            throw e;
         }
     }
 
@@ -129,7 +157,7 @@ final class Session implements AutoCloseable {
         return Objects.requireNonNull(executed.getResultSet(), "the statement is no query");
     }
 
-    private void rollBackAfter(SQLException failure) {
+    private void rollBackAfter(Exception failure) {
         try (Statement statement = connection.createStatement()) {
             statement.execute("ROLLBACK");
         } catch (SQLException broken) {

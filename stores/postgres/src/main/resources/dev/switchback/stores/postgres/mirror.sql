@@ -79,7 +79,7 @@ CREATE FUNCTION ${code}.new_layout_written(_keys ${code}.key[]) RETURNS void LAN
 DECLARE
   _some ${code}.key[];
 BEGIN
-  PERFORM ${code}.lock_roots(_keys);
+  PERFORM ${code}.lock_tables(), ${code}.lock_roots(_keys);
   PERFORM ${code}.bump(_keys, 1);
   IF ${code}.owes() THEN
     PERFORM ${code}.require_carried(_keys);
@@ -98,8 +98,10 @@ END $switchback$;
 CREATE FUNCTION ${code}.old_layout_written(_keys ${code}.key[]) RETURNS void LANGUAGE plpgsql AS $switchback$
 DECLARE
   _some ${code}.key[];
-  _ignored text := ${code}.bump(_keys, 1);
+  -- First, since nobody would repeat a writer's statement if a guard turned it away.
+  _ignored text := ${code}.lock_tables();
 BEGIN
+  _ignored := ${code}.bump(_keys, 1);
   IF cardinality(_keys) <= ${batchSize} THEN
     _ignored := ${code}.mirror_forward(_keys, ${code}.load_old(_keys));
   ELSE

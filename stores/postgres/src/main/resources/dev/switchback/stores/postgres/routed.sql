@@ -177,8 +177,8 @@ RETURNS SETOF ${code}.result LANGUAGE plpgsql STABLE ${pinned} SET lock_timeout 
 DECLARE
   _key ${code}.key;
   _result ${code}.result;
+  _ignored text := pg_advisory_xact_lock_shared(${structureLock});
 BEGIN
-  PERFORM pg_advisory_xact_lock_shared(${structureLock});
 ${beforeList}
   FOREACH _key IN ARRAY ${code}.keys_between((${code}.keys_of(_after))[1], NULL, _limit) LOOP
     SELECT 1, 'FOUND', coalesce(nullif(v.epoch, 0), ${firstEpoch}), coalesce(v.counter, 0), to_json(${loadAuthority})::text, ${code}.parts_of(_key)

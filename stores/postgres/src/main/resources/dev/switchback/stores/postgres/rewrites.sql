@@ -1,0 +1,32 @@
+-- A table that was rewritten, truncated or swapped for another looks empty to a snapshot from before that. A statement locks its own
+-- tables before it takes its snapshot, but a STABLE function has its caller's, and so has all of a REPEATABLE READ transaction.
+
+-- name: functions
+-- The statements that follow a call of this have snapshots that no rewrite can overtake. It takes in the partitions.
+CREATE FUNCTION ${code}.lock_tables() RETURNS void LANGUAGE plpgsql AS $switchback$
+BEGIN
+  LOCK TABLE ${tables} IN ACCESS SHARE MODE;
+END $switchback$;
+
+-- Fails unless the snapshot knows of the files that these tables, or those behind these views, now have. IMMUTABLE has this checked
+-- only when its caller is planned. Each rewrite has that caller planned again, and a session's snapshots only get younger.
+CREATE FUNCTION ${code}.require_no_rewrite(_names text[]) RETURNS boolean LANGUAGE plpgsql IMMUTABLE AS $switchback$
+DECLARE
+  _table regclass;
+BEGIN
+  SELECT member INTO _table
+  FROM unnest(_names) name,
+       LATERAL (SELECT to_regclass(name) UNION SELECT d.refobjid FROM pg_rewrite r JOIN pg_depend d ON (d.classid, d.objid) = (r.tableoid, r.oid)
+                WHERE r.ev_class = to_regclass(name) AND d.refclassid = 'pg_class'::regclass) named(relation),
+       LATERAL (SELECT relation UNION SELECT relid FROM pg_partition_tree(relation)) tree(member)
+  WHERE pg_relation_filenode(member) IS NOT NULL
+    AND NOT EXISTS (SELECT FROM pg_class c WHERE c.oid = member AND c.relfilenode = pg_relation_filenode(member) OFFSET 0);
+  IF FOUND THEN
+    RAISE serialization_failure USING CONSTRAINT = ${rewritten}, SCHEMA = ${dataset},
+      MESSAGE = format('switchback: %s was rewritten after this transaction took its snapshot', _table), HINT = 'Retry the transaction.';
+  END IF;
+  RETURN true;
+END $switchback$;
+
+-- name: guard
+  PERFORM ${code}.require_no_rewrite(${names}) FROM (${scans}) locked LIMIT 0;
