@@ -55,14 +55,18 @@ class IndexOutageTest {
 
     @Test
     void aFenceLeftClosedReopensWhileTheTargetIsDown() {
-        assertThatThrownBy(switchFrom(new Feed.Fence(new Epoch(2), WANTED.epoch(), 3, false, OLD))::switchSearches)
+        assertThatThrownBy(
+                        switchFrom(new Feed.Fence(new Epoch(2), WANTED.epoch(), 3, false, OLD, List.of()))
+                                ::switchSearches)
                 .hasMessage("down");
         assertThat(opened).containsExactly(List.of(3L, new Route(new Epoch(2), OLD)));
     }
 
     @Test
     void aStaleAgentLeavesALaterSwitchAlone() {
-        assertThatThrownBy(switchFrom(new Feed.Fence(new Epoch(2), new Epoch(8), 3, false, OLD))::switchSearches)
+        assertThatThrownBy(
+                        switchFrom(new Feed.Fence(new Epoch(2), new Epoch(8), 3, false, OLD, List.of()))
+                                ::switchSearches)
                 .hasMessage("down");
         assertThat(opened).isEmpty();
     }

@@ -15,6 +15,7 @@ import dev.switchback.stores.api.Checkpoints;
 import dev.switchback.stores.api.Feed;
 import dev.switchback.stores.api.SearchStore;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -87,7 +88,7 @@ class SearchesTest {
 
     private static Feed.Fence openAt(IndexLayout layout) {
         Epoch epoch = new Epoch(layout.id().value());
-        return new Feed.Fence(epoch, epoch, epoch.value(), true, layout.id());
+        return new Feed.Fence(epoch, epoch, epoch.value(), true, layout.id(), List.of());
     }
 
     private static IndexLayout layout(String name, long id) {

@@ -1,5 +1,6 @@
 package dev.switchback.protocol.spec;
 
+import java.time.Duration;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -9,6 +10,12 @@ public enum WhenDown {
     SUSPEND,
     /** Writes wait for the layout, and fail if it stays away. */
     WAIT;
+
+    /** The code of every blocker, trouble and error that a suspension causes. */
+    public static final String SUSPENDED = "suspended";
+
+    /** With the step itself, this is how long writers wait. */
+    public static final Duration SUSPEND_AFTER = Duration.ofSeconds(2);
 
     /** A stored or posted plan need not name one. */
     public static WhenDown orDefault(@Nullable WhenDown named) {

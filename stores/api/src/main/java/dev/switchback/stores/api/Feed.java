@@ -59,13 +59,15 @@ public interface Feed {
      * @param closedFor the epoch of the latest switch that has closed it
      * @param turn rises with each change
      * @param serving the layout that it is open on, or last was
+     * @param barred the layouts that are suspended, on which it cannot open
      */
     record Fence(
             Epoch epoch,
             Epoch closedFor,
             long turn,
             boolean open,
-            @Nullable LayoutId serving) {}
+            @Nullable LayoutId serving,
+            List<LayoutId> barred) {}
 
     /** Some documents as a plan would make them, and an estimate of the dataset's records. */
     record Sample(long records, List<Entry> entries, double seconds) {}
@@ -73,6 +75,8 @@ public interface Feed {
     Sessions sessions();
 
     Checkpoints checkpoints(LayoutId layout);
+
+    Suspensions suspensions(LayoutId layout);
 
     Seen look();
 
@@ -151,7 +155,7 @@ public interface Feed {
     /** Returns the new turn, unless the fence has changed since it was read, or is past the epoch. */
     OptionalLong close(Fence seen, Epoch epoch);
 
-    /** Does nothing unless the fence is still closed at that turn. */
+    /** Does nothing unless the fence is still closed at that turn, and the layout is not barred. */
     void open(long turn, Route route);
 
     /** One small durable write, whose time stands in for that of traffic which the agent cannot see. */

@@ -3,7 +3,7 @@ package dev.switchback.stores.postgres;
 /** The version of feed.sql's schema. A new schema is made at the first format, and brought up like an old one. */
 final class FeedFormat {
     static final int FIRST = 1;
-    private static final int CURRENT = 3;
+    private static final int CURRENT = 4;
 
     private FeedFormat() {}
 
@@ -26,6 +26,7 @@ final class FeedFormat {
             // Each step does nothing to a schema of another format.
             session.execute(scope.render("feed_rounds#to_format_2"));
             session.execute(scope.render("feed_checkpoints#to_format_3"));
+            session.execute(scope.render("feed_suspensions#to_format_4"));
         }
         Installed.requireFormat(session, names.feed(), "format", CURRENT);
     }

@@ -15,6 +15,7 @@ import dev.switchback.stores.api.Ranges;
 import dev.switchback.stores.api.SearchStore.Mark;
 import dev.switchback.stores.api.Sessions;
 import dev.switchback.stores.api.StoreException;
+import dev.switchback.stores.api.Suspensions;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -30,7 +31,7 @@ import org.jspecify.annotations.Nullable;
 /** Calls the functions of feed.sql. */
 final class PostgresFeed implements Feed {
 
-    private static final Fence CLOSED = new Fence(Epoch.NONE, Epoch.NONE, 0, false, null);
+    private static final Fence CLOSED = new Fence(Epoch.NONE, Epoch.NONE, 0, false, null, List.of());
     private static final Duration REPLY_LIMIT = Duration.ofMinutes(2);
 
     private static final Blocker OLD_DISK = Blocker.of(
@@ -372,7 +373,8 @@ final class PostgresFeed implements Feed {
                 route.epoch().value(),
                 route.authority().value(),
                 index,
-                turn);
+                turn,
+                route.authority().value());
     }
 
     @Override
@@ -386,15 +388,23 @@ final class PostgresFeed implements Feed {
     }
 
     @Override
+    public Suspensions suspensions(LayoutId layout) {
+        return new PostgresSuspensions(this, site, layout);
+    }
+
+    @Override
     public Sessions sessions() {
         return shard;
     }
 
-    /** Traffic comes as soon as an agent has the orders, which may be before the shard has the schema. */
-    private <T> List<T> ifInstalled(Function<Session, List<T>> query) {
+    /** Traffic comes as soon as an agent has the orders, which may be before the shard has the schema, or this format of it. */
+    <T> List<T> ifInstalled(Function<Session, List<T>> query) {
         try (Session session = site.server().foreground()) {
-            if (!installed && !FeedInstaller.exists(session, site.names())) {
-                return List.of();
+            if (!installed) {
+                if (!FeedInstaller.exists(session, site.names())) {
+                    return List.of();
+                }
+                FeedFormat.upgrade(session, site);
             }
             installed = true;
             return query.apply(session);

@@ -265,10 +265,10 @@ INSERT INTO ${feed}.differences SELECT l.layout, label, kind, l.round FROM ${fee
 ON CONFLICT (layout, label) DO UPDATE SET kind = excluded.kind, round = excluded.round RETURNING 1
 
 -- name: fence
-SELECT serving_epoch AS epoch, search_epoch AS closed_for, turn, open, serving FROM ${feed}.indexes WHERE name = ?
+SELECT serving_epoch AS epoch, search_epoch AS closed_for, turn, open, serving, barred FROM ${feed}.indexes WHERE name = ?
 
 -- name: close_fence
 UPDATE ${feed}.indexes SET search_epoch = ?, turn = turn + 1, open = false WHERE name = ? AND turn = ? AND search_epoch <= ? AND NOT released RETURNING turn
 
 -- name: open_fence
-UPDATE ${feed}.indexes SET turn = turn + 1, open = true, serving_epoch = ?, serving = ? WHERE name = ? AND turn = ? RETURNING turn
+UPDATE ${feed}.indexes SET turn = turn + 1, open = true, serving_epoch = ?, serving = ? WHERE name = ? AND turn = ? AND ? <> ALL (barred) RETURNING turn

@@ -194,7 +194,7 @@ class FeedTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {1, 2})
+    @ValueSource(ints = {1, 2, 3})
     void aSchemaOfAnEarlierFormatKeepsItsVerdictAndItsOutbox(int format) throws SQLException {
         attach(1);
         feed.divide(LAYOUT);
@@ -203,6 +203,7 @@ class FeedTest {
         rig.patch("1", "{\"note\": \"waiting\"}");
         goBackToFormat(format);
 
+        assertThat(new PostgresFeed(rig.site(), "notes").fence().barred()).isEmpty();
         assertThat(facts().verifiedRound()).isOne();
         assertThat(facts().faults()).isEmpty();
         assertThat(keysOf(feed.take(LAYOUT, 10))).containsExactly("1");
@@ -228,6 +229,13 @@ class FeedTest {
     }
 
     private void goBackToFormat(int format) throws SQLException {
+        rig.database.alter(rig.site().names().scope().fill("""
+                ALTER TABLE ${feed}.layouts DROP suspension_epoch, DROP suspended, DROP overflows, DROP overflows_mended;
+                ALTER TABLE ${feed}.indexes DROP barred;
+                UPDATE ${feed}.format SET format = 3"""));
+        if (format == 3) {
+            return;
+        }
         rig.database.alter(rig.site().names().scope().fill("""
                 DROP VIEW ${feed}.checkpoints;
                 DROP FUNCTION ${feed}.versions_after;
@@ -401,7 +409,8 @@ class FeedTest {
         feed.open(turn, new Route(new Epoch(5), new LayoutId(7)));
         assertThat(feed.fence().open()).isFalse();
         feed.open(overtaking, new Route(new Epoch(6), LAYOUT));
-        assertThat(feed.fence()).isEqualTo(new Feed.Fence(new Epoch(6), new Epoch(6), overtaking + 1, true, LAYOUT));
+        assertThat(feed.fence())
+                .isEqualTo(new Feed.Fence(new Epoch(6), new Epoch(6), overtaking + 1, true, LAYOUT, List.of()));
     }
 
     @Test
@@ -489,7 +498,7 @@ class FeedTest {
                 Rig.PATIENT);
     }
 
-    private static IndexOrders orders(long epoch, List<IndexOrders.Attached> attached) {
+    static IndexOrders orders(long epoch, List<IndexOrders.Attached> attached) {
         return new IndexOrders(
                 "notes",
                 Fixtures.DATASET,
@@ -502,7 +511,7 @@ class FeedTest {
                 attached.isEmpty());
     }
 
-    private static IndexPlan plan(String document) {
+    static IndexPlan plan(String document) {
         return new IndexPlan(
                 "first",
                 Fixtures.DATASET,
