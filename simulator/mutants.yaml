@@ -105,7 +105,7 @@
 - name: contract-takes-all
   rule: Contract does not wait for the old store to take a write back
   file: agent/LinkSteps.java
-  text: 'takeBack(next.courier()::drain);'
+  text: 'reconciler.takeBack(next.courier()::drain);'
   replacement: 'next.courier().drain();'
   test: simulator FoundSchedulesTest#contractEndsThoughBothStoresRestartOverAWriteThatTheOldOneRejects
 - name: late-contract
@@ -163,12 +163,12 @@
 - name: reconcile-new
   rule: A readmit brings the new store what it lost
   file: agent/LinkSteps.java
-  text: 'reconcile(old);'
+  text: 'reconciler.send(old);'
   replacement: ''
 - name: reconcile-old
   rule: A readmit brings the old store what it lost
   file: agent/LinkSteps.java
-  text: 'reconcile(next);'
+  text: 'reconciler.send(next);'
   replacement: ''
 
 # Gates

@@ -1,5 +1,6 @@
 package dev.switchback.agent;
 
+import dev.switchback.protocol.Epoch;
 import dev.switchback.stores.api.Outbox;
 import dev.switchback.stores.api.Parcel;
 import dev.switchback.stores.api.StoreException;
@@ -8,6 +9,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,6 +25,10 @@ final class Courier {
     private final boolean mayBeUndone;
     private volatile boolean backlog;
     private volatile @Nullable String notUndone;
+    private volatile @Nullable Suspension suspension;
+
+    /** @param fence records it in the sender, and says whether that has it */
+    private record Suspension(Epoch epoch, BooleanSupplier fence) {}
 
     /**
      * Where the receiver may reject records, {@code mayBeUndone} has nobody answered until the entries are cleared. An
@@ -56,6 +62,20 @@ final class Courier {
         return rounds.trouble().or(() -> Optional.ofNullable(notUndone));
     }
 
+    /** Until the sender's fences have reached this epoch, clients no longer wait for the receiver. */
+    synchronized void suspend(Epoch epoch, BooleanSupplier fence) {
+        if (!isSuspendedFrom(epoch)) {
+            suspension = new Suspension(epoch, fence);
+            rounds.restart();
+        }
+    }
+
+    /** Whether it has been told of a suspension at this epoch or a later one. */
+    boolean isSuspendedFrom(Epoch epoch) {
+        Suspension latest = suspension;
+        return latest != null && !epoch.isAfter(latest.epoch());
+    }
+
     void compactIfDue() {
         compaction.runIfDue();
     }
@@ -66,7 +86,15 @@ final class Courier {
 
     private void carry(Rounds<Outbox.Taken>.Round round) {
         List<List<String>> first = backlog ? round.keys() : List.of();
+        // Read before the take: valid fences that are below its epoch are then those of the run that it names.
+        Suspension latest = suspension;
         Outbox.Taken taken = sender.take(first);
+        if (latest != null
+                && taken.epochs().stream().allMatch(latest.epoch()::isAfter)
+                && latest.fence().getAsBoolean()) {
+            round.answerEarly(taken);
+            throw StoreException.notReady("the new store is suspended");
+        }
         backlog = taken.more();
         Parcel parcel = taken.parcel();
         if (parcel.size() > 0) {

@@ -105,7 +105,9 @@ final class LinkConfirmer implements Confirmer {
             if (!taken.epochs().equals(request.epochs())) {
                 return stale();
             }
-            boolean complete = !taken.reconciling() && (end.equals(ends.old()) || taken.alone());
+            // During a suspension only the new store is behind.
+            boolean whole = !taken.reconciling() || end.courier().isSuspendedFrom(Collections.max(taken.epochs()));
+            boolean complete = whole && (end.equals(ends.old()) || taken.alone());
             return complete && stands(taken, Collections.min(request.epochs()), mirrored.mark()) ? reply : READ_AGAIN;
         });
     }

@@ -8,16 +8,13 @@ import dev.switchback.protocol.orders.ShardFacts;
 import dev.switchback.protocol.orders.ShardOrders;
 import dev.switchback.stores.api.Fences;
 import dev.switchback.stores.api.LockAttempt;
-import dev.switchback.stores.api.Ranges;
 import dev.switchback.stores.api.Standing;
 import dev.switchback.stores.api.StoreException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.IntFunction;
-import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
 /**
@@ -25,8 +22,6 @@ import org.slf4j.LoggerFactory;
  * store, so it may stop or be repeated at any point, and several agents may run it at once.
  */
 final class LinkSteps {
-
-    private static final int RECORDS_AT_ONCE = 500;
 
     /** One for each lane of a link's traffic, and one for its fences. */
     private static final int SESSIONS_THAT_SERVE = 6;
@@ -39,7 +34,6 @@ final class LinkSteps {
     private final DatasetOrders dataset;
     private final ShardOrders orders;
     private final LockAttempt attempt;
-    private @Nullable StoreException notTakenBack;
 
     LinkSteps(Ends ends, DatasetOrders dataset, LockAttempt attempt) {
         this.ends = ends;
@@ -57,8 +51,8 @@ final class LinkSteps {
             return;
         }
         // The new store first, so that one which cannot be reached leaves the old store as it is.
-        Standing ofNew = installed(next);
-        Standing ofOld = installed(old);
+        Standing ofNew = next.installed(dataset, attempt);
+        Standing ofOld = old.installed(dataset, attempt);
         boolean contracting = stage == MigrationOrders.Stage.CONTRACTING;
         if (orders.readmit()) {
             readmit(ofOld, contracting);
@@ -73,15 +67,6 @@ final class LinkSteps {
             requireAt(old.fences().close(everySlice(), attempt), everySlice());
             next.fences().contract(orders.epoch(), attempt);
         }
-    }
-
-    private Standing installed(End end) {
-        return end.fences().read().orElseGet(() -> {
-            end.side().install(dataset, attempt);
-            return end.fences()
-                    .read()
-                    .orElseThrow(() -> StoreException.notReady(end.name() + " holds the dataset outside this move"));
-        });
     }
 
     /** Takes from this end the slices that the orders give to the other. */
@@ -110,7 +95,9 @@ final class LinkSteps {
         String boot = Objects.requireNonNull(orders.boot());
         Standing ofNew = next.fences().beginReadmit(epoch, ShardFacts.newBootOf(boot), attempt);
         requireReadmit(ofNew);
-        if (before.valid() && before.alone()) {
+        if (before.suspended()) {
+            next.fences().forgetVerdict(epoch);
+        } else if (before.valid() && before.alone()) {
             // The new store has never been its mirror, so there is nothing to reconcile, and no need to close.
             next.fences().endReadmit(epoch, before);
             ends.both().forEach(end -> end.side().warmCourier());
@@ -124,62 +111,19 @@ final class LinkSteps {
             LinkSweep.levelFloors(ends);
             LinkSweep.recall(ends, epoch);
             old.courier().drain();
-            takeBack(next.courier()::drain);
-            reconcile(old);
+            Reconciler reconciler = new Reconciler(ends, epoch);
+            reconciler.takeBack(next.courier()::drain);
+            reconciler.send(old);
             // At contract the old store is about to go, so it need not be able to hold what the new one has taken.
             if (!contracting) {
-                reconcile(next);
-                if (notTakenBack != null) {
-                    throw notTakenBack;
-                }
+                reconciler.send(next);
+                reconciler.requireAllTakenBack();
             }
         }
         ofNew = next.fences().endReadmit(epoch, ofOld);
         ofOld = old.fences().endReadmit(epoch, ofNew);
         open(next, owedTo(next, ofNew), contracting ? Fences.Occasion.CONTRACT : Fences.Occasion.READMIT);
         open(old, owedTo(old, ofOld), Fences.Occasion.READMIT);
-    }
-
-    /** Sends the records of which this end has the higher version. */
-    private void reconcile(End from) throws InterruptedException {
-        End to = ends.other(from);
-        Epoch epoch = orders.epoch();
-        // What the old store has not written since the move began is the copy's to bring, and would keep it closed for
-        // long.
-        Epoch since = from.equals(old) ? new Epoch(next.layout().value()) : Epoch.NONE.next();
-        List<String> after = null;
-        do {
-            Ranges.Chunk page = from.ranges().listVersions(epoch, since, after);
-            List<List<String>> lost =
-                    page.parcel().size() == 0 ? List.of() : to.ranges().behindOn(epoch, page.parcel());
-            if (!lost.isEmpty()) {
-                next.ranges().voidVerdict();
-            }
-            for (List<List<String>> keys :
-                    lost.stream().gather(Gatherers.windowFixed(RECORDS_AT_ONCE)).toList()) {
-                takeBack(() -> {
-                    if (to.side()
-                            .outbox()
-                            .land(from.ranges().packToReconcile(epoch, keys))
-                            .isPresent()) {
-                        throw StoreException.notReady(to.name() + " refused a record, which the next drain will undo");
-                    }
-                });
-            }
-            after = page.ends();
-        } while (after != null);
-    }
-
-    /** A record that a restored old store rejects may need one that comes later, so the pass goes on and fails at its end. */
-    private void takeBack(Loops.Task landing) throws InterruptedException {
-        try {
-            landing.run();
-        } catch (StoreException e) {
-            if (!e.code().equals(StoreException.CANNOT_TAKE_BACK)) {
-                throw e;
-            }
-            notTakenBack = e;
-        }
     }
 
     /** Where the new store declines, the old one opens in its place. */
@@ -198,7 +142,7 @@ final class LinkSteps {
     }
 
     private void detach() throws InterruptedException {
-        installed(old);
+        old.installed(dataset, attempt);
         if (Objects.requireNonNull(Objects.requireNonNull(dataset.migration()).move())
                 .drainFirst()) {
             // Only so that the writes in flight get an answer. Every acknowledged one is in the old store already.

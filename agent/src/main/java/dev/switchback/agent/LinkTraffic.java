@@ -7,6 +7,9 @@ import dev.switchback.protocol.data.ListRequest;
 import dev.switchback.protocol.data.SettleRequest;
 import dev.switchback.protocol.orders.DatasetOrders;
 import dev.switchback.protocol.orders.MigrationOrders;
+import dev.switchback.protocol.orders.ShardFacts;
+import dev.switchback.protocol.orders.ShardOrders;
+import dev.switchback.stores.api.Standing;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -62,6 +65,18 @@ final class LinkTraffic implements Serving {
                                 ? DataReply.failed(409, "stale_read", "its store has been detached")
                                 : DataReply.failed(504, "outcome_unknown", "its store has been detached"))
                 : apart(() -> gate.confirmer().settle(request));
+    }
+
+    @Override
+    public void obey(DatasetOrders orders) {
+        ShardOrders own = orders.shards().get(ends.link());
+        if (own.suspension()) {
+            String boot = ShardFacts.oldBootOf(Objects.requireNonNull(own.boot()));
+            ends.old().courier().suspend(own.epoch(), () -> {
+                Standing standing = ends.old().fences().beginSuspension(own.epoch(), boot);
+                return standing.valid() && standing.readmit().equals(own.epoch());
+            });
+        }
     }
 
     @Override

@@ -1,7 +1,6 @@
 package dev.switchback.agent;
 
 import dev.switchback.protocol.Blocker;
-import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.orders.AgentReport;
 import dev.switchback.protocol.orders.DatasetOrders;
 import dev.switchback.protocol.orders.MigrationOrders;
@@ -39,11 +38,17 @@ final class LinkWork implements Workplace {
     /** How long an unwrapped SQL write may wait for the courier. */
     private static final Duration TEND_INTERVAL = Duration.ofMillis(25);
 
+    /** With no writes, only a look can find that the new store has stopped answering. */
+    private static final Duration LOOK_HANGS = Duration.ofSeconds(2);
+
     private final String name;
     private final Ends ends;
     private final LinkMirror mirror;
     private final MisfitRetry misfits;
     private final LinkSweep sweep;
+    private final CatchUp catchUp;
+    private volatile @Nullable Long lookingAtNewSinceNanos;
+    private volatile boolean suspended;
     private final boolean detached;
     private final IntFunction<Fences> oldFencesOfLink;
     private volatile boolean sequencesGathered;
@@ -58,6 +63,7 @@ final class LinkWork implements Workplace {
                 keys -> ends.next().side().outbox().land(ends.old().ranges().pack(keys)));
         this.mirror = new LinkMirror(ends);
         this.sweep = new LinkSweep(ends, InstantSource.system());
+        this.catchUp = new CatchUp(ends);
         this.detached = stage(orders) == MigrationOrders.Stage.DETACHED;
     }
 
@@ -107,6 +113,8 @@ final class LinkWork implements Workplace {
                             alone(old, ShardFacts.bootOfLink(old.boot(), ""), trusted && held.valid(), held, null));
             return new Sighting(own.epoch(), look, false, old.boot(), null);
         }
+        suspended = ofOld != null && ofOld.valid() && ofOld.alone() && ofOld.suspended();
+        lookingAtNewSinceNanos = System.nanoTime();
         try {
             Optional<Look> look =
                     ends.next().side().look(orders, old.fingerprint()).flatMap(next -> joined(old, next));
@@ -118,6 +126,8 @@ final class LinkWork implements Workplace {
                     false,
                     old.boot(),
                     mirrorUnavailable(e.about(ends.next().name()).getMessage()));
+        } finally {
+            lookingAtNewSinceNanos = null;
         }
     }
 
@@ -127,7 +137,7 @@ final class LinkWork implements Workplace {
         ShardFacts facts = new ShardFacts(
                 boot,
                 admitted,
-                highest(only),
+                only.highestEpoch(),
                 ends.routes(ofOld, ofNew),
                 ends.old().layout(),
                 null,
@@ -145,7 +155,7 @@ final class LinkWork implements Workplace {
         ShardFacts facts = new ShardFacts(
                 ShardFacts.bootOfLink(old.boot(), next.boot()),
                 ofOld.valid() && ofNew.valid(),
-                highest(ofOld).max(highest(ofNew)),
+                ofOld.highestEpoch().max(ofNew.highestEpoch()),
                 ends.routes(ofOld, ofNew),
                 ends.old().layout(),
                 new MirrorFacts(
@@ -156,7 +166,7 @@ final class LinkWork implements Workplace {
                         progress.verifiedRound(),
                         faults(old.facts().faults(), progress.faults()),
                         old.facts().contractBlockers()),
-                new MoveFacts(ofOld.alone(), false, old.writers()));
+                new MoveFacts(ofOld.alone() && !ofOld.suspended(), false, old.writers(), ofOld.suspended()));
         return Optional.of(new Look(
                 old.number(),
                 facts,
@@ -182,6 +192,9 @@ final class LinkWork implements Workplace {
     @Override
     public boolean isBehind(Sighting seen, DatasetOrders orders) {
         ShardOrders own = orders.shards().get(ends.link());
+        if (own.suspension()) {
+            return catchUp.isBehind(seen, own);
+        }
         ShardFacts facts = seen.look().map(Look::facts).orElse(null);
         if (facts == null) {
             return !seen.released() && seen.waiting() == null;
@@ -206,7 +219,11 @@ final class LinkWork implements Workplace {
 
     @Override
     public void apply(DatasetOrders orders, LockAttempt attempt) throws InterruptedException {
-        new LinkSteps(ends, orders, attempt).run();
+        if (orders.shards().get(ends.link()).suspension()) {
+            catchUp.run(orders, attempt);
+        } else {
+            new LinkSteps(ends, orders, attempt).run();
+        }
     }
 
     @Override
@@ -251,6 +268,9 @@ final class LinkWork implements Workplace {
                 }
                 end.courier().compactIfDue();
             }
+        }
+        if (facts.move().suspended()) {
+            return;
         }
         misfits.tend(orders, latest);
         if (maySweep(orders, latest.orElseThrow())) {
@@ -300,7 +320,13 @@ final class LinkWork implements Workplace {
                 .courier()
                 .trouble()
                 .map(LinkWork::oldStoreRefuses)
-                .or(() -> ends.old().courier().trouble().map(LinkWork::mirrorUnavailable));
+                .or(() -> ends.old().courier().trouble().or(this::silence).map(this::mirrorUnavailable));
+    }
+
+    private Optional<String> silence() {
+        return Optional.ofNullable(lookingAtNewSinceNanos)
+                .filter(since -> System.nanoTime() - since > LOOK_HANGS.toNanos())
+                .map(_ -> ends.next().name() + " does not answer");
     }
 
     private static Blocker oldStoreRefuses(String why) {
@@ -310,15 +336,11 @@ final class LinkWork implements Workplace {
                 "mend the old store, which is needed until contract");
     }
 
-    private static Blocker mirrorUnavailable(String why) {
+    private Blocker mirrorUnavailable(String why) {
         return Blocker.of(
                 MIRROR_UNAVAILABLE,
-                "no write is acknowledged, because " + why,
+                (suspended ? "it cannot catch up, because " : "no write is acknowledged, because ") + why,
                 "mend the new store, or go on without it: rollback --detach");
-    }
-
-    private static Epoch highest(Standing standing) {
-        return standing.fences().stream().map(Standing.Fence::epoch).reduce(Epoch.NONE, Epoch::max);
     }
 
     @Override

@@ -31,7 +31,7 @@ final class Rounds<T> {
     private final Executor threads;
     private final Consumer<Round> trip;
     private List<Waiter<T>> waiters = new ArrayList<>();
-    private boolean running;
+    private volatile @Nullable Round current;
     private boolean retired;
     private volatile @Nullable String failure;
     private volatile @Nullable Long deliveringSinceNanos;
@@ -45,17 +45,26 @@ final class Rounds<T> {
 
         /** Makes the call to the receiver, whose failure or silence is then its {@link #trouble}. */
         <R> R deliver(Supplier<R> call) {
-            deliveringSinceNanos = System.nanoTime();
+            note(() -> deliveringSinceNanos = System.nanoTime());
             try {
                 R result = call.get();
-                failure = null;
+                note(() -> failure = null);
                 return result;
             } catch (StoreException e) {
                 StoreException named = e.about(receiver);
-                failure = named.getMessage();
+                note(() -> failure = named.getMessage());
                 throw named;
             } finally {
-                deliveringSinceNanos = null;
+                note(() -> deliveringSinceNanos = null);
+            }
+        }
+
+        /** A trip that has been abandoned may end at any time, and says nothing about the receiver then. */
+        private void note(Runnable change) {
+            synchronized (Rounds.this) {
+                if (equals(current)) {
+                    change.run();
+                }
             }
         }
 
@@ -119,6 +128,17 @@ final class Rounds<T> {
                         : Optional.empty());
     }
 
+    /** Hands those who wait for the trip under way, which may hang for long, to a new one. */
+    synchronized void restart() {
+        Round abandoned = current;
+        failure = null;
+        deliveringSinceNanos = null;
+        if (abandoned != null) {
+            waiters.addAll(abandoned.members);
+            start();
+        }
+    }
+
     /** It goes on only for those who are waiting. */
     synchronized void retire() {
         retired = true;
@@ -127,17 +147,21 @@ final class Rounds<T> {
     private synchronized CompletableFuture<T> enqueue(List<List<String>> keys, boolean thorough) {
         Waiter<T> waiter = new Waiter<>(new CompletableFuture<>(), keys, thorough);
         waiters.add(waiter);
-        if (!running) {
-            running = true;
-            threads.execute(this::run);
+        if (current == null) {
+            start();
         }
         return waiter.done();
     }
 
-    private void run() {
-        Duration pause = Duration.ZERO;
+    private void start() {
         Round round = new Round();
-        while (gather(round.members)) {
+        current = round;
+        threads.execute(() -> run(round));
+    }
+
+    private void run(Round round) {
+        Duration pause = Duration.ZERO;
+        while (gather(round)) {
             try {
                 trip.accept(round);
                 pause = Duration.ZERO;
@@ -155,11 +179,15 @@ final class Rounds<T> {
     }
 
     /** Writes are refused while there is trouble, so it must go on trying with nobody waiting. */
-    private synchronized boolean gather(List<Waiter<T>> members) {
+    private synchronized boolean gather(Round round) {
+        if (!round.equals(current)) {
+            return false;
+        }
+        List<Waiter<T>> members = round.members;
         members.addAll(waiters);
         waiters = new ArrayList<>();
         members.removeIf(waiter -> waiter.done().isDone());
-        running = !members.isEmpty() || (failure != null && !retired);
-        return running;
+        current = !members.isEmpty() || (failure != null && !retired) ? round : null;
+        return current != null;
     }
 }

@@ -16,6 +16,9 @@ interface Serving {
 
     CompletableFuture<DataReply> settle(SettleRequest request);
 
+    /** Takes in the latest orders, for the sake of the requests that are already waiting. */
+    void obey(DatasetOrders orders);
+
     /** Answers the requests that have waited too long. */
     void expire();
 

@@ -6,6 +6,7 @@ import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.orders.DatasetOrders;
 import dev.switchback.protocol.orders.MigrationOrders;
 import dev.switchback.protocol.orders.MirrorFacts;
+import dev.switchback.protocol.orders.MoveFacts;
 import dev.switchback.protocol.orders.ShardFacts;
 import dev.switchback.protocol.orders.ShardProgress;
 import dev.switchback.protocol.orders.ShardReport;
@@ -198,7 +199,8 @@ final class ShardWorker implements AutoCloseable {
         if (look == null || facts == null || !isWanted(facts) || !isMirroring(look.facts())) {
             return;
         }
-        BooleanSupplier wanted = () -> isWanted(facts) && asked().verifyRound() == migration.verifyRound();
+        BooleanSupplier wanted =
+                () -> isWanted(facts) && asked().verifyRound() == migration.verifyRound() && !isSuspended();
         if (!facts.copied()) {
             mirror.divide();
             patiently(filling, wanted, attempt -> mirror.beginRound(current, attempt));
@@ -238,8 +240,15 @@ final class ShardWorker implements AutoCloseable {
     private static boolean isMirroring(ShardFacts facts) {
         return facts.move() == null
                 || (!facts.move().alone()
+                        && !facts.move().suspended()
                         && facts.routes().stream()
                                 .allMatch(route -> route.epoch().isAfter(Epoch.NONE)));
+    }
+
+    private boolean isSuspended() {
+        return latest().map(look -> look.facts().move())
+                .filter(MoveFacts::suspended)
+                .isPresent();
     }
 
     private boolean isWanted(MirrorFacts facts) {

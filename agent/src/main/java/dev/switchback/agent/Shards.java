@@ -80,6 +80,7 @@ final class Shards implements AutoCloseable {
             Thread.ofPlatform().name("lane-", 0).daemon().factory());
     private final Admission admission = new Admission();
     private final Hops hops = new Hops();
+    private final Signal newOrders = new Signal();
     private final Loops loops = new Loops();
     private final Map<Id, ShardWorker> workers = new ConcurrentHashMap<>();
     private volatile @Nullable Map<String, Held> datasets;
@@ -100,13 +101,16 @@ final class Shards implements AutoCloseable {
         this.driver = driver;
         this.metrics = metrics;
         this.news = news;
-        loops.start(
-                "expire",
-                new Signal(),
-                Duration.ofMillis(250),
-                () -> held().values().stream()
-                        .flatMap(dataset -> dataset.opened().values().stream())
-                        .forEach(each -> each.serving().expire()));
+        loops.start("expire", newOrders, Duration.ofMillis(250), this::seeToWaitingRequests);
+    }
+
+    private void seeToWaitingRequests() {
+        for (Held dataset : held().values()) {
+            for (Opened each : dataset.opened().values()) {
+                each.serving().obey(dataset.orders());
+                each.serving().expire();
+            }
+        }
     }
 
     Indexes indexes() {
@@ -202,6 +206,7 @@ final class Shards implements AutoCloseable {
                                     : new ConcurrentHashMap<>()));
         }
         datasets = next;
+        newOrders.raise();
         Predicate<String> kept = name -> next.containsKey(name)
                 && before.containsKey(name)
                 && next.get(name).shape().equals(before.get(name).shape());

@@ -26,6 +26,9 @@ record WholeTraffic(Traffic traffic, IndexConfirmer indexes) implements Serving 
     }
 
     @Override
+    public void obey(DatasetOrders orders) {}
+
+    @Override
     public void expire() {
         traffic.expire();
     }

@@ -10,5 +10,11 @@ import java.util.List;
  * @param leftovers its share of {@link DatasetOrders#leftovers} has not yet been dropped
  * @param writers the roles and applications that have just written the old store by unwrapped SQL. Cutover would fence
  *     them out.
+ * @param suspended its new store may lack writes, and the old one serves meanwhile. Such a link does not count as alone.
  */
-public record MoveFacts(boolean alone, boolean leftovers, List<String> writers) {}
+public record MoveFacts(boolean alone, boolean leftovers, List<String> writers, boolean suspended) {
+
+    public MoveFacts(boolean alone, boolean leftovers, List<String> writers) {
+        this(alone, leftovers, writers, false);
+    }
+}

@@ -109,6 +109,45 @@ record MemoryFences(MemorySide side) implements Fences {
     }
 
     @Override
+    public Standing beginSuspension(Epoch epoch, String boot) {
+        Disk.Link link = side.link();
+        if (epoch.isAfter(link.readmit) && mayRecord(epoch, boot)) {
+            link.readmit = epoch;
+        }
+        return afterwards();
+    }
+
+    @Override
+    public Standing suspend(Epoch epoch, String boot, LockAttempt attempt) {
+        if (recordRun(epoch, boot)) {
+            serveAlone(epoch);
+            side.link().readmit = epoch;
+            side.link().reconciling = true;
+        }
+        return afterwards();
+    }
+
+    @Override
+    public Standing resume(Epoch epoch, LockAttempt attempt) {
+        validFences().stream()
+                .filter(fence -> side.link().reconciling && fence.epoch.equals(epoch))
+                .forEach(fence -> fence.alone = false);
+        return afterwards();
+    }
+
+    @Override
+    public Standing forgetVerdict(Epoch epoch) {
+        Disk.Link link = side.link();
+        if (link.readmit.equals(epoch) && link.reconciling) {
+            link.progress.round = 0;
+            link.progress.verifiedRound = 0;
+            link.progress.verdictVoid = false;
+            link.progress.differences.clear();
+        }
+        return afterwards();
+    }
+
+    @Override
     public void learnSequences(Standing otherLink) {}
 
     @Override
@@ -121,9 +160,14 @@ record MemoryFences(MemorySide side) implements Fences {
         return afterwards();
     }
 
+    private boolean mayRecord(Epoch epoch, String boot) {
+        return boot.equals(side.disk().boot)
+                && side.link().fences.stream().allMatch(fence -> epoch.isAfter(fence.epoch));
+    }
+
     private boolean recordRun(Epoch epoch, String boot) {
         Disk.Link link = side.link();
-        if (!boot.equals(side.disk().boot) || !link.fences.stream().allMatch(fence -> epoch.isAfter(fence.epoch))) {
+        if (!mayRecord(epoch, boot)) {
             return false;
         }
         side.move().links.values().forEach(each -> each.doubt |= !each.boot.equals(boot));

@@ -42,6 +42,18 @@ public interface Fences {
     /** Has the old store serve alone, if {@code boot} is the running one. */
     Standing detach(Epoch epoch, String boot, LockAttempt attempt);
 
+    /** In the old store, records a suspension as its {@link Standing#readmit}, if {@code boot} is the running one. It waits for nobody. */
+    Standing beginSuspension(Epoch epoch, String boot);
+
+    /** As {@link #detach}, but the old store is then {@link Standing#suspended} until its {@link #endReadmit}. */
+    Standing suspend(Epoch epoch, String boot, LockAttempt attempt);
+
+    /** Has the old store, which was suspended at this epoch, post its writes again. */
+    Standing resume(Epoch epoch, LockAttempt attempt);
+
+    /** Has the new store, which is reconciling at this epoch, be verified again from the start. */
+    Standing forgetVerdict(Epoch epoch);
+
     /** In the old store, takes over what another link knows of the new store's sequences. */
     void learnSequences(Standing otherLink);
 

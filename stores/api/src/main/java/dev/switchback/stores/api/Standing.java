@@ -29,6 +29,15 @@ public record Standing(
         return !sequences.equals("{}");
     }
 
+    /** An old store that serves while the new one has yet to catch up. It stays so through a restart. */
+    public boolean suspended() {
+        return reconciling && fences.stream().allMatch(Fence::authority);
+    }
+
+    public Epoch highestEpoch() {
+        return fences.stream().map(Fence::epoch).reduce(Epoch.NONE, Epoch::max);
+    }
+
     public boolean alone() {
         return fences.stream().allMatch(Fence::alone);
     }

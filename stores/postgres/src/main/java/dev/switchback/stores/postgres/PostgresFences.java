@@ -7,8 +7,9 @@ import dev.switchback.stores.api.Standing;
 import dev.switchback.stores.api.StoreException;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 
-/** Calls the functions of move_fences.sql, on the sessions that traffic keeps warm, since clients wait for each step. */
+/** Calls the functions of move_fences.sql and the statements of move_suspension.sql, on the sessions that traffic keeps warm, since clients wait for each step. */
 final class PostgresFences implements Fences {
 
     private final Site site;
@@ -79,6 +80,26 @@ final class PostgresFences implements Fences {
     }
 
     @Override
+    public Standing beginSuspension(Epoch epoch, String boot) {
+        return step(at(epoch).with("boot", Sql.literal(boot)), "begin");
+    }
+
+    @Override
+    public Standing suspend(Epoch epoch, String boot, LockAttempt attempt) {
+        return step(at(epoch).with("boot", Sql.literal(boot)).with("waitMs", millis(attempt)), "suspend");
+    }
+
+    @Override
+    public Standing resume(Epoch epoch, LockAttempt attempt) {
+        return step(at(epoch).with("waitMs", millis(attempt)), "resume");
+    }
+
+    @Override
+    public Standing forgetVerdict(Epoch epoch) {
+        return step(at(epoch), "forget_verdict");
+    }
+
+    @Override
     public void learnSequences(Standing otherLink) {
         step("note_sequences(?, ?::bigint[])", link, otherLink.peerSequences());
     }
@@ -88,9 +109,21 @@ final class PostgresFences implements Fences {
         return step("contract(?, ?, ?)", millis(attempt), link, epoch.value());
     }
 
+    private Scope at(Epoch epoch) {
+        return scope.with("epoch", epoch.value());
+    }
+
+    private Standing step(Scope values, String ofSuspension) {
+        return step(session -> session.execute(values.render("move_suspension#" + ofSuspension)));
+    }
+
     private Standing step(String call, Object... parameters) {
+        return step(session -> session.texts("SELECT " + site.names().code() + "." + call, parameters));
+    }
+
+    private Standing step(Consumer<Session> change) {
         try (Session session = site.server().foreground()) {
-            session.texts("SELECT " + site.names().code() + "." + call, parameters);
+            change.accept(session);
             return read(session).orElseThrow(() -> StoreException.notReady("the store holds another move's layout"));
         } catch (StoreException e) {
             throw e.kind() == StoreException.Kind.CONTENDED
