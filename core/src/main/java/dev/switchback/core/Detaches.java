@@ -125,17 +125,27 @@ public final class Detaches {
 
     /** What refuses a detach or, once one is committed, keeps a store from applying it. */
     static List<Blocker> gate(Dataset dataset) {
-        String state =
-                "if store " + dataset.store().name() + " lost nothing, run: " + commandWithStatement(dataset.running());
         return ShardBlockers.where(
                 dataset,
                 link -> isHeld(dataset, link),
                 Blocker.of(
                         "old_store_restarted",
                         "the old server has restarted since it was last compared with the new one, so its disk may be old",
-                        dataset.running().detach() == null
-                                ? "bring the new store back and wait for the readmit; or, " + state
-                                : state));
+                        wayPastTheGate(dataset)));
+    }
+
+    /** The statement gives up whatever only the new store has, so it is offered only where no readmit can come. */
+    private static String wayPastTheGate(Dataset dataset) {
+        String state =
+                "if store " + dataset.store().name() + " lost nothing, run: " + commandWithStatement(dataset.running());
+        if (dataset.running().detach() != null) {
+            return state;
+        }
+        boolean newIsLost = dataset.shards().stream()
+                .anyMatch(link -> isHeld(dataset, link) && link.servers().newIsLost());
+        return newIsLost
+                ? "bring the new store back and wait for the readmit; or, " + state
+                : "wait for the readmit, which gives it back what it lacks; status says if anything holds that up";
     }
 
     static String commandWithStatement(Migration migration) {

@@ -111,6 +111,17 @@ class DetachesTest {
     }
 
     @Test
+    void theStatementIsNotOfferedWhileTheNewStoreCanGiveBackWhatWasLost() {
+        MoveScenario move = MoveScenario.cutOver();
+
+        move.restart(move.main.getFirst()).report();
+
+        assertThat(move.rules.problem(REMOVE).toString() + move.status())
+                .contains("old_store_restarted", "wait for the readmit")
+                .doesNotContain("--old-store-lost-nothing");
+    }
+
+    @Test
     void aLateLookAtAPastRunDoesNotOutlastTheReadmitOfALaterOne() {
         MoveScenario move = MoveScenario.cutOver();
         ModelServer old = move.main.getFirst();

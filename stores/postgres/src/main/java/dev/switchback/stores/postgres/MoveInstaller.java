@@ -9,6 +9,7 @@ import dev.switchback.stores.api.StoreException;
 import dev.switchback.stores.postgres.Site.LockMode;
 import java.util.List;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Gives a server the structures of a move. Any of its links' workers may do so, and only the first has any effect. */
 record MoveInstaller(Site site, Move move, LockAttempt attempt) {
@@ -55,8 +56,7 @@ record MoveInstaller(Site site, Move move, LockAttempt attempt) {
         site.stepFrom(installed, installed.tables(), LockMode.WRITERS, session -> {
             Keys keys = Keys.installed(session, site.names(), site.slicing());
             Blueprint blueprint = move.blueprint(session, keys, installed, old);
-            if (!definitions(blueprint.old().fields())
-                    .equals(definitions(move.transplant().record()))) {
+            if (!isKnown(blueprint.old().fields())) {
                 throw ProblemException.refused(
                         "schema_changed",
                         "the record's fields have changed since the plan was inspected",
@@ -76,6 +76,12 @@ record MoveInstaller(Site site, Move move, LockAttempt attempt) {
                             + site.names().scope().render("move_fences#take_over_fences")
                             + "\n" + site.names().scope().render("shard#unlog_writers"));
         });
+    }
+
+    /** A disk from before the move has the fields that were planned, and then takes in the amendment as any shard does. */
+    private boolean isKnown(List<Table.Column> fields) {
+        return Stream.of(Transplant.of(move.design().structures()), move.transplant())
+                .anyMatch(known -> definitions(known.record()).equals(definitions(fields)));
     }
 
     private void installNew() {

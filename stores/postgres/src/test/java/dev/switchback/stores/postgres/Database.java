@@ -22,8 +22,14 @@ final class Database implements AutoCloseable {
     private final String name = "case_" + COUNT.incrementAndGet();
     private final Hosting hosting = Hosting.current();
     private final LoneServer server;
-    private final Connection owner;
-    private final Connection application;
+    private Connection owner;
+    private Connection application;
+
+    /** The database as it once was. */
+    interface Backup {
+        /** Ends every session, as a restart does. */
+        void restore() throws SQLException;
+    }
 
     Database(String schema) throws SQLException {
         this(schema, "");
@@ -74,6 +80,34 @@ final class Database implements AutoCloseable {
                 connection,
                 "SET timezone = 'Asia/Kathmandu'; SET intervalstyle = 'iso_8601'; SET extra_float_digits = -3");
         return connection;
+    }
+
+    /** This too ends every session, since a database can be copied only while it has none. */
+    Backup backUp() throws SQLException {
+        String copy = "backup_" + COUNT.incrementAndGet();
+        whileClosed("CREATE DATABASE " + copy + " TEMPLATE " + name);
+        return () -> {
+            String restored = "restored_" + COUNT.incrementAndGet();
+            asSuperuser(server, "CREATE DATABASE " + restored + " TEMPLATE " + copy + " OWNER " + server.owner());
+            try (Connection connection = connect(server, restored, server.owner(), server.ownerPassword())) {
+                execute(connection, hosting.setDefaults(restored));
+                // Recovery would empty it, since it is unlogged.
+                execute(connection, Names.of(Fixtures.DATASET).scope().fill("""
+                        DO 'BEGIN DELETE FROM ${state}.boot; EXCEPTION WHEN undefined_table THEN NULL; END'"""));
+            }
+            whileClosed("ALTER DATABASE %s RENAME TO lost_%d; ALTER DATABASE %s RENAME TO %1$s"
+                    .formatted(name, COUNT.incrementAndGet(), restored));
+        };
+    }
+
+    private void whileClosed(String sql) throws SQLException {
+        close();
+        asSuperuser(server, "ALTER DATABASE " + name + " ALLOW_CONNECTIONS false");
+        asSuperuser(server, "SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE datname = '" + name + "'");
+        asSuperuser(server, sql);
+        asSuperuser(server, "ALTER DATABASE " + name + " ALLOW_CONNECTIONS true");
+        owner = connect(server, name, server.owner(), server.ownerPassword());
+        application = connectApplication();
     }
 
     /** Runs SQL as the tables' owner. */

@@ -113,6 +113,44 @@ final class MoveRig implements AutoCloseable {
         return readmit().awaitRoutes();
     }
 
+    /** Goes on without the new store, until {@link #attachAgain}. */
+    MoveRig detach() {
+        boots = reports.stream()
+                .map(report -> ShardFacts.bootOfLink(
+                        ShardFacts.oldBootOf(report.facts().boot()), ""))
+                .toList();
+        stage = MigrationOrders.Stage.DETACHED;
+        authority = layout.id();
+        readmit = true;
+        raise();
+        readmit = false;
+        return awaitRoutes();
+    }
+
+    MoveRig attachAgain() {
+        added = added.withId(LayoutId.addedAt(epoch.next()));
+        stage = MigrationOrders.Stage.MIRRORING;
+        return raise().readmit().awaitRoutes();
+    }
+
+    /** Returns once the link is open again. A new store that has lost its copy hands its slices back. */
+    MoveRig restore(Database.Backup backup) throws SQLException {
+        backup.restore();
+        readmit()
+                .awaitFacts(facts ->
+                        facts.routes().stream().allMatch(route -> route.epoch().equals(epoch)));
+        authority = reports.getFirst().facts().routes().getFirst().authority();
+        return this;
+    }
+
+    /** Returns once the agent has new sessions in the place of those that this ended. */
+    Database.Backup backUp(Database store) throws SQLException {
+        Database.Backup backup = store.backUp();
+        long before = reports.getFirst().look();
+        await(report -> report.look() > before + 2 && report.progress().waiting() == null);
+        return backup;
+    }
+
     /** What a crash of the old server does to it, short of losing anything. */
     void forgetTheOldRun() throws SQLException {
         old.alter("UPDATE " + Names.of(Fixtures.DATASET).state() + ".boot SET token = 'again', admitted = false");
