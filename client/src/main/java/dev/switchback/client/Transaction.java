@@ -4,6 +4,7 @@ import dev.switchback.protocol.data.SqlTicket;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.sql.SQLWarning;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -12,6 +13,11 @@ import org.jspecify.annotations.Nullable;
 /** One transaction on one server, from its begin statement until it is settled. */
 final class Transaction {
     private static final String IDENTIFY = "SELECT pg_catalog.pg_current_xact_id_if_assigned()::text";
+
+    // Only a warning tells that the commit's wait for a synchronous standby was cancelled.
+    private static final String COMMIT = IDENTIFY
+            + ", CASE WHEN pg_catalog.current_setting('client_min_messages') = 'error'"
+            + " THEN pg_catalog.set_config('client_min_messages', 'warning', true) END; COMMIT";
 
     // The undoing that it waits for may itself wait for a row that this transaction has locked.
     private static final Duration READS_WAIT = Duration.ofSeconds(1);
@@ -163,14 +169,19 @@ final class Transaction {
     /** One round trip. Unlike a bare COMMIT, it fails in a transaction that an earlier error has aborted. */
     private long commitOnServer() throws SQLException {
         try {
-            return run(IDENTIFY + "; COMMIT");
+            return run(COMMIT);
         } catch (SQLException failed) {
             // The server can go down, or be shut down, between saving the commit and answering.
-            if (session.isLostIn(failed)
+            if (failed instanceof SQLWarning
+                    || session.isLostIn(failed)
                     || failed.getSQLState() == null
                     || SqlFailures.is(failed, "08", "53", "57P", "58", "XX")) {
                 throw SqlFailures.unknown(
-                        "the commit was not answered by " + session.server().store(), failed);
+                        failed instanceof SQLWarning
+                                ? "its wait for a synchronous standby was cancelled, so a failover may lose it"
+                                : "the commit was not answered by "
+                                        + session.server().store(),
+                        failed);
             }
             throw explain(failed);
         }
@@ -180,6 +191,7 @@ final class Transaction {
         try (PreparedStatement statement = session.connection().prepareStatement(sql)) {
             statement.setFetchSize(0);
             statement.execute();
+            Warnings.throwIfStandbysMayLack(statement);
             try (ResultSet row = statement.getResultSet()) {
                 return row.next() ? row.getLong(1) : 0;
             }

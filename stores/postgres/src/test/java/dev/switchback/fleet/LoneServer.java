@@ -8,8 +8,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 
-/** One of a fleet's PostgreSQL servers without the rest of the fleet. It stops with the JVM. */
-public record LoneServer(String address, String owner, String ownerPassword, String superuserPassword) {
+/** One of a fleet's PostgreSQL servers without the rest of the fleet. It stops with the JVM, or when {@code stopping} is run. */
+public record LoneServer(
+        String address, String owner, String ownerPassword, String superuserPassword, Runnable stopping) {
     public static LoneServer start() throws IOException, InterruptedException {
         Folder folder = new Folder(Files.createTempDirectory("switchback-store-test"));
         PostgresInstall install = PostgresInstall.newest();
@@ -22,9 +23,10 @@ public record LoneServer(String address, String owner, String ownerPassword, Str
             ProcessBuilder command = servers.command(member)
                     .redirectErrorStream(true)
                     .redirectOutput(folder.log(member.name()).toFile());
-            command.command().addAll(List.of("-c", "fsync=off"));
+            command.command().addAll(List.of("-c", "fsync=off", "-c", "wal_level=logical"));
             Process process = command.start();
-            Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(process, folder.root())));
+            Thread atExit = new Thread(() -> stop(process, folder.root()));
+            Runtime.getRuntime().addShutdownHook(atExit);
             while (!servers.isReady(member)) {
                 if (process.waitFor(50, TimeUnit.MILLISECONDS)) {
                     throw new IOException(folder.logTail(member.name()));
@@ -34,7 +36,11 @@ public record LoneServer(String address, String owner, String ownerPassword, Str
                     Member.HOST + ":" + member.port(),
                     FleetFile.OWNER,
                     fleet.ownerPassword(),
-                    fleet.superuserPassword());
+                    fleet.superuserPassword(),
+                    () -> {
+                        Runtime.getRuntime().removeShutdownHook(atExit);
+                        stop(process, folder.root());
+                    });
         }
     }
 

@@ -131,6 +131,7 @@ record Blueprint(
         Scope ordinary = keys.scope()
                 .with("fences", keys.names().state() + ".fences")
                 .with("reasonOfError", new Scope().render("layout#reason_of_error"))
+                .with("hearWarnings", new Scope().render("session#hear_warnings"))
                 .with("floor", 0)
                 .with("pinned", PINNED)
                 .with("generation", generation)

@@ -77,7 +77,7 @@ final class PostgresAuthority implements Authority {
         return separately(ReplyLimit.within(
                 ReplyLimit.USUAL_BYTES,
                 gets.size() == 1,
-                allowed -> call(read, allowed, keyParts(gets), epochs(gets))));
+                allowed -> call(() -> site.server().reading(gets), read, allowed, keyParts(gets), epochs(gets))));
     }
 
     @Override
@@ -88,7 +88,7 @@ final class PostgresAuthority implements Authority {
         return together(() -> ReplyLimit.within(
                 LIST_BYTES + ReplyLimit.USUAL_BYTES,
                 true,
-                allowed -> call(list, allowed, after, request.limit(), epochs, LIST_BYTES)));
+                allowed -> call(site.server()::foreground, list, allowed, after, request.limit(), epochs, LIST_BYTES)));
     }
 
     @Override
@@ -110,6 +110,7 @@ final class PostgresAuthority implements Authority {
                     ReplyLimit.USUAL_BYTES + sentBytes,
                     atomic || writes.size() == 1,
                     allowed -> call(
+                            site.server()::foreground,
                             write,
                             allowed,
                             texts(writes, each -> each.kind().name()),
@@ -121,25 +122,30 @@ final class PostgresAuthority implements Authority {
                             atomic,
                             (int) rowWait.toMillis()));
         } catch (StoreException e) {
+            if (e.kind() == StoreException.Kind.LOST) {
+                site.server()
+                        .standbys()
+                        .doubt(writes.stream().map(Operation::key).toList());
+            }
             throw Errors.ofWrite(e);
         }
     }
 
-    private List<Row> call(String sql, @Nullable Object... parameters) {
+    private List<Row> call(Supplier<Session> sessions, String sql, @Nullable Object... parameters) {
         try {
-            return callOnce(sql, parameters);
+            return callOnce(sessions, sql, parameters);
         } catch (StoreException e) {
             // A call that waited while the functions were replaced fails, having done nothing. The next one finds the
             // new ones.
             if (e.kind() == StoreException.Kind.FAILED || e.code().equals(Errors.CODE_REPLACED)) {
-                return callOnce(sql, parameters);
+                return callOnce(sessions, sql, parameters);
             }
             throw e;
         }
     }
 
-    private List<Row> callOnce(String sql, @Nullable Object... parameters) {
-        try (Session session = site.server().foreground()) {
+    private List<Row> callOnce(Supplier<Session> sessions, String sql, @Nullable Object... parameters) {
+        try (Session session = sessions.get()) {
             List<Row> rows = standstill.call(() -> session.query(sql, Row::read, parameters));
             rows.sort(Comparator.comparingInt(Row::number));
             return rows;

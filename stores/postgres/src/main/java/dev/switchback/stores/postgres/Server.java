@@ -3,6 +3,7 @@ package dev.switchback.stores.postgres;
 import com.zaxxer.hikari.HikariConfig;
 import com.zaxxer.hikari.SQLExceptionOverride;
 import dev.switchback.protocol.ProblemException;
+import dev.switchback.protocol.data.Operation;
 import dev.switchback.stores.api.StoreException;
 import java.net.URLDecoder;
 import java.nio.charset.StandardCharsets;
@@ -38,6 +39,7 @@ final class Server implements AutoCloseable {
     private final Pool courier;
     private final Pool background;
     private final Connections connections = new Connections();
+    private final Standbys standbys = new Standbys();
     private final Warming warming = new Warming();
     private final Map<Names, Standstill> standstills = new ConcurrentHashMap<>();
     private volatile boolean refusing;
@@ -52,6 +54,13 @@ final class Server implements AutoCloseable {
         return borrow(foreground);
     }
 
+    /** For reading these records, which a commit that the standbys lack holds up only if it wrote one of them. */
+    Session reading(List<Operation> gets) {
+        return gets.stream().map(Operation::key).anyMatch(standbys::doubts)
+                ? foreground()
+                : borrowUnconfirmed(foreground);
+    }
+
     /** For carrying a move's writes to the other store. */
     Session courier() {
         return borrow(courier);
@@ -59,6 +68,10 @@ final class Server implements AutoCloseable {
 
     Session background() {
         return borrow(background);
+    }
+
+    Standbys standbys() {
+        return standbys;
     }
 
     Warming warming() {
@@ -77,6 +90,15 @@ final class Server implements AutoCloseable {
     }
 
     private Session borrow(Pool pool) {
+        if (standbys.isOwed()) {
+            try (Session session = borrowUnconfirmed(pool)) {
+                standbys.confirm(session);
+            }
+        }
+        return borrowUnconfirmed(pool);
+    }
+
+    private Session borrowUnconfirmed(Pool pool) {
         for (int waits = 1; ; waits++) {
             if (refusing) {
                 knock(pool);
@@ -101,7 +123,7 @@ final class Server implements AutoCloseable {
 
     private Session open(Connection connection) throws SQLException {
         try {
-            Session session = new Session(connection, SessionSettings.of(connection));
+            Session session = new Session(connection, SessionSettings.of(connection), standbys);
             connections.opened(connection, session);
             return session;
         } catch (StoreException | SQLException e) {

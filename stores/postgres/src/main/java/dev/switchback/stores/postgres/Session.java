@@ -23,9 +23,15 @@ final class Session implements AutoCloseable {
 
     private final Connection connection;
     private final SessionSettings settings;
+    private final Standbys standbys;
     private boolean began;
 
     Session(Connection connection, SessionSettings settings) {
+        this(connection, settings, new Standbys());
+    }
+
+    Session(Connection connection, SessionSettings settings, Standbys standbys) {
+        this.standbys = standbys;
         this.settings = settings;
         this.connection = connection;
     }
@@ -51,15 +57,14 @@ final class Session implements AutoCloseable {
     private Session open(String opening) {
         began = true;
         // The timeout frees the locks of an agent that is paused or cut off in the middle.
-        execute(opening
-                + "SET LOCAL idle_in_transaction_session_timeout = '3s'; SET LOCAL lock_timeout = '2s';"
-                + " SET LOCAL client_min_messages = error");
+        execute(opening + "SET LOCAL idle_in_transaction_session_timeout = '3s'; SET LOCAL lock_timeout = '2s'");
         return this;
     }
 
     /** Sends the last statements with the commit, so that the locks they take are held for no round trip. */
     void commit(String lastStatements) {
-        execute(lastStatements + "\nCOMMIT");
+        // A plan's SQL may have hidden the warning that Standbys looks for.
+        execute(lastStatements + "\nSET LOCAL client_min_messages = warning; COMMIT");
         began = false;
     }
 
@@ -80,7 +85,7 @@ final class Session implements AutoCloseable {
         run(statements, text -> {
             try (Statement statement = connection.createStatement()) {
                 statement.setEscapeProcessing(false);
-                return statement.execute(text);
+                return send(statement, () -> statement.execute(text));
             }
         });
     }
@@ -90,7 +95,7 @@ final class Session implements AutoCloseable {
         return run(sql, text -> {
             try (Statement statement = connection.createStatement()) {
                 statement.setEscapeProcessing(false);
-                statement.execute(text);
+                send(statement, () -> statement.execute(text));
                 return readAll(resultOf(sql, statement), reader);
             }
         });
@@ -102,10 +107,23 @@ final class Session implements AutoCloseable {
                 for (int i = 0; i < parameters.length; i++) {
                     statement.setObject(i + 1, parameters[i]);
                 }
-                statement.execute();
+                send(statement, statement::execute);
                 return readAll(resultOf(sql, statement), reader);
             }
         });
+    }
+
+    private interface Sending {
+        boolean run() throws SQLException;
+    }
+
+    private boolean send(Statement statement, Sending sending) throws SQLException {
+        try {
+            return sending.run();
+        } finally {
+            // A session that is ended during its wait gets the warning too.
+            standbys.check(statement);
+        }
     }
 
     private interface Call<T> {

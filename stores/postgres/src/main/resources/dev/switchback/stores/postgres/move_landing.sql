@@ -197,4 +197,9 @@ BEGIN
     reasons := ARRAY(SELECT (SELECT reason FROM ${move}.refused t WHERE ${versionMatches}) FROM unnest(_refused) k);
     parcel := ${code}.pack(_link, _refused, NULL);
   END IF;
+  -- An earlier landing of these records may not have reached the standbys. A row lock is logged, so the commit waits for them.
+  IF pg_current_xact_id_if_assigned() IS NULL THEN
+    PERFORM FROM ${move}.links WHERE link = _link FOR KEY SHARE;
+  END IF;
+  _ignored := ${hearWarnings};
 END $switchback$;

@@ -124,6 +124,9 @@ ${beforeWrite}
       IF _atomic THEN
         RAISE SQLSTATE 'SB412' USING MESSAGE = (_refused[1]).outcome, DETAIL = concat_ws(' ', (_refused[1]).n, _mark);
       END IF;
+      -- A refusal may tell a retry that its first try went through. A row lock is logged, so the commit waits for the standbys.
+      PERFORM FROM unnest(_refused) r JOIN unnest(_operations) k USING (n),
+        LATERAL (SELECT FROM ${state}.versions t WHERE ${versionMatches} AND r.outcome = 'NOT_FOUND' FOR KEY SHARE) held;
       RETURN QUERY SELECT * FROM unnest(_refused);
     END IF;
     CONTINUE WHEN _applied IS NULL;
@@ -150,6 +153,7 @@ ${beforeWrite}
       FROM (SELECT unnest(_applied) AS a, unnest(_keys) AS key, unnest(_records) AS r) w,
            LATERAL (SELECT (w.key).*) k, LATERAL (SELECT epoch, counter FROM ${state}.versions t WHERE ${versionMatches} OFFSET 0) v;
   END LOOP;
+  _ignored := ${hearWarnings};
 END $switchback$;
 
 -- STABLE, so the fence, the version and the record come from one snapshot, without the fence lock.

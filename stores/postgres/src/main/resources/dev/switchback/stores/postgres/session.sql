@@ -1,5 +1,9 @@
 -- What an agent's statements assume of their session.
 
+-- name: hear_warnings
+-- An expression for the end of a call that fires the user's triggers, which may have hidden the server's warnings.
+CASE WHEN current_setting('client_min_messages') = 'error' THEN set_config('client_min_messages', 'warning', false) END
+
 -- name: settings
 -- Each row overrides a default that a server, a database or a role may have. A setting that this release of the server
 -- lacks is left out. default_transaction_read_only stays, because that is how an operator closes a server to writes.
@@ -11,6 +15,8 @@ FROM pg_settings JOIN (VALUES
   ('statement_timeout', '0'), ('lock_timeout', '0'), ('transaction_timeout', '0'),
   -- An acknowledged write, and a raised fence, must be on disk.
   ('synchronous_commit', (SELECT CASE reset_val WHEN 'off' THEN 'on' END FROM pg_settings WHERE name = 'synchronous_commit')),
+  -- Only a warning tells that a commit's wait for a synchronous standby was cancelled.
+  ('client_min_messages', 'warning'),
   -- Our small tables are never analyzed, so their estimates would have each look compiled, for 0.3 s.
   ('jit', 'off'),
   -- A machine that loses power closes no connection, and by default its sessions would take up the server's for two hours.

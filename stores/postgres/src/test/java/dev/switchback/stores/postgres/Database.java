@@ -37,7 +37,7 @@ final class Database implements AutoCloseable {
 
     /** The options are those of CREATE DATABASE. */
     Database(String schema, String options) throws SQLException {
-        this(SERVER, schema, options);
+        this(OwnServers.orElse(SERVER, Database::startServer), schema, options);
     }
 
     /** On a server of its own, which has none of the roles that other tests make. */
@@ -47,7 +47,7 @@ final class Database implements AutoCloseable {
 
     /** Empty, on the server that moves go to. */
     static Database newStore() throws SQLException {
-        return new Database(Second.SERVER, "", "");
+        return new Database(OwnServers.orElse(Second.SERVER, Database::startServer), "", "");
     }
 
     private static final class Second {

@@ -1,0 +1,60 @@
+package dev.switchback.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.sql.Connection;
+import java.sql.Statement;
+import java.util.concurrent.FutureTask;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class CancelledCommitTest extends SqlFixture {
+    private static final String CANCEL =
+            "SELECT pg_cancel_backend(pid) FROM pg_stat_activity WHERE datname = current_database() AND wait_event = 'SyncRep'";
+
+    @AfterEach
+    void waitForNoStandby() {
+        main.execute("ALTER SYSTEM RESET synchronous_standby_names");
+        main.execute("ALTER SYSTEM RESET synchronous_commit");
+        main.execute("SELECT pg_reload_conf()");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, notice", "false, notice", "true, error", "false, error"})
+    void aCommitThatNoStandbyHasConfirmedHasAnUnknownOutcome(boolean autoCommit, String heard) throws Exception {
+        // Only the transactions that ask for it wait.
+        main.execute("ALTER SYSTEM SET synchronous_commit = local");
+        main.execute("ALTER SYSTEM SET synchronous_standby_names = absent");
+        main.execute("SELECT pg_reload_conf()");
+        while (main.texts("SHOW synchronous_standby_names").getFirst().isEmpty()) {
+            Thread.sleep(1);
+        }
+        // The checkpointer is what has commits wait, and it reads its settings before a checkpoint.
+        main.execute("CHECKPOINT");
+        FutureTask<Void> write = new FutureTask<>(() -> {
+            try (Connection connection = both().getConnection();
+                    Statement statement = connection.createStatement()) {
+                connection.setAutoCommit(autoCommit);
+                statement.execute(
+                        "INSERT INTO notes SELECT 1 WHERE set_config('synchronous_commit', 'on', true) || set_config('client_min_messages', '"
+                                + heard + "', true) <> ''");
+                if (!autoCommit) {
+                    connection.commit();
+                }
+            }
+            return null;
+        });
+        new Thread(write).start();
+        while (!write.isDone() && main.texts(CANCEL).isEmpty()) {
+            Thread.sleep(1);
+        }
+
+        assertThatThrownBy(write::get)
+                .cause()
+                .hasFieldOrPropertyWithValue("SQLState", "08007")
+                .hasMessageContaining("synchronous standby");
+        assertThat(main.ids()).containsExactly("1");
+    }
+}

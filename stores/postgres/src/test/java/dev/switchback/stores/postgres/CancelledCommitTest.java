@@ -1,0 +1,136 @@
+package dev.switchback.stores.postgres;
+
+import static dev.switchback.stores.postgres.CasesTest.ITEMS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.switchback.protocol.Json;
+import dev.switchback.protocol.data.Operation;
+import dev.switchback.stores.api.Outbox;
+import dev.switchback.stores.api.Parcel;
+import dev.switchback.stores.api.StoreException;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.FutureTask;
+import org.junit.jupiter.api.Test;
+import tools.jackson.databind.JsonNode;
+
+/** A commit whose wait for a synchronous standby is cancelled succeeds with only a warning, and acknowledges nothing. */
+class CancelledCommitTest {
+    private static final JsonNode TABLES = Json.MAPPER.readTree("{\"items\": [\"id\"]}");
+    private static final String CANCEL = "pg_cancel_backend";
+    private static final String HIDING = """
+            CREATE FUNCTION hush() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN SET client_min_messages = error; RETURN NULL; END';
+            CREATE TRIGGER hush AFTER UPDATE ON items EXECUTE FUNCTION hush();
+            DO $$ BEGIN EXECUTE format('ALTER DATABASE %I SET client_min_messages = error', current_database()); END $$""";
+
+    @Test
+    void aWritesOutcomeIsUnknownAndNothingTellsOfItUntilAStandbyHasIt() throws Throwable {
+        OwnServers.run(() -> {
+            try (Rig rig = new Rig(ITEMS + HIDING, TABLES).adopt()) {
+                for (String signal : List.of(CANCEL, "pg_terminate_backend")) {
+                    waitForStandby(rig.database, true);
+                    assertFails(
+                            StoreException.Kind.LOST,
+                            rig.database,
+                            signal,
+                            () -> rig.patch("1", "{\"code\": \"" + signal + "\"}"));
+
+                    assertThat(rig.get("2").record()).contains("c2");
+                    assertFails(StoreException.Kind.NOT_READY, rig.database, CANCEL, () -> rig.get("1"));
+                    assertFails(StoreException.Kind.NOT_READY, rig.database, CANCEL, rig::records);
+                    assertFails(
+                            StoreException.Kind.NOT_READY,
+                            rig.database,
+                            CANCEL,
+                            () -> rig.batch(rig.operation(Operation.Kind.DELETE, List.of("9"), null)));
+
+                    waitForStandby(rig.database, false);
+                    assertThat(rig.get("1").record()).contains(signal);
+                }
+            }
+        });
+    }
+
+    @Test
+    void anotherAgentDoesNotTellARepeatedDeleteThatTheRecordHasGone() throws Throwable {
+        OwnServers.run(() -> {
+            try (Rig rig = new Rig(ITEMS, TABLES).adopt();
+                    PostgresDriver other = new PostgresDriver()) {
+                List<Operation> delete = List.of(rig.operation(Operation.Kind.DELETE, List.of("1"), null));
+                waitForStandby(rig.database, true);
+                assertFails(StoreException.Kind.LOST, rig.database, CANCEL, () -> rig.group(delete.getFirst()));
+                assertFails(
+                        StoreException.Kind.LOST,
+                        rig.database,
+                        CANCEL,
+                        () -> other.open(rig.orders(), 0).authority().write(delete, Rig.PATIENT.patience()));
+            }
+        });
+    }
+
+    @Test
+    void aStepIsNotDone() throws Throwable {
+        OwnServers.run(() -> {
+            try (Rig rig = new Rig(ITEMS, TABLES).adopt()) {
+                waitForStandby(rig.database, true);
+                assertFails(StoreException.Kind.LOST, rig.database, CANCEL, rig::release);
+                assertFails(
+                        StoreException.Kind.NOT_READY,
+                        rig.database,
+                        CANCEL,
+                        () -> rig.site().installed());
+            }
+        });
+    }
+
+    @Test
+    void aLandingCountsForNothingAndNeitherDoesItsRepetitionByAnotherAgent() throws Throwable {
+        OwnServers.run(() -> {
+            try (MoveRig rig = new MoveRig(ITEMS, TABLES)) {
+                rig.start().fill().stopAgent();
+                rig.old.write("UPDATE items SET code = 'new' WHERE id = 1");
+                Parcel parcel = rig.side(true).outbox().take(List.of()).parcel();
+                Database mirror = rig.next.getFirst();
+                Outbox outbox = rig.side(false).outbox();
+                waitForStandby(mirror, true);
+                assertFails(StoreException.Kind.LOST, mirror, CANCEL, () -> outbox.land(parcel));
+
+                try (Server server = new Server(mirror.url())) {
+                    Site site = ((PostgresSide) rig.side(false)).site();
+                    Outbox other = new PostgresOutbox(new Site(server, site.names(), site.slicing(), 0), 0);
+                    assertFails(StoreException.Kind.LOST, mirror, CANCEL, () -> other.land(parcel));
+                    waitForStandby(mirror, false);
+                    assertThat(other.land(parcel)).isEmpty();
+                }
+            }
+        });
+    }
+
+    private static void waitForStandby(Database database, boolean waits) throws Exception {
+        String name = waits ? "absent" : "";
+        database.alterAsSuperuser("ALTER SYSTEM SET synchronous_standby_names = '" + name + "'");
+        database.alterAsSuperuser("SELECT pg_reload_conf()");
+        while (!database.texts("SHOW synchronous_standby_names").contains(name)) {
+            Thread.sleep(1);
+        }
+        // The checkpointer is what has commits wait, and it reads its settings before a checkpoint.
+        database.alterAsSuperuser("CHECKPOINT");
+    }
+
+    private static void assertFails(StoreException.Kind kind, Database database, String signal, Callable<?> call)
+            throws SQLException, InterruptedException {
+        FutureTask<?> task = new FutureTask<>(call);
+        Thread.ofVirtual().start(task);
+        while (!task.isDone()) {
+            database.texts("SELECT " + signal
+                    + "(pid) FROM pg_stat_activity WHERE wait_event = 'SyncRep' AND application_name = 'switchback'");
+            Thread.sleep(10);
+        }
+        assertThatThrownBy(task::get).cause().isInstanceOfSatisfying(StoreException.class, failure -> {
+            assertThat(failure.kind()).isEqualTo(kind);
+            assertThat(failure).hasMessageContaining("synchronous standby");
+        });
+    }
+}
