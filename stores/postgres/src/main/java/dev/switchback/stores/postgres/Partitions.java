@@ -29,6 +29,11 @@ final class Partitions {
         return "\n" + scope.render("partitions#void_indexes") + "\n" + scope.render("partitions#cover") + "\n";
     }
 
+    /** For a template that lists the partitions. */
+    String render(String template) {
+        return scope.render(template);
+    }
+
     String functions() {
         return scope.render("partitions#functions");
     }
