@@ -130,6 +130,9 @@ final class AlterationSurvey {
                     "undo the change, so that the agents can upgrade them; then make it again");
         }
         Changes.Found found = seen.found();
+        if (request.move() != null) {
+            new BoundValues(session).requireNoneAdded(found.columns());
+        }
         return new OnShard(
                 found,
                 found.columns().stream()

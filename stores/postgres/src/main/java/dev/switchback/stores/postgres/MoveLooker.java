@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Reads what one end of a link holds. */
@@ -111,6 +112,11 @@ record MoveLooker(Site site, Move move, int link) {
     private List<Blocker> contractBlockers(Session session, Moving moving) {
         List<String> tables =
                 Installed.read(session, site.names()).orElseThrow().tables();
-        return Looker.inTheWayOfDropping(session, site.names(), Doomed.tables(tables), moving.strays());
+        // An earlier release began moves of such columns.
+        return Stream.concat(
+                        new BoundValues(session).inTheWayOfContract(tables).stream(),
+                        Looker.inTheWayOfDropping(session, site.names(), Doomed.tables(tables), moving.strays())
+                                .stream())
+                .toList();
     }
 }

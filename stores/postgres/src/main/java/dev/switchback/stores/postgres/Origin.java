@@ -56,6 +56,8 @@ record Origin(
                                     + ", and a move would reset it",
                             "enable it alike on every partition, and tell them apart by TG_TABLE_NAME"));
         }
+        Remarks remarks = new Remarks();
+        new BoundValues(session).check(old, refusals, remarks);
         refusals.throwIfAny();
         List<Definition.Address> fieldTypes = old.fields().stream()
                 .flatMap(field -> Definitions.usedBy(session, field).stream())
@@ -72,7 +74,6 @@ record Origin(
                 .toList();
         List<Definition> needed = new ArrayList<>(definitions.of(fieldTypes));
         needed.addAll(namedByTheLayout(definitions, request, fields));
-        Remarks remarks = new Remarks();
         Cargo cargo = new Packer(definitions, old, doomed, target, remarks).pack(attachments, needed);
         new Crossings(remarks)
                 .incoming(
