@@ -5,6 +5,7 @@ import dev.switchback.protocol.Version;
 import dev.switchback.protocol.orders.MigrationOrders;
 import dev.switchback.stores.api.Parcel;
 import dev.switchback.stores.api.Ranges;
+import dev.switchback.stores.api.Standing;
 import dev.switchback.stores.api.StoreException;
 import java.util.Collection;
 import java.util.Collections;
@@ -82,6 +83,7 @@ record Drill(Ends ends, Epoch readmit, MigrationOrders.@Nullable RepairSource re
         }
         if (!inFlight.isEmpty()) {
             ends.settle();
+            requireNoSuspension();
             for (Ranges.Comparison each : look(inFlight.keySet())) {
                 Version lower = Collections.min(List.of(each.theirs(), each.ours()));
                 // Equal records, of which one has no version, are those of a tombstone that has been collected.
@@ -113,6 +115,13 @@ record Drill(Ends ends, Epoch readmit, MigrationOrders.@Nullable RepairSource re
                 requireNoReadmit();
                 end.ranges().takeBack(theirs);
             }
+        }
+    }
+
+    /** A suspension empties the outbox, and its records have not arrived for that. */
+    private void requireNoSuspension() {
+        if (ends.old().fences().read().filter(Standing::suspended).isPresent()) {
+            throw StoreException.notReady("the new store is suspended");
         }
     }
 

@@ -189,7 +189,7 @@ final class Gates {
     private static List<Blocker> newStoreLost(Subject subject, Predicate<Shard> shards) {
         return ShardBlockers.where(
                 subject.dataset(),
-                shards.and(subject::storeIsLost),
+                shards.and(subject::storeIsLost).and(shard -> !Suspensions.isSuspended(shard)),
                 Blocker.of(
                         Detaches.MIRROR_UNAVAILABLE,
                         subject.loss(),
@@ -201,12 +201,14 @@ final class Gates {
         return ShardBlockers.of(
                 subject.dataset(),
                 shards,
-                shard -> subject
-                        .unreported(shard)
-                        .map(epoch ->
-                                Blocker.of("intent_unreported", "the store has not yet reported epoch " + epoch, WAIT))
-                        .stream()
-                        .toList());
+                shard -> Suspensions.isSuspended(shard)
+                        ? List.of(Suspensions.blocker(subject.dataset(), shard))
+                        : subject
+                                .unreported(shard)
+                                .map(epoch -> Blocker.of(
+                                        "intent_unreported", "the store has not yet reported epoch " + epoch, WAIT))
+                                .stream()
+                                .toList());
     }
 
     private static String waitOrResume(Reversible migration) {

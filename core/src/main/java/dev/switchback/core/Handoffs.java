@@ -47,7 +47,7 @@ final class Handoffs {
                                     migration.layoutId(),
                                     next));
             draft.emit(new Event.MigrationSet(
-                    migration.withRollbackFlags(false, false).withHandoff(Migration.Handoff.intended(epoch, true))));
+                    migration.withRollbackFlags(false, false).withHandoff(intended(dataset, epoch, true, concerned))));
             return Commands.changed("cutting over to " + wanted + " of " + dataset.slices() + " slices", epoch);
         });
     }
@@ -112,11 +112,21 @@ final class Handoffs {
                 dataset.name(),
                 shard -> closing || Shard.count(shard.intent().routes(), flagged.layoutId()) > 0,
                 (shard, next) -> handingBack(dataset, shard, closing, next));
-        draft.emit(new Event.MigrationSet(flagged.withHandoff(Migration.Handoff.intended(epoch, false))));
+        draft.emit(new Event.MigrationSet(flagged.withHandoff(intended(dataset, epoch, false, _ -> false))));
         return Commands.changed(
                 "rolling back " + cutOver + " of " + dataset.slices() + " slices"
                         + (closing ? ", and closing the new tables" : ""),
                 epoch);
+    }
+
+    private static Migration.Handoff intended(
+            Dataset dataset, Epoch epoch, boolean cutover, Predicate<Shard> cutOverNow) {
+        return Migration.Handoff.intended(epoch, cutover)
+                .withNeverCutOver(dataset.shards().stream()
+                        .filter(shard -> dataset.moving() && !cutOverNow.test(shard))
+                        .map(Shard::number)
+                        .filter(dataset.running()::hasNeverCutOver)
+                        .toList());
     }
 
     /**

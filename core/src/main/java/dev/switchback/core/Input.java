@@ -33,6 +33,9 @@ public sealed interface Input {
     /** This layout's store has been out of reach for as long as its plan allows. */
     record Detach(String dataset, LayoutId layout) implements Input {}
 
+    /** The new store of these links has been out of reach for too long to keep their writes waiting. */
+    record Suspend(String dataset, LayoutId layout, List<Integer> links) implements Input {}
+
     /** What agents saw, in any order, and the agents that have fallen silent or spoken again. */
     record Observe(List<ShardReport> reports, Map<String, Boolean> live) implements Input {}
 

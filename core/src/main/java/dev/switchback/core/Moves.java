@@ -24,6 +24,7 @@ import dev.switchback.protocol.spec.Placement;
 import dev.switchback.protocol.spec.Plan;
 import dev.switchback.protocol.spec.Slicing;
 import dev.switchback.protocol.spec.StoreSpec;
+import dev.switchback.protocol.spec.WhenDown;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -41,11 +42,13 @@ final class Moves {
     /** The store that the plan moves to, or null if it stays in the dataset's own. */
     static @Nullable StoreSpec target(State state, Dataset dataset, Plan plan) {
         if (plan.store().equals(dataset.store().name())) {
-            if (plan.placement() != null || plan.detachAfter() != null) {
+            if (plan.placement() != null || plan.detachAfter() != null || plan.whenDown() == WhenDown.WAIT) {
                 throw ProblemException.refused(
                         "not_a_move",
-                        (plan.placement() != null ? "placement" : "detach_after") + " is for a move, and "
-                                + dataset.name() + " is already in store " + plan.store(),
+                        (plan.placement() != null
+                                        ? "placement"
+                                        : plan.detachAfter() != null ? "detach_after" : "when_down")
+                                + " is for a move, and " + dataset.name() + " is already in store " + plan.store(),
                         "leave it out, or name another store");
             }
             return null;

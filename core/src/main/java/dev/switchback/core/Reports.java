@@ -38,6 +38,7 @@ final class Reports {
             }
             if (!draft.state().dataset(before.name()).logIsBehind()) {
                 acceptDeclines(draft, draft.state().dataset(before.name()));
+                Suspensions.advance(draft, before.name());
                 readmit(draft, draft.state().dataset(before.name()));
                 Contracts.repeatDeclined(draft, draft.state().dataset(before.name()));
             }
@@ -125,6 +126,9 @@ final class Reports {
 
     /** Until a link has reported a detach, only the other server can tell whether the old one's disk is old. */
     private static boolean mayBeReadmitted(Dataset dataset, Shard link) {
+        if (Suspensions.readmitsWhileOpen(dataset, link)) {
+            return false;
+        }
         return dataset.isIn(MigrationOrders.Stage.DETACHED)
                 ? Detaches.isDetached(dataset, link)
                 : !ShardFacts.newBootOf(
@@ -132,7 +136,7 @@ final class Reports {
                         .isEmpty();
     }
 
-    private static boolean needsReadmit(Shard shard) {
+    static boolean needsReadmit(Shard shard) {
         ShardFacts facts = shard.seen().facts();
         Intent.Readmit last = shard.intent().readmit();
         return facts != null

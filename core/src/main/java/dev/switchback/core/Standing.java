@@ -102,10 +102,12 @@ final class Standing {
         if (migration.detach() != null) {
             return isDetached() ? List.of(Detaches.oneCopy(dataset)) : List.of();
         }
-        return unwrappedWriters().isEmpty()
-                ? List.of()
-                : List.of("unwrapped SQL from " + ShardBlockers.names(unwrappedWriters())
-                        + " is acknowledged before store " + migration.plan().store() + " has the write");
+        List<String> notes = new ArrayList<>(Suspensions.notes(dataset));
+        if (!unwrappedWriters().isEmpty()) {
+            notes.add("unwrapped SQL from " + ShardBlockers.names(unwrappedWriters()) + " is acknowledged before store "
+                    + migration.plan().store() + " has the write");
+        }
+        return notes;
     }
 
     @Nullable

@@ -92,6 +92,8 @@ public final class Troubles {
                     .filter(heard -> heard.recent() && !dataset.shapedAt().isAfter(heard.ordersEpoch()))
                     .map(heard -> heard.figures().waiting())
                     .filter(blocker -> OUTAGES.contains(blocker.code()))
+                    .filter(blocker ->
+                            !Suspensions.isSuspended(shard) || !blocker.code().equals(Detaches.MIRROR_UNAVAILABLE))
                     .map(blocker -> Blocker.of(
                             blocker.code(),
                             "its routed writes and its steps wait: " + blocker.message(),
@@ -104,6 +106,8 @@ public final class Troubles {
                     .filter(_ -> facts != null && !facts.admitted() && !dataset.lostSchema(shard) && !dataset.moving());
             return Stream.concat(outage, restart).limit(1).toList();
         }));
+        troubles.addAll(ShardBlockers.of(
+                dataset, Suspensions::isSuspended, link -> List.of(Suspensions.blocker(dataset, link))));
         state.search().indexesOf(dataset.name()).forEach(index -> troubles.addAll(index(progress, dataset, index)));
         return troubles;
     }

@@ -85,7 +85,8 @@ public final class Views {
                             intent.epoch(),
                             intent.routes(),
                             intent.readmit() == null ? null : intent.readmit().boot(),
-                            intent.readmit() != null && intent.readmit().epoch().equals(intent.epoch()));
+                            intent.readmits(),
+                            intent.suspension() != null);
                 })
                 .toList();
         return new DatasetOrders(

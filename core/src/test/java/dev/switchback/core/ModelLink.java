@@ -1,5 +1,6 @@
 package dev.switchback.core;
 
+import dev.switchback.core.state.Shard;
 import dev.switchback.protocol.Blocker;
 import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.LayoutId;
@@ -29,6 +30,12 @@ final class ModelLink {
     boolean detached;
     boolean verified;
 
+    /** The new store may lack acknowledged writes. */
+    boolean suspended;
+
+    /** Some slice has been opened in the new store since that was last emptied. */
+    boolean served;
+
     /** The old server has restarted since it was last reconciled with the new one, so it may have lost writes. */
     boolean inDoubt;
 
@@ -48,6 +55,10 @@ final class ModelLink {
 
     void step(DatasetOrders dataset, ShardOrders orders) {
         MigrationOrders migration = dataset.migration();
+        if (orders.suspension() && mirror != null) {
+            suspend(migration, orders);
+            return;
+        }
         if (!reaches(migration) || latestOrders.isAfter(orders.epoch())) {
             return;
         }
@@ -60,6 +71,7 @@ final class ModelLink {
                 routes = orders.routes();
                 open = alone = detached = true;
                 mirror = null;
+                suspended = served = false;
             }
         } else if (mirror == null && migration.stage() == MigrationOrders.Stage.MIRRORING) {
             mirror = migration.layout().id();
@@ -93,7 +105,7 @@ final class ModelLink {
                     mirror == null || migration.stage() == MigrationOrders.Stage.DETACHED
                             ? null
                             : new MirrorFacts(mirror, verified, verified, false, verifiedRound, faults, List.of()),
-                    new MoveFacts(alone, false, writers));
+                    new MoveFacts(alone, false, writers, suspended));
         }
         Blocker waiting = reaches(migration)
                 ? null
@@ -107,6 +119,27 @@ final class ModelLink {
                 false,
                 new ShardProgress(0, 0, 0, 0, 0, null, waiting),
                 old.up ? old.boot() : null);
+    }
+
+    private void suspend(MigrationOrders migration, ShardOrders orders) {
+        if (!old.up
+                || latestOrders.isAfter(orders.epoch())
+                || !old.boot().equals(ShardFacts.oldBootOf(orders.boot()))) {
+            return;
+        }
+        latestOrders = orders.epoch();
+        if (orders.epoch().isAfter(epoch)) {
+            epoch = orders.epoch();
+            routes = orders.routes();
+            open = suspended = true;
+            alone = detached = false;
+        } else if (suspended && target.up && boot(migration).equals(orders.boot())) {
+            admit(migration);
+            suspended = false;
+            verifiedRound = 0;
+        } else if (!suspended && target.up && isAdmitted(migration)) {
+            verify(migration);
+        }
     }
 
     private void work(DatasetOrders dataset, ShardOrders orders) {
@@ -125,8 +158,15 @@ final class ModelLink {
             open = true;
             alone = contracting;
             mirror = contracting ? null : mirror;
-            inDoubt = detached = false;
-        } else if (!migration.paused() && verifiedRound < migration.verifyRound()) {
+            inDoubt = detached = suspended = false;
+            served |= Shard.count(routes, migration.layout().id()) > 0;
+        } else {
+            verify(migration);
+        }
+    }
+
+    private void verify(MigrationOrders migration) {
+        if (!migration.paused() && verifiedRound < migration.verifyRound()) {
             verified = true;
             verifiedRound = migration.verifyRound();
             faults = migration.repair() == null ? faults : List.of();

@@ -54,7 +54,15 @@ final class MoveScenario {
         return new Command.Start(plan(migration, store.name(), null, detachAfter), Throttle.DEFAULT, false, store);
     }
 
+    static Command start(WhenDown whenDown, Duration detachAfter) {
+        return new Command.Start(plan(MOVE, LEAVE.name(), null, detachAfter, whenDown), Throttle.DEFAULT, false, LEAVE);
+    }
+
     static Plan plan(String migration, String store, Placement placement, Duration detachAfter) {
+        return plan(migration, store, placement, detachAfter, WhenDown.SUSPEND);
+    }
+
+    static Plan plan(String migration, String store, Placement placement, Duration detachAfter, WhenDown whenDown) {
         return new Plan(
                 migration,
                 DATASET,
@@ -69,7 +77,7 @@ final class MoveScenario {
                 null,
                 placement,
                 detachAfter,
-                WhenDown.SUSPEND);
+                whenDown);
     }
 
     static Command rollback(boolean all, boolean detach, boolean lostNothing) {
@@ -151,6 +159,7 @@ final class MoveScenario {
     /** Does what the leader does at each tick. */
     MoveScenario tick() {
         Detaches.due(rules.state, rules.progress()).forEach(rules::input);
+        Suspensions.due(rules.state, rules.progress()).forEach(rules::input);
         return this;
     }
 

@@ -12,6 +12,7 @@ import dev.switchback.protocol.operator.MigrationStatus;
 import dev.switchback.protocol.orders.DatasetOrders;
 import dev.switchback.protocol.orders.MigrationOrders;
 import dev.switchback.protocol.orders.ShardReport;
+import dev.switchback.protocol.spec.WhenDown;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -40,12 +41,14 @@ final class MoveSimulation {
         VOUCHED_AFTER_DETACH,
         READMITTED_ALONE,
         REATTACHED,
+        SUSPEND,
+        CATCH_UP,
+        READMIT_DURING_A_SUSPENSION,
         ROLLBACK_AS_READMIT,
         LOOK_OF_AN_EARLIER_SHAPE
     }
 
     private static final Duration LIMIT = Duration.ofSeconds(30);
-    private static final Command START = MoveScenario.start(MOVE, MoveScenario.LEAVE, LIMIT);
 
     final MoveScenario world = MoveScenario.adopted();
     final Set<Branch> reached = new HashSet<>();
@@ -53,6 +56,8 @@ final class MoveSimulation {
     private final Scenario rules = world.rules;
     private final Random random;
     private final int faultsPerThousand;
+    private final WhenDown whenDown;
+    private final Command start;
     private final List<ShardReport> looks = new ArrayList<>();
     private final List<DatasetOrders> ordersSeen = new ArrayList<>(List.of(rules.orders()));
 
@@ -62,6 +67,8 @@ final class MoveSimulation {
     MoveSimulation(long seed) {
         random = new Random(seed);
         faultsPerThousand = 2 + random.nextInt(30);
+        whenDown = seed % 4 == 0 ? WhenDown.WAIT : WhenDown.SUSPEND;
+        start = MoveScenario.start(whenDown, LIMIT);
     }
 
     void step() {
@@ -118,7 +125,7 @@ final class MoveSimulation {
                         .filter(server -> !server.up || random.nextBoolean())
                         .forEach(world::restart);
             case 5 -> world.kill(pick(world.leave));
-            case 6 -> world.hear(LIMIT);
+            case 6 -> world.hear(random.nextBoolean() ? LIMIT : WhenDown.SUSPEND_AFTER);
             default -> {
                 if (rules.orders().migration() != null
                         && rules.orders().migration().stage() == MigrationOrders.Stage.MIRRORING) {
@@ -131,7 +138,7 @@ final class MoveSimulation {
     /** Mostly the step that leads on, so that runs get far; otherwise any. */
     private Command nextCommand() {
         if (rules.state.migrating(MOVE).isEmpty()) {
-            return pick(List.of(START, START, START, MoveScenario.ABANDON));
+            return pick(List.of(start, start, start, MoveScenario.ABANDON));
         }
         if (random.nextInt(8) == 0) {
             return pick(List.of(
@@ -143,10 +150,10 @@ final class MoveSimulation {
                     MoveScenario.CONTRACT));
         }
         if (Scenario.codes(world.status().blockers()).contains("old_store_restarted")) {
-            return pick(List.of(MoveScenario.VOUCH, MoveScenario.DETACH, START));
+            return pick(List.of(MoveScenario.VOUCH, MoveScenario.DETACH, start));
         }
         return switch (new Standing(rules.state.dataset(DATASET)).nextCommand(false)) {
-            case "switchback start FILE" -> START;
+            case "switchback start FILE" -> start;
             case "switchback repair move" -> new Command.Repair(MOVE, MigrationOrders.RepairSource.AUTHORITY);
             case "switchback cutover move" -> MoveScenario.CUTOVER;
             case "switchback verify move" -> new Command.Verify(MOVE);
@@ -197,6 +204,18 @@ final class MoveSimulation {
             }
             link.inDoubt = false;
         }
+        if (link != null && link.suspended && link.epoch.isAfter(held)) {
+            if (link.open) {
+                assertThat(link.inDoubt)
+                        .as("an old server that may have lost writes never goes on without the new one unasked")
+                        .isFalse();
+                assertThat(link.served || whenDown == WhenDown.WAIT)
+                        .as("only a store that has never served is suspended, and only if the plan allows it")
+                        .isFalse();
+            } else {
+                reached.add(Branch.READMIT_DURING_A_SUSPENSION);
+            }
+        }
         looks.add(world.look(orders, number));
     }
 
@@ -231,7 +250,8 @@ final class MoveSimulation {
             reached.add(Branch.REATTACHED);
         } else {
             raisedLinks(was, orders)
-                    .filter(link -> !orders.shards().get(link).readmit())
+                    .filter(link -> !orders.shards().get(link).readmit()
+                            && !orders.shards().get(link).suspension())
                     .forEach(link -> {
                         assertThat(links.get(link).open
                                         && links.get(link)
@@ -240,6 +260,9 @@ final class MoveSimulation {
                                 .as("a handoff or contract overtakes nothing")
                                 .isTrue();
                         assertThat(links.get(link).verified).isTrue();
+                        assertThat(links.get(link).suspended)
+                                .as("no step leads to a store that lacks writes")
+                                .isFalse();
                     });
         }
     }

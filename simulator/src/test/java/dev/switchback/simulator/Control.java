@@ -28,6 +28,7 @@ final class Control {
     private static final Duration TICK = Duration.ofMillis(100);
 
     private final Run run;
+    private final Runnable afterEachDecision;
     private final List<Event> sinceSnapshot = new ArrayList<>();
     private final Set<LayoutId> detached = new HashSet<>();
     private State snapshot = State.EMPTY;
@@ -36,7 +37,8 @@ final class Control {
     private long leaderlessUntilNanos;
     private boolean news;
 
-    Control(Run run) {
+    Control(Run run, Runnable afterEachDecision) {
+        this.afterEachDecision = afterEachDecision;
         this.run = run;
         run.start("controller", () -> {
             while (true) {
@@ -120,6 +122,9 @@ final class Control {
         sinceSnapshot.addAll(decision.events());
         if (dataset() != null && dataset().isIn(MigrationOrders.Stage.DETACHED)) {
             detached.add(dataset().running().layoutId());
+        }
+        if (dataset() != null) {
+            afterEachDecision.run();
         }
         if (!state.audit().equals(before.audit())) {
             List<History.Entry> earlier = before.audit().history(null).entries();

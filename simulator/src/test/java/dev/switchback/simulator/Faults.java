@@ -124,8 +124,11 @@ final class Faults {
                 .filter(backup ->
                         backup.machine().equals(machine) && backup.move().equals(world.mirroredMove()))
                 .toList();
-        if (usable.isEmpty() || world.lacking() != null) {
+        if (usable.isEmpty() || world.lacking() != null || world.holdsAnOnlyCopy(machine)) {
             return false;
+        }
+        if (Client.KEYS.stream().anyMatch(world::isSuspended)) {
+            run.reached.add((machine.isOld ? "old" : "new") + " store restored during a suspension");
         }
         run.pick(usable).restore().run();
         run.reached.add(machine.isOld ? "old store restored" : "new store restored");

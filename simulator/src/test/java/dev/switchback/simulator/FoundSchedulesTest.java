@@ -7,6 +7,7 @@ import dev.switchback.protocol.operator.Command;
 import dev.switchback.protocol.operator.MigrationStatus;
 import dev.switchback.protocol.orders.DatasetOrders;
 import dev.switchback.protocol.orders.MigrationOrders;
+import dev.switchback.protocol.spec.WhenDown;
 import dev.switchback.simulator.fibers.Scheduler;
 import dev.switchback.simulator.stores.Items;
 import dev.switchback.simulator.stores.MemoryStores;
@@ -207,7 +208,7 @@ class FoundSchedulesTest {
     private void play(Scheduler.Task scenario) {
         run.scheduler
                 .run(() -> {
-                    world = new World(run, new World.Shape(1, 1, 1, 0, null), new MemoryStores());
+                    world = new World(run, new World.Shape(1, 1, 1, 0, null, WhenDown.WAIT), new MemoryStores());
                     old = world.store(true).getFirst().server;
                     next = world.store(false).getFirst().server;
                     operator = new Operator(world);

@@ -131,7 +131,7 @@ final class Operator {
     private Command start() {
         World.Shape shape = world.shape;
         return new Command.Start(
-                Items.plan(shape.move(), shape.detachAfter()),
+                Items.plan(shape.move(), shape.detachAfter(), shape.whenDown()),
                 Throttle.DEFAULT,
                 false,
                 shape.move() ? world.spec(false) : null);

@@ -41,6 +41,13 @@ class SimulationTest {
             "SQL 422 misfit",
             "log agent_silent",
             "log cutover_declined",
+            "log suspend",
+            "log catch_up",
+            "beginSuspension",
+            "resume",
+            "refused suspended",
+            "old store restored during a suspension",
+            "new store restored during a suspension",
             "log detach",
             "log detached",
             "log rolled_back",
@@ -83,6 +90,15 @@ class SimulationTest {
     @Test
     void theStoresInMemoryAnswerAsPostgresDoesInAMove() {
         List<String> wanted = List.of("undo", "packToReconcile", "log detached", "log contracted");
+
+        assertThat(passing(Simulation.of(firstSeedThat(reached -> reached.containsAll(wanted)), new Twins()))
+                        .reached())
+                .containsAll(wanted);
+    }
+
+    @Test
+    void theStoresInMemoryAnswerAsPostgresDoesInASuspension() {
+        List<String> wanted = List.of("log catch_up", "beginSuspension", "resume");
 
         assertThat(passing(Simulation.of(firstSeedThat(reached -> reached.containsAll(wanted)), new Twins()))
                         .reached())

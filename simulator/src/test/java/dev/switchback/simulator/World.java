@@ -3,6 +3,7 @@ package dev.switchback.simulator;
 import dev.switchback.core.Views;
 import dev.switchback.core.state.Dataset;
 import dev.switchback.core.state.Intent;
+import dev.switchback.core.state.Shard;
 import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.LayoutId;
 import dev.switchback.protocol.Version;
@@ -10,13 +11,18 @@ import dev.switchback.protocol.orders.DatasetOrders;
 import dev.switchback.protocol.orders.MigrationOrders;
 import dev.switchback.protocol.spec.Link;
 import dev.switchback.protocol.spec.StoreSpec;
+import dev.switchback.protocol.spec.WhenDown;
 import dev.switchback.simulator.stores.Items;
 import dev.switchback.simulator.stores.Stores;
+import dev.switchback.stores.api.Standing;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.IntStream;
 
 /** The machines and processes of one run, and what is true of them that none of them can know. */
@@ -33,6 +39,7 @@ final class World {
     final List<Router> routers = new ArrayList<>();
     final Map<Integer, Register> registers = new TreeMap<>();
 
+    private final Set<Integer> suspendedLinks = new TreeSet<>();
     private Machine restored;
     private int restores;
     private Epoch restoredAt;
@@ -45,7 +52,7 @@ final class World {
      * @param newShards 0 for a split
      * @param awkward the share of written values that only one of the layouts can hold
      */
-    record Shape(int oldShards, int newShards, int agents, double awkward, Duration detachAfter) {
+    record Shape(int oldShards, int newShards, int agents, double awkward, Duration detachAfter, WhenDown whenDown) {
         static Shape draw(Run run) {
             int newShards = run.pick(List.of(0, 1, 1, 1, 2));
             return new Shape(
@@ -53,7 +60,8 @@ final class World {
                     newShards,
                     run.pick(List.of(2, 2, 3)),
                     run.pick(List.of(0.0, 0.02, 0.2)),
-                    newShards > 0 && run.chance(0.2) ? Duration.ofSeconds(1) : null);
+                    newShards > 0 && run.chance(0.2) ? Duration.ofSeconds(1) : null,
+                    newShards > 0 && run.chance(0.3) ? WhenDown.WAIT : WhenDown.SUSPEND);
         }
 
         boolean move() {
@@ -76,7 +84,7 @@ final class World {
             add("old-" + shard, rows);
         }
         IntStream.range(0, shape.newShards()).forEach(shard -> add("new-" + shard, Map.of()));
-        control = new Control(run);
+        control = new Control(run, this::noteSuspensions);
         network = new Network(
                 run,
                 stores.driver(),
@@ -146,15 +154,52 @@ final class World {
                                 .copied());
     }
 
-    /** Whether this old server posts its writes to every new shard. */
+    /** Whether every new shard is to get each later write of this old server. */
     boolean mirrors(Machine old) {
         return linksOf(old)
-                .allMatch(link -> stores.driver()
-                        .openSide(orders(), link, true)
-                        .fences()
-                        .read()
-                        .filter(standing -> !standing.alone())
+                .allMatch(link -> oldStanding(link)
+                        .filter(standing -> !standing.alone() || standing.suspended())
                         .isPresent());
+    }
+
+    /** Whether a suspension may have left this server with the only copy of an acknowledged write. */
+    boolean holdsAnOnlyCopy(Machine machine) {
+        return machine.isOld
+                && Client.KEYS.stream()
+                        .filter(key -> holder(true, key).equals(machine) && isSuspended(key))
+                        .anyMatch(key -> machine.server
+                                        .versionOf(key)
+                                        .compareTo(holder(false, key).server.versionOf(key))
+                                > 0);
+    }
+
+    /** By the old store's own word: it has recorded a suspension, and has not been reconciled since. */
+    boolean isSuspended(int key) {
+        int link = control.dataset().slicing().sliceOf(Items.key(key)).shard();
+        return suspendedLinks.contains(link)
+                && oldStanding(link)
+                        .filter(standing ->
+                                standing.reconciling() || standing.readmit().isAfter(standing.highestEpoch()))
+                        .isPresent();
+    }
+
+    /** Follows the log, so that a link counts as suspended from that step until it has reported both stores whole. */
+    private void noteSuspensions() {
+        for (Shard link : control.dataset().shards()) {
+            if (link.intent().suspension() == Intent.Suspension.IN_FORCE) {
+                suspendedLinks.add(link.number());
+            } else if (link.mirrored()) {
+                suspendedLinks.remove(link.number());
+            }
+        }
+    }
+
+    private Optional<Standing> oldStanding(int link) {
+        return stores.driver().openSide(orders(), link, true).fences().read();
+    }
+
+    private Machine holder(boolean old, int key) {
+        return store(old).get(key % store(old).size());
     }
 
     DatasetOrders orders() {
@@ -167,11 +212,10 @@ final class World {
         if (move == null || version.epoch().value() <= move.value()) {
             return;
         }
-        for (List<Machine> store : List.of(store(true), store(false))) {
-            Machine machine = store.get(key % store.size());
+        for (Machine machine : List.of(holder(true, key), holder(false, key))) {
             Version held = machine.server.versionOf(key);
             Violation.unless(
-                    machine.equals(lacking()) || held.compareTo(version) >= 0,
+                    machine.equals(lacking()) || held.compareTo(version) >= 0 || (!machine.isOld && isSuspended(key)),
                     "P1",
                     key,
                     "a client has version %s, and %s holds only %s",
@@ -202,6 +246,7 @@ final class World {
         Dataset dataset = control.dataset();
         Intent.Readmit readmit = dataset.shards().get(link).intent().readmit();
         return dataset.shards().get(link).reported()
+                && dataset.shards().get(link).intent().suspension() != Intent.Suspension.IN_FORCE
                 && readmit != null
                 && readmit.epoch().isAfter(restoredAt);
     }

@@ -4,6 +4,7 @@ import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.LayoutId;
 import dev.switchback.protocol.Route;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -15,8 +16,39 @@ import org.jspecify.annotations.Nullable;
  */
 public record Intent(
         Epoch epoch, List<Route> routes, @Nullable Readmit readmit) {
-    /** The epoch that admitted one run of the server. */
-    public record Readmit(String boot, Epoch epoch) {}
+    /**
+     * The epoch that admitted one run of the server.
+     *
+     * @param suspension present if it did so by suspending a link's new store
+     */
+    public record Readmit(
+            String boot, Epoch epoch, @Nullable Suspension suspension) {}
+
+    /** How far a suspension has come. */
+    public enum Suspension {
+        IN_FORCE,
+        CAUGHT_UP
+    }
+
+    /** Present if this intent is one. */
+    public @Nullable Suspension suspension() {
+        return readmit != null && readmit.epoch().equals(epoch) ? readmit.suspension() : null;
+    }
+
+    /** Whether this intent is a readmit that is no suspension. */
+    public boolean readmits() {
+        return readmit != null && readmit.epoch().equals(epoch) && readmit.suspension() == null;
+    }
+
+    /** Raises every slice, to be served by this run of the old server until the new one, if it names one, has caught up. */
+    public Intent suspending(String boot, Epoch next) {
+        return new Intent(next, raised(next).routes(), new Readmit(boot, next, Suspension.IN_FORCE));
+    }
+
+    public Intent caughtUp() {
+        return new Intent(
+                epoch, routes, new Readmit(Objects.requireNonNull(readmit).boot(), epoch, Suspension.CAUGHT_UP));
+    }
 
     /** Raises every slice, and leaves each with its authority. */
     public Intent raised(Epoch next) {
@@ -28,7 +60,7 @@ public record Intent(
 
     /** Raises every slice, for this run of the servers alone. */
     public Intent admitting(String boot, Epoch next) {
-        return new Intent(next, raised(next).routes(), new Readmit(boot, next));
+        return new Intent(next, raised(next).routes(), new Readmit(boot, next, null));
     }
 
     /** Raises the chosen buckets, and gives them to this authority. */

@@ -35,19 +35,34 @@ public record Migration(
      * @param reportedAt when every shard had reported it; the window runs from then
      * @param roundBefore the last verify round that was asked for before {@code reportedAt}
      * @param declinedBy the shards whose stores declined it
+     * @param neverCutOver the links of a move that are known to have been left out of every cutover so far
      */
     public record Handoff(
-            Epoch epoch, boolean cutover, @Nullable Instant reportedAt, long roundBefore, List<String> declinedBy) {
+            Epoch epoch,
+            boolean cutover,
+            @Nullable Instant reportedAt,
+            long roundBefore,
+            List<String> declinedBy,
+            List<Integer> neverCutOver) {
+        /** Log formats before 5 did not say which links those are. */
+        public Handoff {
+            neverCutOver = Objects.requireNonNullElse(neverCutOver, List.of());
+        }
+
         public static Handoff intended(Epoch epoch, boolean cutover) {
-            return new Handoff(epoch, cutover, null, 0, List.of());
+            return new Handoff(epoch, cutover, null, 0, List.of(), List.of());
         }
 
         public Handoff reported(Instant at, long verifyRound) {
-            return new Handoff(epoch, cutover, at, verifyRound, declinedBy);
+            return new Handoff(epoch, cutover, at, verifyRound, declinedBy, neverCutOver);
         }
 
         public Handoff withDeclinedBy(List<String> shards) {
-            return new Handoff(epoch, cutover, reportedAt, roundBefore, shards);
+            return new Handoff(epoch, cutover, reportedAt, roundBefore, shards, neverCutOver);
+        }
+
+        public Handoff withNeverCutOver(List<Integer> links) {
+            return new Handoff(epoch, cutover, reportedAt, roundBefore, declinedBy, links);
         }
     }
 
@@ -109,6 +124,11 @@ public record Migration(
     public boolean removing() {
         return orders.stage() == MigrationOrders.Stage.DISCARDING
                 || (detach != null && detach.then() != Detach.Then.STAY);
+    }
+
+    /** Whether the new store of this link can never have served. */
+    public boolean hasNeverCutOver(int link) {
+        return handoff == null || handoff.neverCutOver().contains(link);
     }
 
     public Migration withHandoff(Handoff next) {

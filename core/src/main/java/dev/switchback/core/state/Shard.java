@@ -49,6 +49,12 @@ public record Shard(int number, Intent intent, Sighting seen) {
                 && facts.move().alone();
     }
 
+    /** Whether this link has reported the latest intent, and its mirror lacks no write. */
+    public boolean mirrored() {
+        MoveFacts move = seen.facts() == null ? null : seen.facts().move();
+        return move != null && reported() && !move.alone() && !move.suspended();
+    }
+
     /** The servers of this link, which it must be. */
     public Servers servers() {
         return Objects.requireNonNull(seen.servers(), "not a link");

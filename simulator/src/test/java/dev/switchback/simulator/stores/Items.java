@@ -27,7 +27,7 @@ public final class Items {
 
     private Items() {}
 
-    public static Plan plan(boolean move, Duration detachAfter) {
+    public static Plan plan(boolean move, Duration detachAfter, WhenDown whenDown) {
         return new Plan(
                 MIGRATION,
                 DATASET,
@@ -42,7 +42,7 @@ public final class Items {
                 null,
                 move ? PLACEMENT : null,
                 detachAfter,
-                WhenDown.SUSPEND);
+                whenDown);
     }
 
     public static List<String> key(int id) {

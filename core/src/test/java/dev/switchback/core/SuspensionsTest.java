@@ -1,0 +1,168 @@
+package dev.switchback.core;
+
+import static dev.switchback.core.MoveScenario.CUTOVER;
+import static dev.switchback.core.MoveScenario.DETACH;
+import static dev.switchback.core.MoveScenario.MOVE;
+import static dev.switchback.core.MoveScenario.ROLLBACK;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.switchback.core.state.Migration;
+import dev.switchback.protocol.Json;
+import dev.switchback.protocol.operator.Command;
+import dev.switchback.protocol.operator.History;
+import dev.switchback.protocol.operator.MigrationStatus.Phase;
+import dev.switchback.protocol.orders.MigrationOrders;
+import dev.switchback.protocol.orders.ShardOrders;
+import dev.switchback.protocol.spec.WhenDown;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class SuspensionsTest {
+    /** Of the six links, those to the first new shard. */
+    private static final List<Integer> LINKS_OF_X = List.of(0, 2, 4);
+
+    @Test
+    void onlyTheLinksOfAStoreThatStaysAwayAreSuspendedAndTheyPassNoGateUntilVerifiedAgain() {
+        MoveScenario move = MoveScenario.verified();
+        move.kill(move.leave.getFirst()).hear(Duration.ofMillis(500)).tick();
+        assertThat(suspended(move)).isEmpty();
+
+        move.hear(WhenDown.SUSPEND_AFTER)
+                .tick()
+                .settle()
+                .hear(Duration.ofSeconds(5))
+                .tick();
+        assertThat(suspended(move)).isEqualTo(LINKS_OF_X);
+        assertThat(Scenario.codes(move.status().blockers())).containsExactly("suspended");
+        assertThat(move.status().notes()).singleElement().asString().contains("each write has one copy");
+        assertThat(Scenario.codes(Troubles.of(move.rules.state, move.rules.progress(), _ -> false)))
+                .containsExactly("suspended");
+        assertThat(refusal(move, CUTOVER)).containsExactly("suspended");
+
+        move.leave.getFirst().up = true;
+        assertThat(refusal(move.report().stepAll(), CUTOVER)).containsExactly("suspended");
+        assertThat(refusal(move.stepAll(), CUTOVER)).containsExactly("not_verified");
+        assertThat(actions(move.settle())).containsSubsequence("suspend", "catch_up", "attach", "verified");
+        assertThat(move.run(CUTOVER).settle().status().phase()).isEqualTo(Phase.WINDOW);
+    }
+
+    @Test
+    void aRestartOfTheNewStoreIsASuspensionAndNoReadmit() {
+        MoveScenario move = MoveScenario.verified();
+        move.restart(move.leave.getFirst()).report();
+
+        assertThat(suspended(move)).isEqualTo(LINKS_OF_X);
+        assertThat(actions(move.settle())).endsWith("suspend", "attach", "verified");
+    }
+
+    @Test
+    void anOldServerThatRestartsDuringASuspensionWaitsForTheNewOne() {
+        MoveScenario move = outage(MoveScenario.verified());
+        move.restart(move.main.getFirst()).settle().hear(Duration.ofMinutes(1)).tick();
+
+        assertThat(move.rules.orders().shards().getFirst().boot())
+                .doesNotStartWith(move.main.getFirst().boot());
+        assertThat(move.status().blockers().toString()).contains("the old server has restarted since");
+        assertThat(refusal(move, DETACH)).containsExactly("old_store_restarted");
+
+        move.restart(move.leave.getFirst()).report();
+        assertThat(move.rules.orders().shards().getFirst().readmit()).isTrue();
+        assertThat(suspended(move)).containsExactly(2, 4);
+        assertThat(move.settle().status().phase()).isEqualTo(Phase.VERIFIED);
+    }
+
+    @Test
+    void anOldServerThatHasRestartedIsNotLeftAlone() {
+        MoveScenario move = MoveScenario.verified();
+
+        assertThat(suspended(outage(move.restart(move.main.getFirst())))).containsExactly(2, 4);
+    }
+
+    @Test
+    void aLinkThatWasEverCutOverIsNotSuspendedThoughTheOthersAre() {
+        MoveScenario move =
+                MoveScenario.verified().run(new Command.Cutover(MOVE, 1)).settle();
+
+        assertThat(suspended(outage(move.run(ROLLBACK).settle()))).containsExactly(2, 4);
+    }
+
+    @Test
+    void aCutoverThatComesFirstOvertakesASuspensionThatWasDue() {
+        MoveScenario move = MoveScenario.verified().run(CUTOVER);
+        move.rules.input(new Input.Suspend(
+                Scenario.DATASET, move.rules.orders().migration().layout().id(), LINKS_OF_X));
+
+        assertThat(suspended(move)).isEmpty();
+    }
+
+    @Test
+    void aHandoffThatAnEarlierReleaseLoggedCountsForEveryLink() {
+        String stored = """
+                {"epoch": 4, "cutover": false, "roundBefore": 1, "declinedBy": []}""";
+
+        assertThat(Json.read(stored.getBytes(StandardCharsets.UTF_8), Migration.Handoff.class)
+                        .neverCutOver())
+                .isEmpty();
+    }
+
+    @Test
+    void aPlanMayHaveWritesWait() {
+        MoveScenario move = MoveScenario.adopted()
+                .run(MoveScenario.start(WhenDown.WAIT, null))
+                .settle();
+
+        assertThat(suspended(outage(move))).isEmpty();
+        assertThat(actions(move.restart(move.leave.getFirst()).report())).endsWith("readmit");
+    }
+
+    @Test
+    void aSuspensionEndsInADetachOnceThePlansLimitHasPassed() {
+        MoveScenario move = outage(MoveScenario.adopted()
+                .run(MoveScenario.start(WhenDown.SUSPEND, Duration.ofMinutes(1)))
+                .settle());
+        assertThat(suspended(move)).isEqualTo(LINKS_OF_X);
+
+        assertThat(move.hear(Duration.ofMinutes(1)).tick().settle().status().phase())
+                .isEqualTo(Phase.DETACHED);
+        assertThat(suspended(move)).isEmpty();
+    }
+
+    @Test
+    void aRepairIsNotRepeatedByTheVerificationAfterASuspension() {
+        MoveScenario move = MoveScenario.verified()
+                .run(new Command.Repair(MOVE, MigrationOrders.RepairSource.NEW))
+                .settle();
+
+        assertThat(outage(move).rules.orders().migration().repair()).isNull();
+    }
+
+    private static MoveScenario outage(MoveScenario move) {
+        return move.kill(move.leave.getFirst())
+                .hear(WhenDown.SUSPEND_AFTER)
+                .tick()
+                .settle();
+    }
+
+    private static List<Integer> suspended(MoveScenario move) {
+        List<ShardOrders> links = move.rules.orders().shards();
+        return IntStream.range(0, links.size())
+                .filter(link -> links.get(link).suspension())
+                .boxed()
+                .toList();
+    }
+
+    private static List<String> refusal(MoveScenario move, Command command) {
+        return Scenario.codes(((Outcome.Refused) move.rules.send(move.rules.request(command)))
+                .problem()
+                .blockers());
+    }
+
+    private static List<String> actions(MoveScenario move) {
+        return move.rules.state.audit().history(null).entries().stream()
+                .map(History.Entry::action)
+                .toList();
+    }
+}
