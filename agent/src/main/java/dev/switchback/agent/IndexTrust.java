@@ -16,7 +16,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
 
 /**
- * Keeps a search's reply from counting unless it came from disks that had caught up before it began. Runs that an
+ * Keeps a search's reply from counting unless it came from primaries that had caught up before it began. Runs that an
  * {@link IndexWatch} has once trusted stay right for as long as they last, so they are remembered.
  */
 final class IndexTrust {
@@ -43,7 +43,9 @@ final class IndexTrust {
         if (before == null) {
             return Optional.empty();
         }
-        SearchStore.Result result = index.store().search(layout, request.parameters(), request.body());
+        SearchStore.Result result = request.eventual()
+                ? index.store().searchAnyCopy(layout, request.parameters(), request.body())
+                : index.store().search(layout, request.parameters(), request.body());
         return look(layout, deadlineNanos).runs().continues(before) ? Optional.of(result) : Optional.empty();
     }
 
@@ -61,7 +63,7 @@ final class IndexTrust {
             throw new ProblemException(
                     503,
                     IndexReport.BEHIND,
-                    "the index " + layout.concreteIndex() + " has restarted, and has yet to catch up");
+                    "the index " + layout.concreteIndex() + " has restarted or failed over, and has yet to catch up");
         }
         Thread.sleep(POLL);
         return Optional.empty();

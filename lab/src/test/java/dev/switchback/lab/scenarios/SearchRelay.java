@@ -37,7 +37,9 @@ final class SearchRelay implements AutoCloseable {
     record Call(String method, String path, String body) {
         /** Whether it is for an endpoint, such as {@code _bulk}, of an index that matches the pattern. */
         boolean is(String index, String endpoint) {
-            return path.matches("/(switchback-)?" + index + "(\\.door\\.\\d+)?/" + endpoint + "(\\?.*)?");
+            // A bulk through the alias for reads only asks who the primaries are.
+            String suffix = endpoint.equals("_bulk") ? "\\.door\\.\\d+" : "\\.run\\.[^/]+";
+            return path.matches("/(switchback-)?" + index + "(" + suffix + ")?/" + endpoint + "(\\?.*)?");
         }
 
         boolean writes(String index, Object id) {

@@ -5,7 +5,6 @@ import dev.switchback.protocol.operator.PlanPreview;
 import dev.switchback.protocol.search.IndexDesign;
 import dev.switchback.protocol.search.IndexLayout;
 import dev.switchback.protocol.search.IndexPlan;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -52,13 +51,30 @@ public interface SearchStore {
      */
     record Mark(String history, List<Long> sequences) {}
 
-    /** The copies of each of an index's shards that are running. One that starts again has another name. */
-    record Runs(Map<Integer, Set<String>> byShard) {
-        /** Whether each shard still has one of those copies. The others then have what that one has. */
+    /**
+     * The copies of each of an index's shards that are running. One that starts again has another name.
+     *
+     * @param primaries the copy of each shard that answers reads. Earlier releases recorded none.
+     */
+    record Runs(Map<Integer, Set<String>> byShard, Map<Integer, String> primaries) {
+        public Runs(Map<Integer, Set<String>> byShard, @Nullable Map<Integer, String> primaries) {
+            this.byShard = byShard;
+            this.primaries = primaries == null ? Map.of() : primaries;
+        }
+
+        public Runs(Map<Integer, Set<String>> byShard) {
+            this(byShard, null);
+        }
+
+        /** Whether each shard has the same primary, which has then lost nothing that it had. */
         public boolean continues(Runs earlier) {
+            return earlier.primaries.isEmpty() ? inherits(earlier) : primaries.equals(earlier.primaries);
+        }
+
+        /** Whether each shard's primary is one of those copies. It then has every write that was confirmed. */
+        public boolean inherits(Runs earlier) {
             return earlier.byShard.entrySet().stream()
-                    .noneMatch(shard ->
-                            Collections.disjoint(shard.getValue(), byShard.getOrDefault(shard.getKey(), Set.of())));
+                    .allMatch(shard -> shard.getValue().contains(primaries.getOrDefault(shard.getKey(), "")));
         }
     }
 
@@ -76,6 +92,7 @@ public interface SearchStore {
         /** Empty if nothing is left but what other threads are reading. A document that is rewritten may come twice. */
         List<Document> next();
 
+        /** It fails if a primary has changed since the scan began. */
         boolean ended();
 
         @Override
@@ -105,6 +122,7 @@ public interface SearchStore {
      */
     boolean replaceIfLost(IndexLayout layout, BooleanSupplier attached);
 
+    /** The primaries were such at some moment of the call, whatever any one node believes. Later reads go to no earlier ones. */
     Runs runs(IndexLayout layout);
 
     /** Leaves a new witness in every shard, beside the last one, and gives its number, which is above 0. */
@@ -135,11 +153,14 @@ public interface SearchStore {
     /** Deletes documents whose ids can be no record's. */
     void delete(IndexLayout layout, List<String> ids);
 
-    /** Afterwards searches see all that had been written when it was called, on every copy of every shard. */
+    /** Afterwards searches see all that had been written when it was called. */
     void refresh(IndexLayout layout);
 
-    /** A reply with a failed shard, or one that timed out, is a failure. */
+    /** The primaries answer it. A reply with a failed shard, or one that timed out, is a failure. */
     Result search(IndexLayout layout, Map<String, String> parameters, String body);
+
+    /** Like {@link #search}, but a replica may answer, and may lack any recent write. */
+    Result searchAnyCopy(IndexLayout layout, Map<String, String> parameters, String body);
 
     /** The store's own status and body. */
     record Result(int status, String body) {}

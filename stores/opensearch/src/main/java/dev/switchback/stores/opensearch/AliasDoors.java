@@ -4,7 +4,9 @@ import dev.switchback.protocol.search.IndexLayout;
 import dev.switchback.stores.api.Doors;
 import dev.switchback.stores.api.SearchStore.Mark;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.locks.LockSupport;
@@ -37,8 +39,12 @@ record AliasDoors(Cluster cluster, Indexes indexes, Witnesses witnesses, IndexLa
 
     @Override
     public Set<Long> open() {
+        return openIn(cluster.onAny(node -> aliases(node, "")));
+    }
+
+    private Set<Long> openIn(JsonNode aliases) {
         Set<Long> doors = new HashSet<>();
-        aliases().forEachEntry((alias, definition) -> {
+        aliases.forEachEntry((alias, definition) -> {
             if (isLaterDoor(layout, alias)) {
                 doors.add(Long.parseLong(alias.substring(alias.lastIndexOf('.') + 1)));
             } else if (alias.equals(alias(layout, FIRST))
@@ -72,6 +78,14 @@ record AliasDoors(Cluster cluster, Indexes indexes, Witnesses witnesses, IndexLa
                     Indexes.hiding(Reply.JSON.missingNode()).put(Indexes.WRITABLE, false));
         }
         indexes.applyOnce(actions);
+        // A node that the cluster has dropped acknowledges nothing, and may yet pass a write on through an old door.
+        List<Set<Long>> beliefs = cluster.nodes().stream()
+                .map(node -> openIn(aliases(node, "&local=true")))
+                .distinct()
+                .toList();
+        if (beliefs.size() > 1 || !Collections.disjoint(doors, beliefs.getFirst())) {
+            throw Fault.incomplete("a node of the search cluster has lost touch with the others");
+        }
         awaitWritesUnderWay();
     }
 
@@ -115,15 +129,19 @@ record AliasDoors(Cluster cluster, Indexes indexes, Witnesses witnesses, IndexLa
     }
 
     private Set<String> writesUnderWay() {
+        Set<String> tasks = new HashSet<>();
+        cluster.nodes().forEach(node -> addWritesKnownTo(node, tasks));
+        return tasks;
+    }
+
+    private static void addWritesKnownTo(Node node, Set<String> tasks) {
         String writes = Call.text("indices:data/write/bulk*,indices:data/write/index*");
-        JsonNode reply = cluster.send(Call.get("/_tasks?group_by=none&actions=" + writes))
-                .json();
+        JsonNode reply =
+                node.send(Call.get("/_tasks?group_by=none&actions=" + writes)).json();
         if (reply.has("node_failures") || reply.has("task_failures")) {
             throw Fault.incomplete("not every node of the search cluster listed its writes");
         }
-        Set<String> tasks = new HashSet<>();
         reply.path("tasks").forEach(task -> tasks.add(task.path("node").asString() + ":" + task.path("id")));
-        return tasks;
     }
 
     private ObjectNode collectable() {
@@ -143,8 +161,8 @@ record AliasDoors(Cluster cluster, Indexes indexes, Witnesses witnesses, IndexLa
     }
 
     /** By our own alias, so that it fails on an index that is not ours. */
-    private JsonNode aliases() {
-        return cluster.send(Call.get(Call.path(Indexes.ownAlias(layout), "?filter_path=*.aliases")))
+    private JsonNode aliases(Node node, String options) {
+        return node.send(Call.get(Call.path(Indexes.ownAlias(layout), "?filter_path=*.aliases" + options)))
                 .json()
                 .path(layout.concreteIndex())
                 .path("aliases");

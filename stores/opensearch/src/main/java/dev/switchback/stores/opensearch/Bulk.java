@@ -2,6 +2,7 @@ package dev.switchback.stores.opensearch;
 
 import dev.switchback.stores.api.SearchStore.Document;
 import dev.switchback.stores.api.SearchStore.Refusal;
+import dev.switchback.stores.api.StoreException;
 import java.io.ByteArrayOutputStream;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -21,13 +22,15 @@ final class Bulk {
     private static final int REQUEST_BYTES = 4 << 20;
     private static final int LARGEST_DOCUMENT_CHARS = 32 << 20;
     // Without a time limit, an item for a shard that has no primary would hold up the reply for a minute.
-    private static final String OPTIONS = "?require_alias=true&pipeline=_none&timeout=1s";
+    static final String OPTIONS = "?require_alias=true&pipeline=_none&timeout=1s";
 
     private final Cluster cluster;
     private final String alias;
     private final List<Document> documents;
     private final Map<Integer, Refusal> refusals = new HashMap<>();
     private final Map<Integer, Fault> deferred = new TreeMap<>();
+    private List<Integer> pending = new ArrayList<>();
+    private boolean hasMetPassingFault;
 
     Bulk(Cluster cluster, String alias, List<Document> documents) {
         this.cluster = cluster;
@@ -42,7 +45,6 @@ final class Bulk {
     }
 
     Map<Integer, Refusal> write() {
-        List<Integer> pending = new ArrayList<>();
         for (int position = 0; position < documents.size(); position++) {
             String obstacle = obstacle(documents.get(position));
             if (obstacle == null) {
@@ -52,16 +54,26 @@ final class Bulk {
             }
         }
         for (int tried = 0; ; tried++) {
-            send(pending);
-            if (deferred.isEmpty()) {
-                return refusals;
+            try {
+                return cluster.onAny(this::sendPending);
+            } catch (StoreException failed) {
+                if (!hasMetPassingFault || !Cluster.pauseAfter(tried)) {
+                    throw failed;
+                }
+                hasMetPassingFault = false;
             }
-            if (!Cluster.pauseAfter(tried)) {
-                throw deferred.values().iterator().next().exception();
-            }
-            pending = List.copyOf(deferred.keySet());
-            deferred.clear();
         }
+    }
+
+    private Map<Integer, Refusal> sendPending(Node node) {
+        deferred.clear();
+        send(node, pending);
+        if (deferred.isEmpty()) {
+            return refusals;
+        }
+        pending = List.copyOf(deferred.keySet());
+        hasMetPassingFault = true;
+        throw deferred.values().iterator().next().exception();
     }
 
     /** OpenSearch would answer most of these by refusing the whole request. */
@@ -82,26 +94,26 @@ final class Bulk {
         return Tombstones.areImitatedBy(source) ? "the field " + Tombstones.FIELD + " is Switchback's own" : null;
     }
 
-    private void send(List<Integer> positions) {
+    private void send(Node node, List<Integer> positions) {
         ByteArrayOutputStream lines = new ByteArrayOutputStream(1 << 14);
         List<Integer> batch = new ArrayList<>();
         for (int position : positions) {
             Document document = documents.get(position);
             String source = Objects.requireNonNullElse(document.source(), Tombstones.SOURCE);
             if (source.indexOf('\n') >= 0) {
-                sendAlone(position, source);
+                sendAlone(node, position, source);
                 continue;
             }
             byte[] content = source.getBytes(StandardCharsets.UTF_8);
             if (lines.size() + content.length > REQUEST_BYTES) {
-                flush(batch, lines);
+                flush(node, batch, lines);
             }
             lines.writeBytes(action(document));
             lines.writeBytes(content);
             lines.write('\n');
             batch.add(position);
         }
-        flush(batch, lines);
+        flush(node, batch, lines);
     }
 
     private static byte[] action(Document document) {
@@ -111,13 +123,12 @@ final class Bulk {
         return line.toString().getBytes(StandardCharsets.UTF_8);
     }
 
-    private void flush(List<Integer> batch, ByteArrayOutputStream lines) {
+    private void flush(Node node, List<Integer> batch, ByteArrayOutputStream lines) {
         if (batch.isEmpty()) {
             return;
         }
         String path = Call.path(alias, "/_bulk" + OPTIONS + "&filter_path=items.*.status,items.*.error");
-        JsonNode items =
-                cluster.send(Call.lines(path, lines.toByteArray())).json().path("items");
+        JsonNode items = node.send(Call.lines(path, lines.toByteArray())).json().path("items");
         if (items.size() != batch.size()) {
             throw Reply.unreadable();
         }
@@ -133,11 +144,11 @@ final class Bulk {
     }
 
     /** A line of a bulk cannot hold a line break. */
-    private void sendAlone(int position, String source) {
+    private void sendAlone(Node node, int position, String source) {
         Document document = documents.get(position);
         String rest = "/_doc/" + Call.text(document.id()) + OPTIONS + "&version_type=external_gte&version="
                 + document.version();
-        Reply reply = cluster.send(Call.of("PUT", Call.path(alias, rest), source));
+        Reply reply = node.send(Call.of("PUT", Call.path(alias, rest), source));
         if (!reply.isOk()) {
             failed(position, reply.fault());
         }

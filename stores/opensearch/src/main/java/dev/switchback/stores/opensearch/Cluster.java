@@ -3,55 +3,48 @@ package dev.switchback.stores.opensearch;
 import dev.switchback.protocol.search.SearchStoreSpec;
 import dev.switchback.stores.api.StoreException;
 import dev.switchback.stores.api.StoreException.Kind;
-import java.net.ConnectException;
 import java.net.URI;
 import java.net.http.HttpClient;
-import java.net.http.HttpConnectTimeoutException;
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.Optional;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
-import javax.net.ssl.SSLHandshakeException;
 
-/** Sends calls to whichever of a cluster's nodes answers, beginning with the one that last did. */
+/** Gives work to whichever of a cluster's nodes can do it, beginning with the one that last could. */
 final class Cluster {
     private static final List<Duration> PAUSES =
             Stream.of(5, 20, 75, 200, 400).map(Duration::ofMillis).toList();
 
-    private final List<URI> nodes;
-    private final Supplier<HttpClient> http;
-    private final Credentials credentials;
-    private final AtomicInteger preferred = new AtomicInteger();
+    private final List<Node> nodes;
+    private final Lookout lookout = new Lookout();
+    private volatile Node preferred;
 
     Cluster(SearchStoreSpec store, Supplier<HttpClient> http, Credentials credentials) {
         this.nodes = store.urls().stream()
-                .map(Cluster::withoutEndSlash)
-                .map(URI::create)
+                .map(url -> new Node(URI.create(withoutEndSlash(url)), http, credentials, this::givesUpOn))
                 .toList();
-        this.http = http;
-        this.credentials = credentials;
+        this.preferred = nodes.getFirst();
     }
 
     static String withoutEndSlash(String url) {
         return url.endsWith("/") ? url.substring(0, url.length() - 1) : url;
     }
 
-    /** The reply may be an error. A cluster that is too busy has been given a moment first. */
+    List<Node> nodes() {
+        return nodes;
+    }
+
+    /** The reply may be an error. */
     Reply send(Call call) {
-        for (int tried = 0; ; tried++) {
-            Reply reply = sendToAny(call);
-            if (reply.status() != 429 || !call.repeatable() || !reply.fault().isPassing() || !pauseAfter(tried)) {
-                return reply;
-            }
-        }
+        return onAny(node -> node.send(call), call.repeatable());
+    }
+
+    /** For work that judges its replies: a node that is cut off answers 200, with failed items or missing shards. */
+    <T> T onAny(Function<Node, T> work) {
+        return onAny(work, true);
     }
 
     /** Waits before another try, or says that there have been enough. */
@@ -63,93 +56,54 @@ final class Cluster {
             Thread.sleep(PAUSES.get(tried));
             return true;
         } catch (InterruptedException stopped) {
-            throw interrupted(stopped);
+            throw Node.interrupted(stopped);
         }
     }
 
-    private Reply sendToAny(Call call) {
-        int first = preferred.get();
+    private <T> T onAny(Function<Node, T> work, boolean repeatable) {
+        List<Node> untried = new ArrayList<>(nodes);
         StoreException failure = null;
-        for (int tried = 1; ; tried++) {
-            int node = (first + tried - 1) % nodes.size();
+        while (true) {
+            Node node = untried.remove(Math.max(0, untried.indexOf(preferred)));
             try {
-                Reply reply = sendTo(nodes.get(node), call);
-                // 502 and 504 are a proxy's, and a node that is cut off from its cluster answers 503.
-                if (reply.status() < 502) {
-                    return reply;
+                T result = work.apply(node);
+                if (failure != null) {
+                    preferred = node;
                 }
-                failure = reply.fault().exception();
+                return result;
             } catch (StoreException failed) {
-                // Once it may have taken effect, no later failure can say otherwise.
-                failure = failure != null && failure.kind() == Kind.LOST ? failure : failed;
+                if (!mayBeTheNodes(failed)) {
+                    throw failed;
+                }
+                failure = failure == null || weight(failed) > weight(failure) ? failed : failure;
             }
-            preferred.compareAndSet(node, (node + 1) % nodes.size());
-            boolean mayRepeat = call.repeatable() || failure.kind() != Kind.LOST;
-            if (tried == nodes.size() || !mayRepeat || Thread.currentThread().isInterrupted()) {
+            boolean mayRepeat = repeatable || failure.kind() != Kind.LOST;
+            if (untried.isEmpty() || !mayRepeat || Thread.currentThread().isInterrupted()) {
                 throw failure;
             }
         }
     }
 
-    private Reply sendTo(URI node, Call call) {
-        // The client's own time limit ends with the headers, and a node can hang after those.
-        CompletableFuture<HttpResponse<byte[]>> pending = http.get().sendAsync(request(node, call), call.reader());
-        try {
-            HttpResponse<byte[]> response = pending.get(call.limit().toMillis(), TimeUnit.MILLISECONDS);
-            if (response.statusCode() == 401) {
-                credentials.forget(node);
-            }
-            return new Reply(response.statusCode(), response.body());
-        } catch (ExecutionException failed) {
-            throw broken(node, Objects.requireNonNullElse(failed.getCause(), failed));
-        } catch (TimeoutException late) {
-            throw new StoreException(
-                    Kind.LOST,
-                    "search_unavailable",
-                    node + " did not answer within " + call.limit().toSeconds() + " s",
-                    late);
-        } catch (InterruptedException stopped) {
-            throw interrupted(stopped);
-        } finally {
-            if (!pending.isDone()) {
-                pending.cancel(true);
-            }
-        }
+    /** A node that is behind its cluster lacks the latest aliases. */
+    private static boolean mayBeTheNodes(StoreException failure) {
+        return failure.kind() == Kind.LOST
+                || failure.kind() == Kind.UNREACHABLE
+                || failure.code().equals(Fault.INCOMPLETE)
+                || failure.code().equals(Fault.INDEX_MISSING);
     }
 
-    private HttpRequest request(URI node, Call call) {
-        String address = node.getRawAuthority().substring(node.getRawAuthority().indexOf('@') + 1);
-        HttpRequest.Builder request = HttpRequest.newBuilder(
-                        URI.create(node.getScheme() + "://" + address + node.getRawPath() + call.path()))
-                .method(call.method(), HttpRequest.BodyPublishers.ofByteArray(call.body()))
-                .header("Content-Type", call.mediaType());
-        if (node.getUserInfo() != null) {
-            request.header("Authorization", credentials.authorization(node));
-        }
-        return request.build();
-    }
-
-    private static StoreException broken(URI node, Throwable cause) {
-        return switch (cause) {
-            case SSLHandshakeException _ ->
-                new StoreException(
-                        Kind.UNREACHABLE,
-                        "search_credentials",
-                        "TLS with " + node + " failed: " + cause.getMessage()
-                                + "; an agent trusts the certificates in the file that " + Credentials.CERTIFICATES
-                                + " names",
-                        cause);
-            case ConnectException _, HttpConnectTimeoutException _ ->
-                new StoreException(Kind.UNREACHABLE, "search_unavailable", "cannot connect to " + node, cause);
-            default ->
-                new StoreException(
-                        Kind.LOST, "search_unavailable", "the connection to " + node + " broke: " + cause, cause);
+    /** Once it may have taken effect, no later failure can say otherwise. And a dead node knows least. */
+    private static int weight(StoreException failure) {
+        return switch (failure.kind()) {
+            case LOST -> 2;
+            case UNREACHABLE -> 0;
+            default -> 1;
         };
     }
 
-    private static StoreException interrupted(InterruptedException stopped) {
-        Thread.currentThread().interrupt();
-        return new StoreException(
-                Kind.LOST, "interrupted", "interrupted while waiting for the search cluster", stopped);
+    private boolean givesUpOn(Node suspect) {
+        Optional<Node> better = lookout.betterThan(suspect, nodes);
+        better.ifPresent(node -> preferred = node);
+        return better.isPresent();
     }
 }

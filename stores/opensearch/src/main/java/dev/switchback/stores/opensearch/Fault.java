@@ -11,6 +11,9 @@ import tools.jackson.databind.JsonNode;
 
 /** OpenSearch's account of a failed request, or of one failed item. Its own words may quote a document or a query. */
 record Fault(int status, JsonNode error) {
+    static final String INDEX_MISSING = "index_missing";
+    static final String INCOMPLETE = "search_incomplete";
+
     private static final Pattern HELD_VERSION =
             Pattern.compile(".*current version \\[(\\d+)] is higher", Pattern.DOTALL);
     private static final Set<String> REJECTIONS = Set.of(
@@ -55,7 +58,7 @@ record Fault(int status, JsonNode error) {
         return !isBlock() && (status == 429 || status == 503 || mappingIsLate);
     }
 
-    private boolean isBlock() {
+    boolean isBlock() {
         return type().equals("cluster_block_exception") && status != 503;
     }
 
@@ -93,7 +96,7 @@ record Fault(int status, JsonNode error) {
         if (isMissingIndex()) {
             return new StoreException(
                     Kind.FAILED,
-                    "index_missing",
+                    INDEX_MISSING,
                     "the search cluster has no index or alias "
                             + error.path("index").asString(""),
                     null);
@@ -123,6 +126,6 @@ record Fault(int status, JsonNode error) {
     }
 
     static StoreException incomplete(String message) {
-        return new StoreException(Kind.FAILED, "search_incomplete", message, null);
+        return new StoreException(Kind.FAILED, INCOMPLETE, message, null);
     }
 }

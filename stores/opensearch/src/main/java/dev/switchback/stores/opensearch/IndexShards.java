@@ -47,11 +47,14 @@ record IndexShards(int count, int pageSize, JsonNode statistics) {
      * A delete leaves no document to find, but each copy of a shard counts them. The count, like the copy's content, is
      * unbroken only since the copy last recovered, as it does at a restart, a move or a restore.
      */
-    static Mark mark(Cluster cluster, String target) {
-        Reply recoveries = cluster.send(Call.get(Call.path(target, "/_recovery")));
-        Reply stats = cluster.send(Call.get(Call.path(target, "/_stats/indexing?level=shards")));
+    static Mark mark(Node node, String target) {
+        Reply recoveries = node.send(Call.get(Call.path(target, "/_recovery")));
+        Reply stats = node.send(Call.get(Call.path(target, "/_stats/indexing?level=shards")));
         if (recoveries.status() == 403 || stats.status() == 403) {
             return new Mark("unknown " + UUID.randomUUID(), List.of());
+        }
+        if (stats.json().at("/_shards/failed").asInt(0) > 0) {
+            throw silent();
         }
         List<String> history = new ArrayList<>();
         for (JsonNode copy : recoveries.json().findPath("shards")) {

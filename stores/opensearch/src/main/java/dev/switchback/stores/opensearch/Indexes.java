@@ -136,7 +136,9 @@ final class Indexes {
         JsonNode index = describe(name).path(name);
         Set<String> others = new HashSet<>(index.path("aliases").propertyNames());
         List<String> ours = others.stream()
-                .filter(alias -> alias.equals(ownAlias(layout)) || AliasDoors.isLaterDoor(layout, alias))
+                .filter(alias -> alias.equals(ownAlias(layout))
+                        || AliasDoors.isLaterDoor(layout, alias)
+                        || Primaries.isRunAlias(layout, alias))
                 .toList();
         ours.forEach(others::remove);
         if (!ours.isEmpty()) {

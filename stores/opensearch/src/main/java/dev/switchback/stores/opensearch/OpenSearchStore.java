@@ -8,6 +8,7 @@ import dev.switchback.stores.api.SearchStore;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +24,7 @@ final class OpenSearchStore implements SearchStore {
     private final Indexes indexes;
     private final Creation creation;
     private final Witnesses witnesses;
+    private final Map<String, Primaries> primariesByAlias = new ConcurrentHashMap<>();
 
     OpenSearchStore(Cluster cluster) {
         this.cluster = cluster;
@@ -57,7 +59,7 @@ final class OpenSearchStore implements SearchStore {
 
     @Override
     public Runs runs(IndexLayout layout) {
-        return witnesses.runs(layout);
+        return primaries(layout).runs();
     }
 
     @Override
@@ -67,7 +69,7 @@ final class OpenSearchStore implements SearchStore {
 
     @Override
     public Disk judge(IndexLayout layout, long witness) {
-        return witnesses.judge(layout, witness);
+        return witnesses.judge(layout, primaries(layout), witness);
     }
 
     @Override
@@ -82,24 +84,22 @@ final class OpenSearchStore implements SearchStore {
 
     @Override
     public Map<String, Document> read(IndexLayout layout, List<String> ids) {
-        return MultiGet.read(cluster, Indexes.ownAlias(layout), ids);
+        return MultiGet.read(primaries(layout), ids);
     }
 
     @Override
     public Map<String, Long> versions(IndexLayout layout, List<String> ids) {
-        return MultiGet.versions(cluster, Indexes.ownAlias(layout), ids);
+        return MultiGet.versions(primaries(layout), ids);
     }
 
     @Override
     public Mark mark(IndexLayout layout) {
-        return IndexShards.mark(cluster, Indexes.ownAlias(layout));
+        return primaries(layout).read(IndexShards::mark);
     }
 
     @Override
     public Scan scan(IndexLayout layout, int slice, int slices, @Nullable Mark since) {
-        // Through our alias, which shows that the index is ours. The scan itself must not have its filter.
-        refresh(layout);
-        return new SlicedScan(cluster, layout.concreteIndex(), slice, slices, since);
+        return new SlicedScan(cluster, primaries(layout), layout.concreteIndex(), slice, slices, since);
     }
 
     @Override
@@ -113,15 +113,22 @@ final class OpenSearchStore implements SearchStore {
 
     @Override
     public void refresh(IndexLayout layout) {
-        refresh(cluster, Indexes.ownAlias(layout));
+        primaries(layout).refresh();
+    }
+
+    static void refresh(Cluster cluster, String target) {
+        cluster.onAny(node -> {
+            refresh(node, target);
+            return node;
+        });
     }
 
     /**
      * The reply counts replicas that no node holds, so only failures tell. A shard with no primary holds the reply up for
      * longer than we wait.
      */
-    static void refresh(Cluster cluster, String target) {
-        JsonNode shards = cluster.send(Call.of("POST", Call.path(target, "/_refresh"), ""))
+    static void refresh(Node node, String target) {
+        JsonNode shards = node.send(Call.of("POST", Call.path(target, "/_refresh"), ""))
                 .json()
                 .path("_shards");
         if (shards.path("failed").asInt(0) > 0 || shards.path("successful").asInt(0) == 0) {
@@ -131,7 +138,12 @@ final class OpenSearchStore implements SearchStore {
 
     @Override
     public Result search(IndexLayout layout, Map<String, String> parameters, String body) {
-        return Searches.run(cluster, layout, parameters, body);
+        return searchAnyCopy(layout, Searches.preferringPrimaries(parameters), body);
+    }
+
+    @Override
+    public Result searchAnyCopy(IndexLayout layout, Map<String, String> parameters, String body) {
+        return Searches.run(primaries(layout), layout, parameters, body);
     }
 
     @Override
@@ -148,6 +160,11 @@ final class OpenSearchStore implements SearchStore {
     @Override
     public void leave(IndexLayout layout) {
         indexes.leave(layout, () -> deleteAll(cluster, layout.concreteIndex(), Tombstones.query(), ""));
+    }
+
+    private Primaries primaries(IndexLayout layout) {
+        return primariesByAlias.computeIfAbsent(
+                Indexes.ownAlias(layout), _ -> new Primaries(cluster, witnesses, layout));
     }
 
     /** By query, which cannot create an index, and also finds a document that was written with a routing of its own. */

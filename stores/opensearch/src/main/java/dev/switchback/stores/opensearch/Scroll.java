@@ -30,11 +30,19 @@ final class Scroll implements AutoCloseable {
         if (seen == total) {
             return List.of();
         }
-        Call call = total < 0
-                ? first
-                : Call.post("/_search/scroll" + KEEP, handle()).onlyOnce();
-        Reply reply = cluster.send(call.within(PAGE_LIMIT));
-        List<Hit> hits = reply.stream(parser -> {
+        Call next = Call.post("/_search/scroll" + KEEP, handle()).onlyOnce();
+        List<Hit> hits = total < 0
+                ? cluster.onAny(node -> hitsOf(node.send(first.within(PAGE_LIMIT))))
+                : hitsOf(cluster.send(next.within(PAGE_LIMIT)));
+        seen += hits.size();
+        if (hits.isEmpty() && seen != total) {
+            throw Fault.incomplete("a scan saw " + seen + " of " + total + " documents");
+        }
+        return hits;
+    }
+
+    private List<Hit> hitsOf(Reply reply) {
+        return reply.stream(parser -> {
             JsonNode head = Reply.fieldsBefore("hits", parser);
             scrollId = head.path("_scroll_id").asString(scrollId);
             Fault.requireEveryShard(head.path("_shards"), head.path("timed_out").asBoolean(false));
@@ -44,11 +52,6 @@ final class Scroll implements AutoCloseable {
                     .asLong(-1);
             return Hit.readAll(parser, reply.body());
         });
-        seen += hits.size();
-        if (hits.isEmpty() && seen != total) {
-            throw Fault.incomplete("a scan saw " + seen + " of " + total + " documents");
-        }
-        return hits;
     }
 
     @Override

@@ -3,8 +3,11 @@ package dev.switchback.stores.opensearch;
 import dev.switchback.protocol.search.IndexLayout;
 import dev.switchback.stores.api.SearchStore.Result;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -13,6 +16,8 @@ import tools.jackson.databind.node.ObjectNode;
 final class Searches {
     private static final Duration LIMIT = Duration.ofSeconds(30);
     private static final String PARTIAL = "allow_partial_search_results";
+    private static final String PREFERENCE = "preference";
+    private static final Pattern CHOICE_OF_SHARDS = Pattern.compile("_shards:[^|]*");
     private static final String OUTLIVES = "it would outlive a switch of indexes; page with search_after";
     private static final String CHOOSES_INDEX = "Switchback chooses the index";
     private static final Map<String, String> REFUSED = Map.of(
@@ -39,7 +44,7 @@ final class Searches {
 
     private Searches() {}
 
-    static Result run(Cluster cluster, IndexLayout layout, Map<String, String> parameters, String body) {
+    static Result run(Primaries primaries, IndexLayout layout, Map<String, String> parameters, String body) {
         StringBuilder rest = new StringBuilder("/_search?" + PARTIAL + "=false");
         for (Map.Entry<String, String> parameter : parameters.entrySet()) {
             String name = parameter.getKey();
@@ -51,12 +56,22 @@ final class Searches {
         if (namesPointInTime(body)) {
             return refuse("pit");
         }
-        Call call = Call.of("POST", Call.path(Indexes.ownAlias(layout), rest.toString()), body.isBlank() ? "" : body);
-        try (SearchRoom room = new SearchRoom()) {
-            Reply reply = cluster.send(call.within(LIMIT).readBy(room));
-            room.requireReplyWasKept();
-            return resultOf(reply, layout);
-        }
+        return primaries.read((node, alias) -> {
+            Call call = Call.of("POST", Call.path(alias, rest.toString()), body.isBlank() ? "" : body);
+            try (SearchRoom room = new SearchRoom()) {
+                Reply reply = node.send(call.within(LIMIT).readBy(room));
+                room.requireReplyWasKept();
+                return resultOf(reply, layout);
+            }
+        });
+    }
+
+    /** The client's own preference may still choose among shards, but not among their copies. */
+    static Map<String, String> preferringPrimaries(Map<String, String> parameters) {
+        Matcher shards = CHOICE_OF_SHARDS.matcher(parameters.getOrDefault(PREFERENCE, ""));
+        Map<String, String> all = new HashMap<>(parameters);
+        all.put(PREFERENCE, (shards.lookingAt() ? shards.group() + "|" : "") + Primaries.PREFERENCE);
+        return all;
     }
 
     private static Result resultOf(Reply reply, IndexLayout layout) {
@@ -87,7 +102,7 @@ final class Searches {
         if (fault.isMissingIndex()) {
             // A query can look its terms up in another index.
             String missing = fault.error().path("index").asString(layout.concreteIndex());
-            return !missing.equals(layout.concreteIndex()) && !missing.equals(Indexes.ownAlias(layout));
+            return !missing.equals(layout.concreteIndex()) && !Primaries.isRunAlias(layout, missing);
         }
         return fault.status() == 400 && !fault.type().equals("index_closed_exception");
     }

@@ -27,8 +27,14 @@ final class SlicedScan implements SearchStore.Scan {
     private final Deque<Scroll> resting = new ConcurrentLinkedDeque<>();
     private final AtomicInteger unfinished;
     private final Semaphore readers;
+    private final Primaries primaries;
+    private final String alias;
 
-    SlicedScan(Cluster cluster, String index, int slice, int slices, @Nullable Mark since) {
+    SlicedScan(Cluster cluster, Primaries primaries, String index, int slice, int slices, @Nullable Mark since) {
+        this.primaries = primaries;
+        this.alias = primaries.refresh();
+        // Beside its index, the alias must exist, but its filter does not apply.
+        String target = alias + "," + index;
         IndexShards shards = IndexShards.of(cluster, index);
         for (int shard = slice % shards.count(); shard < shards.count(); shard += slices) {
             ObjectNode search = Reply.JSON.createObjectNode().put("size", shards.pageSize());
@@ -41,7 +47,11 @@ final class SlicedScan implements SearchStore.Scan {
                     : -1;
             long perStretch = (long) PAGES_PER_STRETCH * shards.pageSize() * sharers;
             for (ObjectNode stretch : stretches(search, after, shards.extent(shard), perStretch)) {
-                unopened.add(new Scroll(cluster, index, "&preference=_shards:" + shard, stretch));
+                unopened.add(new Scroll(
+                        cluster,
+                        target,
+                        "&preference=" + Call.text("_shards:" + shard + "|" + Primaries.PREFERENCE),
+                        stretch));
             }
         }
         unfinished = new AtomicInteger(unopened.size());
@@ -107,7 +117,11 @@ final class SlicedScan implements SearchStore.Scan {
 
     @Override
     public boolean ended() {
-        return unfinished.get() == 0;
+        if (unfinished.get() > 0) {
+            return false;
+        }
+        primaries.requireUnchanged(alias);
+        return true;
     }
 
     @Override

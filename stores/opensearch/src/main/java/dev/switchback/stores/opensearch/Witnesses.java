@@ -4,19 +4,16 @@ import dev.switchback.protocol.search.IndexLayout;
 import dev.switchback.stores.api.SearchStore.Disk;
 import dev.switchback.stores.api.SearchStore.Document;
 import dev.switchback.stores.api.SearchStore.Refusal;
-import dev.switchback.stores.api.SearchStore.Runs;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
 import tools.jackson.databind.JsonNode;
 
 /**
- * Tells whether an index's shards have restarted, and how old the disks are that they came back with.
+ * Tells how old the disks are that an index's shards have come back with.
  *
  * <p>A witness is the version of one tombstone in each shard. Odd and even ones have their own tombstones, so the next
  * witness, if it lands on an old disk, cannot pass for the last.
@@ -40,23 +37,6 @@ final class Witnesses {
         return id.startsWith(PREFIX);
     }
 
-    /** A copy recovers whenever it starts: at a restart, a move, a restore, or the opening of a closed index. */
-    Runs runs(IndexLayout layout) {
-        String alias = Indexes.ownAlias(layout);
-        Map<Integer, Set<String>> byShard = new HashMap<>();
-        String path = Call.path(alias, "/_recovery?filter_path=-**.translog,-**.verify_index,-**.source");
-        for (JsonNode copy : cluster.send(Call.get(path)).json().findPath("shards")) {
-            if (copy.path("stage").asString().equals("DONE")) {
-                byShard.computeIfAbsent(copy.path("id").asInt(), _ -> new HashSet<>())
-                        .add(copy.at("/target/id").asString() + " since " + copy.path("start_time_in_millis"));
-            }
-        }
-        if (byShard.size() < shardCount(alias)) {
-            throw Fault.incomplete("not every shard of " + layout.concreteIndex() + " is running");
-        }
-        return new Runs(byShard);
-    }
-
     long write(IndexLayout layout, long door, long last) {
         String alias = Indexes.ownAlias(layout);
         long parity = (last + 1) % 2;
@@ -75,10 +55,10 @@ final class Witnesses {
         }
     }
 
-    Disk judge(IndexLayout layout, long witness) {
+    Disk judge(IndexLayout layout, Primaries primaries, long witness) {
         String alias = Indexes.ownAlias(layout);
         List<String> wanted = ids(alias, witness % 2);
-        Map<String, Long> held = MultiGet.versions(cluster, alias, wanted);
+        Map<String, Long> held = MultiGet.versions(primaries, wanted);
         if (wanted.stream().anyMatch(id -> held.getOrDefault(id, 0L) < witness)) {
             return Disk.OLD;
         }
@@ -90,6 +70,10 @@ final class Witnesses {
                 .boxed()
                 .flatMap(parity -> ids(Indexes.ownAlias(layout), parity).stream())
                 .toList();
+    }
+
+    List<String> oneIdInEachShard(IndexLayout layout) {
+        return ids(Indexes.ownAlias(layout), 0);
     }
 
     /** For each shard, the first of our ids that the cluster puts there. */

@@ -4,6 +4,7 @@ import static dev.switchback.stores.opensearch.Fixtures.document;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.switchback.protocol.Json;
 import dev.switchback.protocol.search.IndexLayout;
 import dev.switchback.stores.api.Doors;
 import dev.switchback.stores.api.SearchStore.Disk;
@@ -48,6 +49,8 @@ class DoorsTest extends OnAServer {
     @Test
     void closingWaitsForAWriteThatIsAlreadyInTheCluster() throws InterruptedException {
         IndexLayout layout = created("barrier");
+        // The first read of an index refreshes it, which would end the write below.
+        store.runs(layout);
         behind.call("PUT", "/barrier-1/_settings", "{\"refresh_interval\": -1}");
         CompletableFuture<?> write = CompletableFuture.runAsync(
                 () -> behind.call("PUT", "/switchback-barrier-1/_doc/7?refresh=wait_for", "{\"age\": 1}"),
@@ -108,12 +111,19 @@ class DoorsTest extends OnAServer {
     }
 
     @Test
-    void runsGoOnWhileEachShardKeepsOneOfItsCopies() {
-        Runs earlier = new Runs(Map.of(0, Set.of("a", "b"), 1, Set.of("c")));
-        assertThat(new Runs(Map.of(0, Set.of("b", "d"), 1, Set.of("c"))).continues(earlier))
-                .isTrue();
-        assertThat(new Runs(Map.of(0, Set.of("a", "b"), 1, Set.of("e"))).continues(earlier))
-                .isFalse();
-        assertThat(new Runs(Map.of(0, Set.of("a", "b"))).continues(earlier)).isFalse();
+    void runsGoOnOnlyWhileEachShardKeepsItsPrimary() {
+        Runs earlier = new Runs(Map.of(0, Set.of("a", "b"), 1, Set.of("c")), Map.of(0, "a", 1, "c"));
+        Runs otherReplica = new Runs(Map.of(0, Set.of("a", "d"), 1, Set.of("c")), Map.of(0, "a", 1, "c"));
+        Runs promoted = new Runs(Map.of(0, Set.of("b", "d"), 1, Set.of("c")), Map.of(0, "b", 1, "c"));
+        Runs restarted = new Runs(Map.of(0, Set.of("a", "b"), 1, Set.of("e")), Map.of(0, "a", 1, "e"));
+        Runs partial = new Runs(Map.of(0, Set.of("a", "b")), Map.of(0, "a"));
+        List<Runs> later = List.of(otherReplica, promoted, restarted, partial);
+
+        assertThat(later).filteredOn(runs -> runs.continues(earlier)).containsExactly(otherReplica);
+        assertThat(later).filteredOn(runs -> runs.inherits(earlier)).containsExactly(otherReplica, promoted);
+
+        Runs recordedBefore = Json.read(Fixtures.json("{'by_shard':{'0':['a'],'1':['c']}}"), Runs.class);
+        assertThat(later).filteredOn(runs -> runs.continues(recordedBefore)).containsExactly(otherReplica);
+        assertThat(Json.read(Json.text(earlier), Runs.class)).isEqualTo(earlier);
     }
 }

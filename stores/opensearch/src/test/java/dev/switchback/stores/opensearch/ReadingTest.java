@@ -179,7 +179,12 @@ class ReadingTest extends OnAServer {
                 .isEqualTo(400);
         for (String partial : List.of(
                 "{'timed_out':true,'hits':{}}", "{'_shards':{'total':2,'successful':1,'failed':1},'hits':{}}")) {
-            try (Proxy proxy = Proxy.plain(behind.direct, (_, _, _) -> Proxy.reply(200, json(partial)))) {
+            try (Proxy proxy = Proxy.plain(
+                    behind.direct,
+                    (request, body, forward) ->
+                            request.getRequestURI().getPath().endsWith("/_search")
+                                    ? Proxy.reply(200, json(partial))
+                                    : forward.apply(body))) {
                 assertThat(failure(() -> open(proxy.url()).search(layout, Map.of(), ""))
                                 .code())
                         .isEqualTo("search_incomplete");
