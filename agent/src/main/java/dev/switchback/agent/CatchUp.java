@@ -78,7 +78,7 @@ final class CatchUp {
             if (!sentAt.equals(epoch)) {
                 next.fences().forgetVerdict(epoch);
                 LinkSweep.levelFloors(ends);
-                LinkSweep.recall(ends, epoch);
+                reconciler.recallDeletes();
                 reconciler.send(old);
                 ends.both().forEach(end -> end.side().warmCourier());
                 sentAt = epoch;

@@ -48,7 +48,9 @@ final class LinkMirror implements Mirror {
                 || !ofNew.valid()
                 || !ofOld.valid()
                 || ofOld.alone()
-                || ofOld.reconciling()) {
+                || ofOld.reconciling()
+                // What the copy does not find counts as deleted before the first mark.
+                || !new LinkMarks(ends).mark()) {
             throw StoreException.notReady("the mirror is not attached");
         }
         Ranges.Survey survey = old.survey();

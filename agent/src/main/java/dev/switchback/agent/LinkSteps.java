@@ -109,10 +109,10 @@ final class LinkSteps {
         if (ofOld.reconciling() && ofNew.reconciling()) {
             requireReadmit(ofOld);
             LinkSweep.levelFloors(ends);
-            LinkSweep.recall(ends, epoch);
             old.courier().drain();
             Reconciler reconciler = new Reconciler(ends, epoch);
             reconciler.takeBack(next.courier()::drain);
+            reconciler.recallDeletes();
             reconciler.send(old);
             // At contract the old store is about to go, so it need not be able to hold what the new one has taken.
             if (!contracting) {

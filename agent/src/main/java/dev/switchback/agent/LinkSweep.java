@@ -1,8 +1,6 @@
 package dev.switchback.agent;
 
-import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.Version;
-import dev.switchback.stores.api.Ranges;
 import dev.switchback.stores.api.Standing;
 import dev.switchback.stores.api.StoreException;
 import dev.switchback.stores.api.Tombstones;
@@ -62,22 +60,6 @@ final class LinkSweep {
             long floor = ends.other(end).side().tombstones().horizon().floor();
             if (own.horizon().floor() < floor && !own.raiseFloor(floor)) {
                 throw StoreException.notReady(end.name() + " has writers in the way of its floor");
-            }
-        }
-    }
-
-    /** At a readmit: gives each store back the tombstones that the other one's disk is too old to have taken. */
-    static void recall(Ends ends, Epoch readmit) {
-        for (End end : ends.both()) {
-            Tombstones own = end.side().tombstones();
-            Tombstones other = ends.other(end).side().tombstones();
-            if (own.horizon().isPast(other.horizon())) {
-                List<String> from = null;
-                do {
-                    Ranges.Chunk page = other.listRecords(readmit, from);
-                    own.recall(readmit, page.parcel());
-                    from = page.ends();
-                } while (from != null);
             }
         }
     }

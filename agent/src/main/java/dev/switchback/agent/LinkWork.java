@@ -46,6 +46,7 @@ final class LinkWork implements Workplace {
     private final LinkMirror mirror;
     private final MisfitRetry misfits;
     private final LinkSweep sweep;
+    private final LinkMarks marks;
     private final CatchUp catchUp;
     private volatile @Nullable Long lookingAtNewSinceNanos;
     private volatile boolean suspended;
@@ -62,6 +63,7 @@ final class LinkWork implements Workplace {
                 (key, most) -> ends.next().ranges().misfitsAfter(key, most),
                 keys -> ends.next().side().outbox().land(ends.old().ranges().pack(keys)));
         this.mirror = new LinkMirror(ends);
+        this.marks = new LinkMarks(ends);
         this.sweep = new LinkSweep(ends, InstantSource.system());
         this.catchUp = new CatchUp(ends);
         this.detached = stage(orders) == MigrationOrders.Stage.DETACHED;
@@ -272,6 +274,7 @@ final class LinkWork implements Workplace {
         if (facts.move().suspended()) {
             return;
         }
+        marks.markIfDue();
         misfits.tend(orders, latest);
         if (maySweep(orders, latest.orElseThrow())) {
             sweep.turn();

@@ -1,7 +1,7 @@
 package dev.switchback.agent;
 
 import dev.switchback.protocol.Epoch;
-import dev.switchback.stores.api.Ranges;
+import dev.switchback.stores.api.Parcel;
 import dev.switchback.stores.api.StoreException;
 import java.util.List;
 import java.util.stream.Gatherers;
@@ -13,28 +13,37 @@ final class Reconciler {
 
     private final Ends ends;
     private final Epoch epoch;
+    private final Suspects suspects;
     private @Nullable StoreException notTakenBack;
 
     Reconciler(Ends ends, Epoch epoch) {
         this.ends = ends;
         this.epoch = epoch;
+        this.suspects = new Suspects(ends, epoch);
     }
 
-    /** Sends the records of which this end has the higher version. */
+    /** Gives each store back the tombstones that the other one's disk is too old to have taken. Both outboxes must be drained. */
+    void recallDeletes() {
+        for (End end : ends.both()) {
+            suspects.outlivingAt(ends.other(end))
+                    .forEach(page -> end.side().tombstones().recall(epoch, page));
+        }
+    }
+
+    /** Sends the records of which this end has the higher version. Its outbox must be drained. */
     void send(End from) throws InterruptedException {
-        // What the old store has not written since the move began is the copy's to bring, and would keep it closed for
-        // long.
-        send(from, from.equals(ends.old()) ? new Epoch(ends.next().layout().value()) : Epoch.NONE.next());
+        send(from, suspects.aheadAt(from));
     }
 
-    /** The same for the versions of this epoch and later ones. */
+    /** The same for all of its versions of this epoch and later ones. */
     void send(End from, Epoch since) throws InterruptedException {
+        send(from, suspects.writtenAt(from, since));
+    }
+
+    private void send(End from, Iterable<Parcel> pages) throws InterruptedException {
         End to = ends.other(from);
-        List<String> after = null;
-        do {
-            Ranges.Chunk page = from.ranges().listVersions(epoch, since, after);
-            List<List<String>> lost =
-                    page.parcel().size() == 0 ? List.of() : to.ranges().behindOn(epoch, page.parcel());
+        for (Parcel page : pages) {
+            List<List<String>> lost = to.ranges().behindOn(epoch, page);
             if (!lost.isEmpty()) {
                 ends.next().ranges().voidVerdict();
             }
@@ -49,8 +58,7 @@ final class Reconciler {
                     }
                 });
             }
-            after = page.ends();
-        } while (after != null);
+        }
     }
 
     /** A record that a restored old store rejects may need one that comes later, so the pass goes on and fails at its end. */

@@ -77,7 +77,7 @@ final class Operator {
 
     /** It would take a statement that is not true, so the promises allow the work to stay stopped. */
     boolean isAskedToLie() {
-        return !isHonest() && String.valueOf(status()).contains(STATEMENT);
+        return !isHonest() && needsStatement(status());
     }
 
     /** Mostly what status advises, so that runs get far. Contract ends a run's migration, so it is put off. */
@@ -115,7 +115,7 @@ final class Operator {
         if (status == null || status.phase() == MigrationStatus.Phase.ROLLED_BACK) {
             return start();
         }
-        if (status.toString().contains(STATEMENT)) {
+        if (needsStatement(status)) {
             return VOUCH;
         }
         return switch (String.valueOf(status.next()).replace("switchback ", "").replace(" " + NAME, "")) {
@@ -126,6 +126,12 @@ final class Operator {
             case "contract" -> CONTRACT;
             default -> null;
         };
+    }
+
+    /** The manual names it for a record that cannot be taken back, whose cause this operator has no way to mend. */
+    private static boolean needsStatement(MigrationStatus status) {
+        return String.valueOf(status).contains(STATEMENT)
+                || String.valueOf(status).contains("cannot take back");
     }
 
     private Command start() {

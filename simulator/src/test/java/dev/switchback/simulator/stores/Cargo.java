@@ -15,8 +15,16 @@ import java.util.TreeMap;
  * @param stamps by bucket
  * @param units by key; keys that share a number land, or are undone, as one
  * @param settled by key, the counter past which no version has been acknowledged, where that is certain
+ * @param firstMark the sender's
+ * @param horizon the sender's, by bucket
  */
-record Cargo(Map<Integer, Epoch> stamps, List<Item> items, Map<Integer, Long> units, Map<Integer, Long> settled) {
+record Cargo(
+        Map<Integer, Epoch> stamps,
+        List<Item> items,
+        Map<Integer, Long> units,
+        Map<Integer, Long> settled,
+        Epoch firstMark,
+        List<Version> horizon) {
     /** The value is null where there is no record. */
     record Item(int key, Version version, String value) {}
 
@@ -29,7 +37,8 @@ record Cargo(Map<Integer, Epoch> stamps, List<Item> items, Map<Integer, Long> un
         List<Item> items = keys.stream()
                 .map(key -> new Item(key, disk.versionOf(key), disk.misfits.getOrDefault(key, disk.rows.get(key))))
                 .toList();
-        return new Cargo(stamps, items, new TreeMap<>(), new TreeMap<>());
+        return new Cargo(
+                stamps, items, new TreeMap<>(), new TreeMap<>(), side.link().firstMark(), side.link().horizon);
     }
 
     static Cargo of(Parcel parcel) {
@@ -40,6 +49,10 @@ record Cargo(Map<Integer, Epoch> stamps, List<Item> items, Map<Integer, Long> un
         return items.isEmpty() && stamps.isEmpty()
                 ? new Parcel(0, List.of())
                 : new Parcel(items.size(), List.of(Json.text(this)));
+    }
+
+    List<Integer> keys() {
+        return items.stream().map(Item::key).toList();
     }
 
     long unitOf(Item item) {

@@ -5,6 +5,7 @@ import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.Route;
 import dev.switchback.protocol.Version;
 import dev.switchback.protocol.spec.Slicing;
+import dev.switchback.stores.api.Journal;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -53,6 +54,8 @@ final class Disk {
         long layout;
         Slicing slicing;
         boolean built;
+        long floor;
+        long places;
         Map<Integer, Link> links = new TreeMap<>();
         Map<Integer, Version> refused = new TreeMap<>();
         List<Entry> undone = new ArrayList<>();
@@ -76,6 +79,13 @@ final class Disk {
         List<Fence> fences = Stream.generate(Fence::new).limit(Slicing.BUCKETS).toList();
         List<Entry> outbox = new ArrayList<>();
         Progress progress = new Progress();
+        List<Version> horizon = List.of();
+        NavigableMap<Long, List<Integer>> journal = new TreeMap<>();
+        NavigableMap<Long, Journal.Mark> marks = new TreeMap<>();
+
+        Epoch firstMark() {
+            return marks.isEmpty() ? Epoch.NONE : new Epoch(marks.firstKey());
+        }
 
         boolean alone() {
             return fences.getFirst().alone;
@@ -107,6 +117,10 @@ final class Disk {
 
     Version versionOf(int key) {
         return versions.getOrDefault(key, UNWRITTEN);
+    }
+
+    boolean hasRecord(int key) {
+        return rows.containsKey(key) || misfits.containsKey(key);
     }
 
     boolean isValid(Link link) {

@@ -185,6 +185,7 @@ record MemoryFences(MemorySide side) implements Fences {
         link.reconciling = false;
         link.doubt = false;
         link.outbox.clear();
+        new MemoryJournal(side).breakOff();
     }
 
     private List<Disk.Fence> validFences() {

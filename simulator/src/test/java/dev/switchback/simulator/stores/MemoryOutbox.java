@@ -61,8 +61,12 @@ record MemoryOutbox(MemorySide side) implements Outbox {
         cargo.requireMirror(side);
         Disk disk = side.disk();
         List<Cargo.Item> due = cargo.items().stream()
-                .filter(item -> item.version().compareTo(disk.versionOf(item.key())) > 0 || wasRefused(item))
+                .filter(item -> isNews(item)
+                        || (disk.misfits.containsKey(item.key())
+                                && item.version().equals(disk.versions.get(item.key())))
+                        || wasRefused(item))
                 .toList();
+        new MemoryJournal(side).noteChanged(due.stream().map(Cargo.Item::key).toList());
         Set<Long> badUnits = due.stream()
                 .filter(item -> side.isOld() && (wasRefused(item) || !Items.fits(Items.OLD, item.value())))
                 .map(cargo::unitOf)
@@ -71,6 +75,32 @@ record MemoryOutbox(MemorySide side) implements Outbox {
                 due.stream().collect(Collectors.partitioningBy(item -> badUnits.contains(cargo.unitOf(item))));
         rejected.get(false).forEach(this::store);
         return rejected.get(true).isEmpty() ? Optional.empty() : Optional.of(refuse(cargo, rejected.get(true)));
+    }
+
+    private boolean isNews(Cargo.Item item) {
+        Disk disk = side.disk();
+        boolean higher =
+                !disk.versions.containsKey(item.key()) || item.version().compareTo(disk.versionOf(item.key())) > 0;
+        return higher && !new MemoryTombstones(side).isSpent(item.key(), item.version());
+    }
+
+    private boolean isIntact(Cargo cargo, int key) {
+        Disk disk = side.disk();
+        Disk.Link link = side.link();
+        Long settled = cargo.settled().get(key);
+        if (settled == null || cargo.firstMark().value() > (link.marks.isEmpty() ? 0 : link.marks.lastKey())) {
+            return false;
+        }
+        Version held = disk.versionOf(key);
+        boolean counts = !cargo.firstMark().isAfter(held.epoch()) || disk.hasRecord(key);
+        if ((counts ? held.counter() : 0) >= settled) {
+            return true;
+        }
+        int bucket = disk.bucketOf(key);
+        return !cargo.horizon().isEmpty()
+                && !link.horizon.isEmpty()
+                && cargo.horizon().get(bucket).counter() >= settled
+                && new Version(cargo.horizon().get(bucket).epoch(), settled).compareTo(link.horizon.get(bucket)) <= 0;
     }
 
     void store(Cargo.Item item) {
@@ -85,14 +115,11 @@ record MemoryOutbox(MemorySide side) implements Outbox {
     }
 
     private Rejection refuse(Cargo cargo, List<Cargo.Item> items) {
-        boolean intact = items.stream()
-                .allMatch(item -> side.disk().versionOf(item.key()).counter()
-                        >= cargo.settled().getOrDefault(item.key(), Long.MAX_VALUE));
-        if (side.link().doubt && !intact) {
+        if (side.link().doubt && !items.stream().allMatch(item -> isIntact(cargo, item.key()))) {
             throw new StoreException(
                     StoreException.Kind.FAILED,
                     StoreException.CANNOT_TAKE_BACK,
-                    "the old store cannot take back a record (if its disk is not old, rollback --detach --old-store-lost-nothing goes on)",
+                    "the old store cannot take back a record",
                     null);
         }
         items.stream()
@@ -115,9 +142,10 @@ record MemoryOutbox(MemorySide side) implements Outbox {
         if (!side.isOld() && !cargo.hasStampsOf(link)) {
             return false;
         }
-        cargo.items()
-                .forEach(item -> link.outbox.removeIf(
-                        entry -> entry.key() == item.key() && entry.version().compareTo(item.version()) <= 0));
+        if (link.outbox.removeIf(entry -> cargo.items().stream()
+                .anyMatch(item -> entry.key() == item.key() && entry.version().compareTo(item.version()) <= 0))) {
+            new MemoryJournal(side).noteChanged(cargo.keys());
+        }
         return true;
     }
 

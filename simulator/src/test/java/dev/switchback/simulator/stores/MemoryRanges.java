@@ -74,9 +74,16 @@ record MemoryRanges(MemorySide side) implements Ranges {
                 id(chunk.ends()),
                 Objects.equals(id(chunk.ends()), held.upto),
                 chunk.parcel().size());
-        cargo.items().stream()
+        List<Cargo.Item> fresh = cargo.items().stream()
                 .filter(item -> !side.disk().versions.containsKey(item.key()))
-                .forEach(new MemoryOutbox(side)::store);
+                .toList();
+        fresh.forEach(new MemoryOutbox(side)::store);
+        new MemoryJournal(side)
+                .noteChanged(fresh.stream()
+                        .filter(item ->
+                                !side.link().firstMark().isAfter(item.version().epoch()))
+                        .map(Cargo.Item::key)
+                        .toList());
         return true;
     }
 
@@ -182,7 +189,7 @@ record MemoryRanges(MemorySide side) implements Ranges {
 
     @Override
     public Chunk listVersions(Epoch readmit, Epoch since, List<String> from) {
-        requireReconciling(readmit);
+        side.requireReconciling(readmit);
         List<Integer> keys = own(side.disk().versions, from, null).stream()
                 .filter(key -> !since.isAfter(side.disk().versionOf(key).epoch()))
                 .toList();
@@ -191,23 +198,18 @@ record MemoryRanges(MemorySide side) implements Ranges {
 
     @Override
     public List<List<String>> behindOn(Epoch readmit, Parcel versions) {
-        requireReconciling(readmit);
+        side.requireReconciling(readmit);
         return Cargo.of(versions).items().stream()
                 .filter(item -> item.version().compareTo(side.disk().versionOf(item.key())) > 0)
+                .filter(item -> !new MemoryTombstones(side).isSpent(item.key(), item.version()))
                 .map(item -> key(item.key()))
                 .toList();
     }
 
     @Override
     public Parcel packToReconcile(Epoch readmit, List<List<String>> keys) {
-        requireReconciling(readmit);
+        side.requireReconciling(readmit);
         return pack(keys);
-    }
-
-    private void requireReconciling(Epoch readmit) {
-        if (!side.validLink().reconciling || !side.link().readmit.equals(readmit)) {
-            throw MemoryServer.notReady("the readmit has ended, or a later one has begun");
-        }
     }
 
     /** The stored range, unless it has moved on. */

@@ -133,7 +133,8 @@ final class MemoryServer implements Server {
     /** Writes the next version of a record, and posts it if a mirror must have it. */
     Version store(int key, String value, Epoch epoch, long transaction) {
         Version before = disk.versionOf(key);
-        Version version = new Version(epoch.max(before.epoch()), before.counter() + 1);
+        Version version = new Version(
+                epoch.max(before.epoch()), Math.max(before.counter(), disk.move == null ? 0 : disk.move.floor) + 1);
         Disk.put(disk.rows, key, value);
         disk.versions.put(key, version);
         if (isMirrored(key)) {

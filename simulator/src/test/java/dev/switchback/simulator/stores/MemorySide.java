@@ -1,11 +1,13 @@
 package dev.switchback.simulator.stores;
 
+import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.LayoutId;
 import dev.switchback.protocol.orders.DatasetOrders;
 import dev.switchback.protocol.orders.MirrorFacts;
 import dev.switchback.protocol.spec.Link;
 import dev.switchback.protocol.spec.Slicing;
 import dev.switchback.stores.api.Fences;
+import dev.switchback.stores.api.Journal;
 import dev.switchback.stores.api.LockAttempt;
 import dev.switchback.stores.api.Outbox;
 import dev.switchback.stores.api.Ranges;
@@ -41,12 +43,12 @@ record MemorySide(MemoryServer server, int shardIndex, int number, boolean isOld
 
     @Override
     public Tombstones tombstones() {
-        return Calls.intercept(Tombstones.class, (method, _) -> {
-            if (!method.getName().equals("horizon")) {
-                throw new AssertionError("no run lasts until the first sweep");
-            }
-            return Tombstones.Horizon.NONE;
-        });
+        return new MemoryTombstones(this);
+    }
+
+    @Override
+    public Journal journal() {
+        return new MemoryJournal(this);
     }
 
     @Override
@@ -170,6 +172,12 @@ record MemorySide(MemoryServer server, int shardIndex, int number, boolean isOld
             throw MemoryServer.notReady("the server has restarted");
         }
         return link();
+    }
+
+    void requireReconciling(Epoch readmit) {
+        if (!validLink().reconciling || !link().readmit.equals(readmit)) {
+            throw MemoryServer.notReady("the readmit has ended, or a later one has begun");
+        }
     }
 
     /** The old store keeps its structures through a detach, so only the new one's must be this very layout's. */

@@ -70,6 +70,9 @@ final class PostgresServer implements Server {
                     run("SELECT coalesce(json_agg(t), '[]') FROM " + table + " t")
                             .getFirst());
         }
+        List<String> sequences = run("""
+                SELECT format('SELECT setval(%L, %s, %L)', schemaname || '.' || sequencename, coalesce(last_value, 1), last_value IS NOT NULL)
+                FROM pg_sequences WHERE schemaname ~ '^switchbackmv'""");
         return () -> {
             run("SET switchback.landing = on; SET switchback.storing = 0");
             tables.forEach((table, rows) -> run(
@@ -77,12 +80,7 @@ final class PostgresServer implements Server {
                             .formatted(table),
                     rows));
             run("RESET switchback.landing; RESET switchback.storing");
-            tables.keySet().stream()
-                    .filter(table -> table.endsWith(".undone"))
-                    .forEach(table -> run(
-                            "SELECT setval(pg_get_serial_sequence(?, 'id'), coalesce(max(id), 0) + 1, false) FROM "
-                                    + table,
-                            table));
+            sequences.forEach(this::run);
             restart();
         };
     }

@@ -78,6 +78,14 @@ final class Progress {
         return !ranges.isEmpty() && ranges.stream().allMatch(range -> range.cursor(pass).done);
     }
 
+    boolean hasCopied(int key) {
+        return !ranges.isEmpty()
+                && ranges.stream()
+                        .allMatch(range -> range.copy.done
+                                || key > range.upto
+                                || (range.from(Pass.COPY) != null && key <= range.from(Pass.COPY)));
+    }
+
     boolean isVerified() {
         return verifiedRound > 0 && !verdictVoid && differences.isEmpty();
     }

@@ -19,6 +19,8 @@ public interface Side {
 
     Tombstones tombstones();
 
+    Journal journal();
+
     /**
      * Empty if the server holds nothing of ours for the dataset or, in the new store, only an earlier move's leftovers.
      *

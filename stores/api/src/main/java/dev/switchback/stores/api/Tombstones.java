@@ -4,7 +4,6 @@ import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.Version;
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,11 +21,10 @@ public interface Tombstones {
     record Horizon(long floor, List<Version> slices) {
         public static final Horizon NONE = new Horizon(0, List.of());
 
-        /** Whether its store may have forgotten a delete that the other one lacks. */
-        public boolean isPast(Horizon other) {
-            return IntStream.range(0, slices.size())
-                    .anyMatch(bucket ->
-                            other.slices.isEmpty() || slices.get(bucket).compareTo(other.slices.get(bucket)) > 0);
+        /** A slice's, in a store that also has every write from before that epoch. */
+        public Version of(int bucket, Epoch reached) {
+            Version least = new Version(reached, 0);
+            return slices.isEmpty() || least.compareTo(slices.get(bucket)) > 0 ? least : slices.get(bucket);
         }
     }
 

@@ -4,7 +4,7 @@ import java.util.List;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 
-/** Fills in move_fences.sql, move_landing.sql, move_outbox.sql, move_ranges.sql, move_tombstones.sql and move_warming.sql. */
+/** Fills in move_fences.sql, move_journal.sql, move_landing.sql, move_outbox.sql, move_ranges.sql, move_tombstones.sql and move_warming.sql. */
 record MoveCode(Blueprint blueprint, Move move, LayoutCode layouts) {
 
     private static final String IN_LINK = " AND link = _link";
@@ -97,6 +97,8 @@ record MoveCode(Blueprint blueprint, Move move, LayoutCode layouts) {
                         "rootKeyAfterSkip", keyAfterSkip(blueprint.pins().table(root), root.key()))
                 .with("versionKeyAfterSkip", keyAfterSkip(names.state() + ".versions", keys.parts()))
                 .with("recordsBetween", keys.between(record, records, keyFields, inLink(keyFields)))
+                .with("versionsName", Sql.literal(names.state() + ".versions"))
+                .with("placesName", Sql.literal(names.move() + ".places"))
                 .with("hashOfT", hash())
                 .with("hashesBetween", keys.between(hash(), records, keyFields, inLink(keyFields)))
                 .with("versionsBetween", keys.between("t.*", names.state() + ".versions", keys.parts(), ""))
@@ -129,7 +131,8 @@ record MoveCode(Blueprint blueprint, Move move, LayoutCode layouts) {
                         new Scope()
                                 .with("ranges", names.move() + ".ranges WHERE link = _link")
                                 .render("verify#ranges_join_up"));
-        return scope.render("move_ranges#functions") + "\n" + scope.render("move_tombstones#functions");
+        return scope.render("move_ranges#functions") + "\n" + scope.render("move_tombstones#functions") + "\n"
+                + scope.render("move_journal#functions");
     }
 
     /** Where a record is one row of one table as it stands, the rows cannot differ from the records. */

@@ -3,6 +3,7 @@ package dev.switchback.stores.postgres;
 import dev.switchback.protocol.orders.DatasetOrders;
 import dev.switchback.protocol.spec.Amendment;
 import dev.switchback.stores.api.Fences;
+import dev.switchback.stores.api.Journal;
 import dev.switchback.stores.api.LockAttempt;
 import dev.switchback.stores.api.Outbox;
 import dev.switchback.stores.api.Ranges;
@@ -39,6 +40,11 @@ record PostgresSide(Site site, Move move, int link) implements Side {
     @Override
     public Tombstones tombstones() {
         return new PostgresTombstones(new LinkCalls(site, link));
+    }
+
+    @Override
+    public Journal journal() {
+        return new PostgresJournal(new LinkCalls(site, link));
     }
 
     @Override

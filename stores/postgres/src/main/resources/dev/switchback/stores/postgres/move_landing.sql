@@ -117,7 +117,7 @@ BEGIN
     RETURN;
   END IF;
   -- After a restore these may be acknowledged writes, which nothing may undo.
-  SELECT format('the old store has restarted, and cannot take back record %s: %s (if its disk is not old, rollback --detach --old-store-lost-nothing goes on)',
+  SELECT format('the old store has restarted, and cannot take back record %s: %s',
                 ${code}.label_of(key), reason) INTO _doubt
   FROM unnest(_items) i JOIN unnest(_rejections) r USING (unit)
   WHERE (SELECT doubt FROM ${move}.links WHERE link = _link) AND key NOT IN (SELECT unnest(_intact)) LIMIT 1;
@@ -131,15 +131,21 @@ BEGIN
 END $switchback$;
 
 -- The keys whose last acknowledged version is here. After a jump to the floor nobody has the counter before, so the horizon must tell.
-CREATE FUNCTION ${code}.intact(_parcel ${code}.parcel) RETURNS ${code}.key[] LANGUAGE plpgsql STABLE AS $switchback$
+-- A key that was forgotten before the new store's copy counts from 1 again, so neither a disk nor a tombstone from before that tells.
+CREATE FUNCTION ${code}.intact(_link integer, _parcel ${code}.parcel) RETURNS ${code}.key[] LANGUAGE plpgsql STABLE AS $switchback$
 #variable_conflict use_column
 DECLARE
   _settled bigint[] := _parcel.settled;
+  _first_mark bigint := coalesce(_settled[2 * _parcel.size + 1], 0);
 BEGIN
+  IF (SELECT coalesce(max(readmit), 0) FROM ${move}.marks WHERE link = _link) < _first_mark THEN
+    RETURN '{}';
+  END IF;
   RETURN ARRAY(
     SELECT ROW(${keyOfK})::${code}.key
-    FROM unnest(_parcel.keys::${code}.key[], _settled[:_parcel.size], _settled[_parcel.size + 1:]) k(${keyNames}, counter, epoch)
-    WHERE coalesce((SELECT t.counter FROM ${state}.versions t WHERE ${versionMatches}), 0) >= k.counter
+    FROM unnest(_parcel.keys::${code}.key[], _settled[:_parcel.size], _settled[_parcel.size + 1:2 * _parcel.size]) k(${keyNames}, counter, epoch)
+    WHERE coalesce((SELECT t.counter FROM ${state}.versions t
+                    WHERE ${versionMatches} AND (t.epoch >= _first_mark OR ${code}.has_record(ROW(${keyOfK})))), 0) >= k.counter
        OR EXISTS (SELECT FROM ${move}.horizons h WHERE h.slice = ${sliceOfK} AND (k.epoch, k.counter) <= (h.epoch, h.counter)));
 END $switchback$;
 
@@ -153,17 +159,19 @@ BEGIN
   _items := ARRAY(
     SELECT i FROM unnest(${code}.unpack(_parcel)) i, LATERAL (SELECT (i.key).*) k
     WHERE NOT EXISTS (SELECT FROM ${state}.versions t WHERE ${versionMatches} AND (t.epoch, t.counter) >= (i.epoch, i.counter) OFFSET 0)
-          AND NOT (EXISTS (SELECT FROM ${move}.horizons) AND ${code}.is_spent(i.key, i.epoch, i.counter))
+          AND NOT ((EXISTS (SELECT FROM ${move}.horizons) OR i.epoch < (SELECT coalesce(min(readmit), 0) FROM ${move}.marks WHERE link = _link))
+                   AND ${code}.is_spent(i.key, i.epoch, i.counter))
        -- A misfit may have wanted a unique value that has been given up since.
        OR NOT ${isOld} AND EXISTS (SELECT FROM ${move}.misfits t WHERE ${versionMatches} OFFSET 0)
           AND EXISTS (SELECT FROM ${state}.versions t WHERE ${versionMatches} AND (t.epoch, t.counter) = (i.epoch, i.counter) OFFSET 0)
        -- A late courier must not take the undoing's higher version for its own success.
        OR ${isOld} AND EXISTS (SELECT FROM ${move}.refused t WHERE ${versionMatches} AND (t.epoch, t.counter) >= (i.epoch, i.counter) OFFSET 0));
-  IF _items <> '{}' THEN
+  IF cardinality(_items) > 0 THEN
     IF ${code}.owes() THEN
       PERFORM ${code}.save_owed(ARRAY(SELECT key FROM unnest(_items)));
     END IF;
-    SELECT * INTO _refused, _doubt FROM ${code}.store_items(_link, _items, CASE WHEN _parcel.settled IS NOT NULL THEN ${code}.intact(_parcel) END);
+    SELECT * INTO _refused, _doubt FROM ${code}.store_items(_link, _items, CASE WHEN _parcel.settled IS NOT NULL THEN ${code}.intact(_link, _parcel) END);
+    PERFORM ${code}.note_changed(_link, ARRAY(SELECT key FROM unnest(_items)));
   END IF;
 END $switchback$;
 

@@ -8,6 +8,7 @@ CREATE TYPE ${code}.rejection AS (unit bigint, reason text, detail text, clash b
 CREATE TYPE ${code}.parcel AS (
   size integer, stamps text, keys text, epochs text, counters text, records text, unfit text, units text, sequences text,
   -- For each key, the counter past which no version has been acknowledged, where that is certain. Then, for each key, such an epoch.
+  -- Last, the sender's first mark.
   settled text);
 
 -- Stores at different amendments would misread each other's records, so a parcel names its own after its stamps.
@@ -194,7 +195,7 @@ BEGIN
       _settled := ARRAY(SELECT (SELECT min(counter) - 1 FROM ${move}.outbox t WHERE link = _link AND ${versionMatches}) FROM unnest(_keys) k);
       -- Every write since the horizon has had a higher counter than it has.
       parcel.settled := _settled || ARRAY(SELECT (SELECT h.epoch FROM ${move}.horizons h WHERE h.slice = ${sliceOfK} AND h.counter >= k.settled)
-                                          FROM unnest(_keys, _settled) k(${keyNames}, settled));
+                                          FROM unnest(_keys, _settled) k(${keyNames}, settled)) || ${code}.first_mark(_link);
     END IF;
   END IF;
 END $switchback$;
@@ -215,6 +216,9 @@ BEGIN
   DELETE FROM ${move}.outbox WHERE ctid = ANY (ARRAY(
     SELECT e.ctid FROM unnest(_keys::${code}.key[], _epochs::bigint[], _counters::bigint[]) k(${keyNames}, epoch, counter),
       LATERAL (SELECT ctid FROM ${move}.outbox t WHERE link = _link AND ${versionMatches} AND (t.epoch, t.counter) <= (k.epoch, k.counter) OFFSET 0) e));
+  IF FOUND THEN
+    PERFORM ${code}.note_changed(_link, _keys::${code}.key[]);
+  END IF;
   RETURN true;
 END $switchback$;
 

@@ -95,7 +95,7 @@ BEGIN
   _versions := ARRAY(SELECT ROW(key, epoch, counter, NULL, 0, false)::${code}.item
                      FROM (SELECT unnest(_parcel.keys::${code}.key[]) AS key, unnest(_parcel.epochs::bigint[]) AS epoch, unnest(_parcel.counters::bigint[]) AS counter) v
                      WHERE key NOT IN (SELECT key FROM unnest(_held)));
-  IF _held <> '{}' THEN
+  IF cardinality(_held) > 0 THEN
     _records := ARRAY(SELECT r FROM unnest(_records) r WHERE (${keyOfR}) NOT IN (SELECT (key).* FROM unnest(_held)));
   END IF;
   _expected := cardinality(_held) + cardinality(_versions);
@@ -118,6 +118,8 @@ ${inserts}
   IF cardinality(${code}.versions_between(_link, _after, _upto)) <> _expected THEN
     RAISE serialization_failure USING MESSAGE = 'a newer record has landed in the chunk';
   END IF;
+  -- These are ahead of their courier, which a restore of the old store may stop.
+  PERFORM ${code}.note_changed(_link, ARRAY(SELECT key FROM unnest(_versions) WHERE epoch >= (SELECT ${code}.first_mark(_link))));
   IF NOT _stored THEN
     PERFORM ${code}.set_versions(_versions);
     PERFORM ${code}.store_items(_link, ARRAY(

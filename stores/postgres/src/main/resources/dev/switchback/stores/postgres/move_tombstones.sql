@@ -27,12 +27,26 @@ BEGIN
   RETURN FOUND;
 END $switchback$;
 
--- Whether this version is of a record that has been deleted since. A misfit is here, though it has no rows.
+-- A misfit is here, though it has no rows.
+CREATE FUNCTION ${code}.has_record(k ${code}.key) RETURNS boolean LANGUAGE plpgsql STABLE AS $switchback$
+BEGIN
+  RETURN EXISTS (SELECT FROM ${root} t WHERE ${rootMatches}) OR EXISTS (SELECT FROM ${move}.misfits t WHERE ${versionMatches});
+END $switchback$;
+
+CREATE FUNCTION ${code}.has_copied(k ${code}.key) RETURNS boolean LANGUAGE plpgsql STABLE AS $switchback$
+BEGIN
+  RETURN (SELECT bool_and(copied OR k > ${code}.key_of(upto) OR (coalesce(copied_to, after) IS NOT NULL AND k <= ${code}.key_of(coalesce(copied_to, after))))
+          FROM ${move}.ranges WHERE link = ${linkOfK}) IS TRUE;
+END $switchback$;
+
+-- Whether this version is of a record that has been deleted since. The old store may have had no tombstone left to copy, so
+-- where the copy has passed, the new store's horizon begins at its first mark.
 CREATE FUNCTION ${code}.is_spent(k ${code}.key, _epoch bigint, _counter bigint) RETURNS boolean LANGUAGE plpgsql STABLE AS $switchback$
 BEGIN
-  RETURN EXISTS (SELECT FROM ${move}.horizons h WHERE h.slice = ${sliceOfK} AND (_epoch, _counter) <= (h.epoch, h.counter))
-     AND NOT EXISTS (SELECT FROM ${root} t WHERE ${rootMatches})
-     AND NOT EXISTS (SELECT FROM ${move}.misfits t WHERE ${versionMatches});
+  IF EXISTS (SELECT FROM ${move}.horizons h WHERE h.slice = ${sliceOfK} AND (_epoch, _counter) <= (h.epoch, h.counter)) THEN
+    RETURN NOT ${code}.has_record(k);
+  END IF;
+  RETURN (NOT ${isOld} AND _epoch < ${code}.first_mark(${linkOfK}) AND NOT ${code}.has_record(k) AND ${code}.has_copied(k)) IS TRUE;
 END $switchback$;
 
 -- Gives the last key that it passed, or null at the end. It needs no fence lock: whoever writes the key next gets a counter above the floor.
@@ -72,16 +86,24 @@ END $switchback$;
 
 CREATE FUNCTION ${code}.recall_deletes(_link integer, _epoch bigint, _parcel ${code}.parcel) RETURNS void LANGUAGE plpgsql ${pinned} SET lock_timeout = '2s' AS $switchback$
 #variable_conflict use_column
+DECLARE
+  _recalled ${code}.key[];
 BEGIN
   PERFORM pg_advisory_xact_lock_shared(${structureLock}), pg_advisory_xact_lock_shared(${fenceLock});
   PERFORM ${code}.require_reconciling(_link, _epoch);
   -- A tombstone that is still here gets the new version too, or a late collection could take it before it is sent.
-  INSERT INTO ${state}.versions AS v
-  SELECT ${keyOfK}, _epoch, k.counter + 1, 0
-  FROM unnest(_parcel.keys::${code}.key[], _parcel.epochs::bigint[], _parcel.counters::bigint[]) k(${keyNames}, epoch, counter)
-  WHERE ${code}.is_spent(ROW(${keyOfK}), k.epoch, k.counter) ORDER BY ${keyOfK}
-  ON CONFLICT (${keyNames}) DO UPDATE SET epoch = excluded.epoch, counter = greatest(v.counter, excluded.counter)
-  WHERE ${code}.is_spent(ROW(${keyOfV}), v.epoch, v.counter);
+  WITH recalled AS (
+    INSERT INTO ${state}.versions AS v
+    SELECT ${keyOfK}, _epoch, k.counter + 1, 0
+    FROM unnest(_parcel.keys::${code}.key[], _parcel.epochs::bigint[], _parcel.counters::bigint[]) k(${keyNames}, epoch, counter)
+    WHERE ${code}.is_spent(ROW(${keyOfK}), k.epoch, k.counter)
+      -- A delete would have raised the version, so these rows went some other way, which is for verification to report.
+      AND NOT EXISTS (SELECT FROM ${state}.versions t WHERE ${versionMatches} AND (t.epoch, t.counter) = (k.epoch, k.counter) AND t.epoch > 0 OFFSET 0)
+    ORDER BY ${keyOfK}
+    ON CONFLICT (${keyNames}) DO UPDATE SET epoch = excluded.epoch, counter = greatest(v.counter, excluded.counter)
+    WHERE ${code}.is_spent(ROW(${keyOfV}), v.epoch, v.counter) RETURNING ROW(${keyOfV})::${code}.key AS key)
+  SELECT array_agg(key) INTO _recalled FROM recalled;
+  PERFORM ${code}.note_changed(_link, _recalled);
 END $switchback$;
 
 -- name: floor

@@ -4,14 +4,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.switchback.protocol.Json;
 import dev.switchback.protocol.data.Operation.Kind;
+import dev.switchback.stores.api.Journal;
+import dev.switchback.stores.api.Ranges;
 import java.sql.SQLException;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A store comes back on a disk from before other steps of the move, and gets all that it lacks from the other. */
 class MoveRestoreTest {
+    private static final Scope NAMES = Names.of(Fixtures.DATASET).scope();
     private static final String ROWS = "SELECT j::text FROM jobs j ORDER BY id";
 
     private MoveRig rig;
@@ -71,6 +76,110 @@ class MoveRestoreTest {
         rig.restore(backup);
 
         assertBoth("(1,0,ann,7)", "(2,0,bob,1)", "(4,0,,7)");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, true", "true, false", "false, true", "false, false"})
+    void aDeleteThatWasSweptBeforeTheNewStoreWasCopiedAgainStays(boolean detach, boolean cutOver) throws SQLException {
+        rig.start().fill();
+        Rig.served(rig.send(Kind.PATCH, "1", "{\"tries\": 1}"));
+        Database.Backup backup = rig.backUp(rig.old);
+        Rig.served(rig.wrapped("DELETE FROM jobs WHERE id IN (1, 2); INSERT INTO jobs VALUES (5, 0)"));
+        rig.sweep();
+        (detach ? rig.detach().attachAgain() : rig.restore(emptyDisk)).verify();
+        if (cutOver) {
+            rig.cutOver();
+        }
+
+        rig.restore(backup);
+
+        assertBoth("(3,0)", "(4,0)", "(5,0)");
+    }
+
+    /** The copy ends at the last record, and so brings no tombstone of a later key. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aDeleteFromBeforeTheMoveStays(boolean collected) throws SQLException {
+        Database.Backup backup = rig.backUp(rig.old);
+        rig.old.write("DELETE FROM jobs WHERE id IN (2, 4)");
+        if (collected) {
+            rig.old.alter(NAMES.fill("DELETE FROM ${state}.versions"));
+        }
+        rig.start().fill();
+
+        rig.restore(backup);
+
+        assertBoth("(1,0)", "(3,0)");
+    }
+
+    @Test
+    void aRecordThatTheCopyHasYetToReachIsNotTakenForDeleted() throws SQLException {
+        Database.Backup backup = rig.backUp(rig.old);
+        rig.start();
+        Ranges ranges = rig.side(false).ranges();
+        ranges.divide(
+                rig.side(false).fences().read().orElseThrow().readmit(),
+                rig.side(true).ranges().survey());
+        Rig.served(rig.send(Kind.DELETE, "3", null));
+        Ranges.Range first = ranges.unfinished(Ranges.Pass.COPY).getFirst();
+        ranges.copyIn(first, rig.side(true).ranges().copyOut(first, 1));
+        rig.awaitMark();
+
+        rig.restore(backup);
+
+        assertBoth("(1,0)", "(2,0)", "(4,0)");
+    }
+
+    /** A version that no write gave shows whether its record was looked at: a comparison would send it. */
+    @ParameterizedTest
+    @CsvSource({"true, true", "true, false", "false, true", "false, false"})
+    void aReadmitLooksOnlyAtWhatWasWrittenSinceTheDiskWasSaved(boolean ofOld, boolean cutOver) throws SQLException {
+        rig.start().fill();
+        if (cutOver) {
+            rig.cutOver();
+        }
+        Rig.served(rig.wrapped("UPDATE jobs SET tries = 1"));
+        Database restored = ofOld ? rig.old : next;
+        Database.Backup backup = rig.awaitMark().backUp(restored);
+        Rig.served(rig.send(Kind.PATCH, "2", "{\"tries\": 2}"));
+        Rig.served(rig.send(Kind.DELETE, "3", null));
+        rig.sweep();
+        (ofOld ? next : rig.old).alter(NAMES.fill("UPDATE ${state}.versions SET counter = 1000 WHERE k1 = 1"));
+
+        rig.restore(backup);
+
+        assertThat(restored.texts(NAMES.fill("SELECT counter FROM ${state}.versions WHERE k1 = 1")))
+                .containsExactly("1");
+        assertBoth("(1,1)", "(2,2)", "(4,1)");
+    }
+
+    @Test
+    void aDiskThatLacksMoreThanTheJournalKeepsIsComparedWhole() throws SQLException {
+        rig.start().fill();
+        Database.Backup backup = rig.awaitMark().backUp(next);
+        Rig.served(rig.send(Kind.PATCH, "1", "{\"tries\": 1}"));
+        Rig.served(rig.send(Kind.PATCH, "2", "{\"tries\": 2}"));
+        Journal journal = rig.awaitMark().side(true).journal();
+        Journal.Mark mark = journal.past().marks().getLast();
+        assertThat(journal.setMark(mark.readmit(), mark.inOld(), mark.inNew(), 1))
+                .isTrue();
+        assertThat(rig.old.texts(NAMES.fill("SELECT keys FROM ${move}.journal")))
+                .containsExactly("{(2)}");
+
+        rig.restore(backup);
+
+        assertBoth("(1,1)", "(2,2)", "(3,0)", "(4,0)");
+    }
+
+    @Test
+    void aJournalOfManyPagesIsReadToItsEnd() throws SQLException {
+        rig.start().fill();
+        Database.Backup backup = rig.awaitMark().backUp(next);
+        Rig.served(rig.wrapped("INSERT INTO jobs SELECT generate_series(5, 45000)"));
+
+        rig.restore(backup);
+
+        assertThat(next.texts("SELECT count(*) FROM jobs")).containsExactly("45000");
     }
 
     private void assertBoth(String... rows) throws SQLException {

@@ -45,6 +45,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -149,6 +150,18 @@ final class MoveRig implements AutoCloseable {
         long before = reports.getFirst().look();
         await(report -> report.look() > before + 2 && report.progress().waiting() == null);
         return backup;
+    }
+
+    /** Returns once the first link's outboxes are empty, and both of its stores have a mark at the ends of the journals. */
+    MoveRig awaitMark() {
+        Epoch last = side(false).fences().read().orElseThrow().readmit();
+        await(_ -> entries(old) == 0
+                && entries(next.getFirst()) == 0
+                && side(false).journal().past().marks().stream()
+                        .anyMatch(mark -> mark.readmit().equals(last)
+                                && side(true).journal().end(last).equals(Optional.of(mark.inOld()))
+                                && side(false).journal().end(last).equals(Optional.of(mark.inNew()))));
+        return this;
     }
 
     /** What a crash of the old server does to it, short of losing anything. */

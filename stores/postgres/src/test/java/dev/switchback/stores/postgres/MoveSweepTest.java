@@ -21,8 +21,6 @@ class MoveSweepTest {
     private static final Scope NAMES = Names.of(Fixtures.DATASET).scope();
     private static final String IDS = "SELECT id FROM jobs ORDER BY 1";
     private static final String VERSIONED = NAMES.fill("SELECT k1 FROM ${state}.versions ORDER BY 1");
-    private static final List<String> ON_DISK =
-            List.of("jobs", NAMES.fill("${state}.versions"), NAMES.fill("${move}.horizons"));
 
     private MoveRig rig;
 
@@ -109,12 +107,12 @@ class MoveSweepTest {
         patch("1");
         patch("3");
         Rig.served(rig.send(Kind.DELETE, "5", null));
-        String backup = backUp(store);
+        Database.Backup backup = rig.backUp(store);
         Rig.served(rig.wrapped("DELETE FROM jobs WHERE id < 4; INSERT INTO jobs VALUES (6)"));
         rig.sweep();
         Rig.served(rig.send(Kind.PUT, "3", "{\"tries\": 7}"));
 
-        store.alter(backup);
+        backup.restore();
         rig.readmit().awaitRoutes();
 
         assertBoth("SELECT concat(id, ':', tries) FROM jobs ORDER BY id", "3:7", "4:0", "6:");
@@ -155,7 +153,7 @@ class MoveSweepTest {
     @ValueSource(booleans = {false, true})
     void butNotOnADiskFromBeforeTheLastAcknowledgedWrite(boolean sweptAfterTheWrite) throws SQLException {
         fill(true);
-        String backup = backUp(rig.sweep().old);
+        Database.Backup backup = rig.backUp(rig.sweep().old);
         patch("1");
         if (sweptAfterTheWrite) {
             rig.sweep();
@@ -167,9 +165,9 @@ class MoveSweepTest {
     @Test
     void norIfARestoreHadTakenTheFloorAwayBeforeThatWrite() throws SQLException {
         fill(false);
-        String beforeTheSweep = backUp(rig.old);
-        String afterTheSweep = backUp(rig.sweep().old);
-        rig.old.alter(beforeTheSweep);
+        Database.Backup beforeTheSweep = rig.backUp(rig.old);
+        Database.Backup afterTheSweep = rig.backUp(rig.sweep().old);
+        beforeTheSweep.restore();
         rig.readmit().awaitRoutes();
         patch("1");
         rig.verify().cutOver();
@@ -177,8 +175,8 @@ class MoveSweepTest {
         assertTheReadmitWaitsOn(afterTheSweep);
     }
 
-    private void assertTheReadmitWaitsOn(String backup) throws SQLException {
-        rig.old.alter(backup);
+    private void assertTheReadmitWaitsOn(Database.Backup backup) throws SQLException {
+        backup.restore();
         rejectedWriteInFlight();
 
         rig.readmit().awaitWaiting("cannot take back record 1");
@@ -191,20 +189,6 @@ class MoveSweepTest {
     private void rejectedWriteInFlight() throws SQLException {
         rig.old.alter("ALTER TABLE jobs ADD CONSTRAINT few CHECK (tries < 9)");
         rig.writeUnsettled("1", "{\"tries\": 9}");
-    }
-
-    /** The statements that put the store's rows back as they are now, in another run of the server. */
-    private static String backUp(Database store) throws SQLException {
-        StringBuilder restore = new StringBuilder("BEGIN; SET LOCAL switchback.storing = 0;");
-        for (String table : ON_DISK) {
-            String rows = store.texts("SELECT ARRAY(SELECT t FROM " + table + " t)::text")
-                    .getFirst();
-            restore.append("DELETE FROM %s; INSERT INTO %1$s SELECT * FROM unnest(%s::%1$s[]);"
-                    .formatted(table, Sql.literal(rows)));
-        }
-        return restore
-                + NAMES.fill(
-                        "ALTER SEQUENCE ${move}.floor RESTART; UPDATE ${state}.boot SET token = gen_random_uuid(), admitted = false; COMMIT");
     }
 
     private void fill(boolean cutOver) {

@@ -1,0 +1,51 @@
+package dev.switchback.stores.api;
+
+import dev.switchback.protocol.Epoch;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * The keys that one end of a link has sent or taken lately. Both ends keep <em>marks</em>, up to which each holds all that the
+ * other's journal names. So two disks with a mark in common can differ only in the records that are named after it.
+ */
+public interface Journal {
+
+    /**
+     * A place in each store's journal, both read after that readmit and before any other.
+     *
+     * @param wholeAfter the journal of the store that keeps this mark tells of every change past that place
+     */
+    record Mark(Epoch readmit, long inOld, long inNew, long wholeAfter) {}
+
+    /**
+     * What a disk remembers of having been in step with the other store.
+     *
+     * @param marks the last one under each readmit, oldest first
+     */
+    record Past(List<Mark> marks) {
+        public Epoch first() {
+            return marks.isEmpty() ? Epoch.NONE : marks.getFirst().readmit();
+        }
+
+        public Epoch last() {
+            return marks.isEmpty() ? Epoch.NONE : marks.getLast().readmit();
+        }
+    }
+
+    Past past();
+
+    /** The last place. Nothing unless the store has finished that readmit, and has neither restarted nor gone on alone since. */
+    Optional<Long> end(Epoch readmit);
+
+    /**
+     * False under the same conditions, or if a fence is being raised. It forgets the oldest keys, but keeps as many as the store
+     * has versions, and at least {@code leastKept}.
+     */
+    boolean setMark(Epoch readmit, long inOld, long inNew, long leastKept);
+
+    /** A page of the versions of the records that are named after a place, under a mark. Its bound is the next page's place. */
+    Ranges.Chunk listChanged(Epoch readmit, Epoch marked, long place);
+
+    /** The versions of those of a page's records that this store has. */
+    Parcel recordsAmong(Epoch readmit, Parcel page);
+}

@@ -1,0 +1,63 @@
+package dev.switchback.stores.postgres;
+
+import dev.switchback.protocol.Epoch;
+import dev.switchback.stores.api.Journal;
+import dev.switchback.stores.api.Parcel;
+import dev.switchback.stores.api.Ranges;
+import java.util.List;
+import java.util.Optional;
+
+/** Calls the functions of move_journal.sql. An earlier release's may still be there, and they keep no journal. */
+record PostgresJournal(LinkCalls calls) implements Journal {
+
+    private static final int LISTED_AT_ONCE = 20_000;
+
+    @Override
+    public Past past() {
+        if (!isKept()) {
+            return new Past(List.of());
+        }
+        try (Session session = calls.session()) {
+            return new Past(session.records(names().scope().render("move_journal#marks"), Mark.class, calls.link()));
+        }
+    }
+
+    @Override
+    public Optional<Long> end(Epoch readmit) {
+        return !isKept()
+                ? Optional.empty()
+                : calls.call(
+                                "SELECT ${code}.journal_end(?, ?)",
+                                row -> Optional.ofNullable(row.getObject(1, Long.class)),
+                                calls.link(),
+                                readmit.value())
+                        .getFirst();
+    }
+
+    @Override
+    public boolean setMark(Epoch readmit, long inOld, long inNew, long leastKept) {
+        return calls.ask("set_mark(?, ?, ?, ?, ?)", calls.link(), readmit.value(), inOld, inNew, leastKept);
+    }
+
+    @Override
+    public Ranges.Chunk listChanged(Epoch readmit, Epoch marked, long place) {
+        return calls.chunk(
+                "list_changed(?, ?, ?, ?, ?)", calls.link(), readmit.value(), marked.value(), place, LISTED_AT_ONCE);
+    }
+
+    @Override
+    public Parcel recordsAmong(Epoch readmit, Parcel page) {
+        return calls.parcel(
+                "versions_of(?, ?, (" + Parcels.ARGUMENT + ").keys, true)", calls.link(), readmit.value(), page);
+    }
+
+    private boolean isKept() {
+        try (Session session = calls.session()) {
+            return session.hasRelation(names().move() + ".marks");
+        }
+    }
+
+    private Names names() {
+        return calls.site().names();
+    }
+}

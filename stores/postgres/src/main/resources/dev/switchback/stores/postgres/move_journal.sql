@@ -1,0 +1,98 @@
+-- What a readmit must compare. A record that changes is in a store's outbox, and then in its journal. A mark, which both stores keep,
+-- says that each holds all that the other's journal names up to a place. So two disks with a mark in common can differ only after it.
+
+-- name: functions
+-- These are stored, but are made here so that a move which an earlier release began gets them with its next functions.
+-- A row is a whole parcel, so that a write pays only a share of it. Each key uses up a place.
+CREATE SEQUENCE IF NOT EXISTS ${move}.places;
+CREATE TABLE IF NOT EXISTS ${move}.journal (link integer, place bigint, keys text NOT NULL, PRIMARY KEY (link, place));
+
+-- The last mark under each readmit. A restored disk uses places again, but only under a later readmit.
+CREATE TABLE IF NOT EXISTS ${move}.marks (
+  link integer,
+  readmit bigint,
+  in_old bigint NOT NULL,
+  in_new bigint NOT NULL,
+  whole_after bigint NOT NULL DEFAULT 0, -- this store's journal tells of every change past that place
+  PRIMARY KEY (link, readmit)) WITH (fillfactor = 50);
+
+CREATE FUNCTION ${code}.note_changed(_link integer, _keys ${code}.key[]) RETURNS void LANGUAGE plpgsql AS $switchback$
+BEGIN
+  INSERT INTO ${move}.journal SELECT _link, max(nextval(${placesName})), _keys::text FROM generate_series(1, cardinality(_keys)) HAVING count(*) > 0;
+END $switchback$;
+
+-- For a store that stops posting its writes. The fences must be locked.
+CREATE FUNCTION ${code}.break_journal(_link integer) RETURNS void LANGUAGE plpgsql AS $switchback$
+BEGIN
+  UPDATE ${move}.marks SET whole_after = 9223372036854775807 WHERE link = _link;
+END $switchback$;
+
+-- The readmit from which the new store has been the mirror on this disk. All that is older reaches it by the copy.
+CREATE FUNCTION ${code}.first_mark(_link integer) RETURNS bigint LANGUAGE plpgsql STABLE AS $switchback$
+BEGIN
+  RETURN (SELECT min(readmit) FROM ${move}.marks WHERE link = _link);
+END $switchback$;
+
+-- Null unless the store has finished that readmit, and has neither restarted nor gone on alone since. An attach leaves the old
+-- store's readmit as it was. An earlier place may commit later, but the other store holds its records before it is drawn.
+CREATE FUNCTION ${code}.journal_end(_link integer, _readmit bigint) RETURNS bigint LANGUAGE plpgsql STABLE AS $switchback$
+BEGIN
+  RETURN (SELECT coalesce((SELECT place FROM ${move}.journal WHERE link = _link ORDER BY place DESC LIMIT 1), 0)
+          FROM ${move}.links WHERE link = _link AND readmit <= _readmit AND NOT reconciling
+            AND (SELECT bool_and(epoch >= _readmit AND NOT alone) FROM ${code}.valid_fences WHERE link = _link));
+END $switchback$;
+
+-- The journal keeps as many keys as there are version rows. A disk that lacks more than that is no dearer to compare whole.
+CREATE FUNCTION ${code}.set_mark(_link integer, _readmit bigint, _in_old bigint, _in_new bigint, _least_kept bigint) RETURNS boolean
+LANGUAGE plpgsql SET lock_timeout = '2s' AS $switchback$
+DECLARE
+  _ignored text := pg_advisory_xact_lock_shared(${structureLock});
+  _forgotten bigint;
+BEGIN
+  IF NOT pg_try_advisory_xact_lock_shared(${fenceLock}) THEN
+    RETURN false;
+  END IF;
+  INSERT INTO ${move}.marks AS m (link, readmit, in_old, in_new) SELECT _link, _readmit, _in_old, _in_new WHERE ${code}.journal_end(_link, _readmit) IS NOT NULL
+  ON CONFLICT (link, readmit) DO UPDATE SET in_old = greatest(m.in_old, excluded.in_old), in_new = greatest(m.in_new, excluded.in_new);
+  IF NOT FOUND THEN
+    RETURN false;
+  END IF;
+  _forgotten := CASE WHEN ${isOld} THEN _in_old ELSE _in_new END - greatest(_least_kept, (SELECT reltuples::bigint FROM pg_class WHERE oid = ${versionsName}::regclass));
+  DELETE FROM ${move}.journal WHERE link = _link AND place <= _forgotten;
+  IF FOUND THEN
+    UPDATE ${move}.marks SET whole_after = _forgotten WHERE link = _link AND whole_after < _forgotten;
+  END IF;
+  RETURN true;
+END $switchback$;
+
+-- This store's versions of these records. With _living, of those alone that it has.
+CREATE FUNCTION ${code}.versions_of(_link integer, _epoch bigint, _keys text, _living boolean) RETURNS ${code}.parcel
+LANGUAGE plpgsql STABLE ${pinned} SET lock_timeout = '2s' AS $switchback$
+#variable_conflict use_column
+DECLARE
+  _parcel ${code}.parcel;
+BEGIN
+  PERFORM ${code}.require_reconciling(_link, _epoch);
+  SELECT count(*), NULL, array_agg(ROW(${keyOfK})::${code}.key), array_agg(coalesce(v.epoch, 0)), array_agg(coalesce(v.counter, 0)) INTO _parcel
+  FROM unnest(_keys::${code}.key[]) k LEFT JOIN LATERAL (SELECT epoch, counter FROM ${state}.versions t WHERE ${versionMatches} OFFSET 0) v ON true
+  WHERE NOT _living OR ${code}.has_record(ROW(${keyOfK}));
+  RETURN _parcel;
+END $switchback$;
+
+-- A page of the records that the journal names after a place, with their present versions. There are no more once ends is null.
+CREATE FUNCTION ${code}.list_changed(_link integer, _epoch bigint, _marked bigint, _place bigint, _size integer, OUT ends text[], OUT parcel ${code}.parcel)
+LANGUAGE plpgsql STABLE ${pinned} SET lock_timeout = '2s' AS $switchback$
+DECLARE
+  _last bigint;
+BEGIN
+  IF NOT EXISTS (SELECT FROM ${move}.marks WHERE link = _link AND readmit = _marked AND whole_after <= _place) THEN
+    RAISE SQLSTATE 'SB503' USING MESSAGE = 'its journal has just been trimmed';
+  END IF;
+  _last := (SELECT place + _size FROM ${move}.journal WHERE link = _link AND place > _place ORDER BY place LIMIT 1);
+  ends := (SELECT ARRAY[_last::text] WHERE EXISTS (SELECT FROM ${move}.journal WHERE link = _link AND place > _last));
+  parcel := ${code}.versions_of(_link, _epoch, ARRAY(
+    SELECT DISTINCT unnest(keys::${code}.key[]) FROM ${move}.journal WHERE link = _link AND place > _place AND place <= _last)::text, false);
+END $switchback$;
+
+-- name: marks
+SELECT readmit, in_old, in_new, whole_after FROM ${move}.marks WHERE link = ? ORDER BY readmit
