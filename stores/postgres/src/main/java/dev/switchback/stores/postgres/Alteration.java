@@ -40,6 +40,10 @@ record Alteration(
         String label() {
             return "the " + kind + " " + name + " of " + relation;
         }
+
+        Facts.Key key() {
+            return new Facts.Key(relation, kind, name);
+        }
     }
 
     static Alteration of(@Nullable Amendment amendment) {

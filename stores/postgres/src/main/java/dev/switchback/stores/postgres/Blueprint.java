@@ -116,16 +116,6 @@ record Blueprint(
         return new Pins(this);
     }
 
-    /** The old tables, where a rule that is added would not reach the new layout. A handover compares its own. */
-    private List<String> ruledTables() {
-        return next() == null || (move != null && !move.isOld())
-                ? List.of()
-                : old.tableNames().stream()
-                        .filter(name ->
-                                migration == null || !migration.expansion().replaces(name))
-                        .toList();
-    }
-
     Scope scope() {
         MappedTable root = old.root();
         Scope ordinary = keys.scope()
@@ -170,9 +160,7 @@ record Blueprint(
         List<String> parts = new ArrayList<>(List.of(
                 Stamp.FRESH.statements(keys.names()),
                 pins().views(),
-                scope().with("ruledTables", Sql.textArray(ruledTables()))
-                        .with("codeName", Sql.literal(keys.names().code()))
-                        .render("changes#parts"),
+                new Facts(this).functions(session),
                 scope().render("fences#shared"),
                 moving == null ? scope().render("fences#in_one_database") : moving.fences(),
                 layouts.functions(),

@@ -3,13 +3,48 @@ package dev.switchback.stores.postgres;
 import dev.switchback.protocol.Blocker;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What has been done to a migration's tables behind its back. */
 record Changes(Session session, Names names) {
+    private static final int NAMED = 10;
+    private static final Blocker VOID = Blocker.of(
+            "verdict_void",
+            "since verification began, a shadow read found a difference, one of our triggers was disabled or changed, a store lost records, or our functions were upgraded",
+            "run verify");
+
     /** A column that was added has no {@code was}, and one that was dropped no {@code now}. */
     record Column(
             String relation, @Nullable String was, @Nullable String now) {}
+
+    /**
+     * Any other definition, as in facts.sql. One that is not {@code unsettled} belongs to an object that has come into use.
+     *
+     * @param root null for an object that stands alone
+     * @param make brings another server to {@code now}; null if that cannot be done at once
+     */
+    record Redefined(
+            String holder,
+            String kind,
+            String name,
+            @Nullable String root,
+            @Nullable String was,
+            @Nullable String now,
+            @Nullable String make,
+            @Nullable String unmake,
+            boolean unsettled) {
+        Facts.Key key() {
+            return new Facts.Key(holder, kind, name);
+        }
+
+        String inWords() {
+            if (was != null && now != null) {
+                return key().label() + " has changed";
+            }
+            return holder + (was == null ? " gained the " : " lost the ") + (kind + " " + name).strip();
+        }
+    }
 
     record Found(List<Column> columns, List<Alteration.Rule> rules) {}
 
@@ -20,8 +55,36 @@ record Changes(Session session, Names names) {
                 session.records(names.scope().render("amend#added_rules"), Alteration.Rule.class));
     }
 
+    List<Redefined> definitions() {
+        return Facts.areKept(session, names)
+                ? session.records(names.scope().render("changes#definitions"), Redefined.class)
+                : List.of();
+    }
+
     List<String> inWords() {
-        return areKnown() ? session.texts(names.scope().render("changes#in_words")) : List.of();
+        return !areKnown()
+                ? List.of()
+                : Stream.concat(
+                                session.texts(names.scope().render("changes#in_words")).stream(),
+                                definitions().stream()
+                                        .filter(Redefined::unsettled)
+                                        .map(Redefined::inWords))
+                        .toList();
+    }
+
+    /** What the functions of a mapping read besides the record. The purpose is as in reach.sql. */
+    Optional<Blocker> hiddenDependencies(String purpose) {
+        List<String> hidden = Facts.areKept(session, names)
+                ? session.texts(names.scope().render("changes#hidden"), purpose)
+                : List.of();
+        return hidden.isEmpty()
+                ? Optional.empty()
+                : Optional.of(
+                        Blocker.of(
+                                "hidden_dependency",
+                                "the mapping can change with no write to its record, because the "
+                                        + String.join("; the ", hidden),
+                                "have it compute from its arguments alone: write the values into it, or keep them in the record"));
     }
 
     /** What stands against the verdict, if anything does. */
@@ -34,10 +97,11 @@ record Changes(Session session, Names names) {
         }
         if (shapeChanged) {
             List<String> changes = inWords();
-            return Optional.of(Blocker.of(
-                    "schema_changed",
-                    changes.isEmpty() ? "a migrating table has been altered" : String.join("; ", changes),
-                    "run amend, or undo the change and run verify"));
+            return hiddenDependencies("mapping")
+                    .or(() -> Optional.of(Blocker.of(
+                            "schema_changed",
+                            changes.isEmpty() ? "a migrating table has been altered" : some(changes),
+                            "run amend, or undo the change and run verify")));
         }
         List<String> disabled = session.texts(names.scope().render("changes#disabled_triggers"));
         if (!disabled.isEmpty()) {
@@ -47,20 +111,36 @@ record Changes(Session session, Names names) {
                             + String.join(", ", disabled),
                     "run verify, which enables them"));
         }
-        return ifVoid(verdictVoid);
+        return verdictVoid ? Optional.of(voidAfter(lastChange())) : Optional.empty();
+    }
+
+    private static String some(List<String> changes) {
+        return String.join("; ", changes.subList(0, Math.min(changes.size(), NAMED)))
+                + (changes.size() > NAMED ? "; and " + (changes.size() - NAMED) + " more" : "");
+    }
+
+    /** The latest change of the fingerprint since the functions were made, in words. */
+    Optional<String> lastChange() {
+        return Facts.areKept(session, names)
+                ? session
+                        .texts(names.scope()
+                                .fill("SELECT last_change FROM ${code}.reading WHERE last_change IS NOT NULL"))
+                        .stream()
+                        .findFirst()
+                : Optional.empty();
+    }
+
+    private static Blocker voidAfter(Optional<String> change) {
+        return change.map(words -> Blocker.of("verdict_void", "since verification began, " + words, "run verify"))
+                .orElse(VOID);
     }
 
     static Optional<Blocker> ifVoid(boolean verdictVoid) {
-        return verdictVoid
-                ? Optional.of(Blocker.of(
-                        "verdict_void",
-                        "since verification began, a shadow read found a difference, one of our triggers was disabled or changed, a store lost records, or our functions were upgraded",
-                        "run verify"))
-                : Optional.empty();
+        return verdictVoid ? Optional.of(VOID) : Optional.empty();
     }
 
     /** The first release's functions keep no note of the tables that they were made for. */
     boolean areKnown() {
-        return session.hasRelation(names.code() + ".sealed");
+        return session.hasRelation(names.code() + ".changed_columns");
     }
 }

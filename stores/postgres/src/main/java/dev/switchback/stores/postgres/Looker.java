@@ -115,6 +115,7 @@ record Looker(Site site) {
         }
         Installed.requireKnownFormat(session, names);
         Partitions.follow(session, names);
+        Facts.note(session, names);
         return OptionalLong.of(session.number(names.scope()
                 .with("looks", Sql.literal(names.state() + ".looks"))
                 .render("shard#begin_look")));

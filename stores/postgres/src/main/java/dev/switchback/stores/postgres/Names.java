@@ -17,6 +17,11 @@ record Names(String dataset, String state, String code) {
         return new Names(dataset, Sql.identifier("switchback_" + dataset), Sql.identifier("switchbackfn_" + dataset));
     }
 
+    /** Where the generated functions are while a step replaces them. */
+    String oldCode() {
+        return Sql.identifier("switchbackold_" + dataset);
+    }
+
     /** The schema of a move's tables. */
     String move() {
         return Sql.identifier("switchbackmv_" + dataset);
@@ -41,6 +46,9 @@ record Names(String dataset, String state, String code) {
         return new Scope()
                 .with("state", state)
                 .with("code", code)
+                .with("codeName", Sql.literal(code))
+                .with("oldCode", oldCode())
+                .with("oldCodeName", Sql.literal(oldCode()))
                 .with("move", move())
                 .with("feed", feed())
                 .with("feedName", Sql.literal(feed()))

@@ -34,10 +34,6 @@ final class Partitions {
         return scope.render(template);
     }
 
-    String functions() {
-        return scope.render("partitions#functions");
-    }
-
     /** A statement that fails if a partition which no agent has seen holds rows. */
     String requireNoUnknownRows() {
         return "\n" + scope.render("partitions#require_no_unknown_rows");

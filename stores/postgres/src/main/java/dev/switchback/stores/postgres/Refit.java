@@ -92,6 +92,13 @@ record Refit(
         }
         CodeSwap code = new CodeSwap(site.names());
         code.prepare(session, blueprint);
+        Facts.inherit(session, code);
+        if (changes != null) {
+            Facts.agree(
+                    session,
+                    site.names(),
+                    changes.rules().stream().map(Alteration.Rule::key).toList());
+        }
         String carry = changes == null ? "" : new Carry(blueprint, changes).statements(session, code);
         String owed = OwedValues.takeOver(session, blueprint, code);
         List<String> locked = Stream.concat(

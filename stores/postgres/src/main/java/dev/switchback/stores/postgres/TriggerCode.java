@@ -24,7 +24,7 @@ final class TriggerCode {
     }
 
     String functions(Session session, LayoutCode layouts) {
-        List<String> parts = new ArrayList<>(List.of(Partitions.installed(scope).functions()));
+        List<String> parts = new ArrayList<>();
         for (MappedTable table : blueprint.old().tables()) {
             String body = migration != null
                     ? oldTableWritten(table)

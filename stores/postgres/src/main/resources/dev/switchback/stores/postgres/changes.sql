@@ -3,38 +3,38 @@
 -- name: pin_table
 CREATE VIEW ${view} AS SELECT ${columns}, ctid, tableoid FROM ${table};
 
--- name: parts
--- The tables' columns, and the old tables' rules, which the new layout would otherwise silently lack. It takes no lock.
-CREATE VIEW ${code}.parts AS
-  SELECT t.name AS relation, (t.n - 1)::integer AS number, 'column' AS kind, a.attname::text AS name,
-         (row_number() OVER (PARTITION BY t.n ORDER BY a.attnum))::integer AS place, format_type(a.atttypid, a.atttypmod) AS type
-  FROM ${state}.state s, unnest(s.tables) WITH ORDINALITY t(name, n), pg_attribute a
-  WHERE a.attrelid = to_regclass(t.name) AND a.attnum > 0 AND NOT a.attisdropped
-  UNION ALL
-  SELECT t.name, NULL, rule.kind, rule.name, NULL, NULL
-  FROM unnest(${ruledTables}) t(name), LATERAL (
-    SELECT 'constraint', conname::text FROM pg_constraint WHERE conrelid = to_regclass(t.name) AND contype IN ('c', 'f', 'p', 'u', 'x') AND conparentid = 0
-    UNION ALL
-    SELECT 'NOT NULL on', attname FROM pg_attribute WHERE attrelid = to_regclass(t.name) AND attnum > 0 AND attnotnull AND NOT attisdropped
-    UNION ALL
-    SELECT 'index', relname FROM pg_index i JOIN pg_class c ON c.oid = i.indexrelid
-    WHERE i.indrelid = to_regclass(t.name) AND i.indisvalid
-      AND NOT EXISTS (SELECT FROM pg_constraint WHERE conrelid = i.indrelid AND conindid = i.indexrelid AND contype <> 'f')) rule(kind, name);
-
--- As they were when these functions were made.
-CREATE TABLE ${code}.sealed AS TABLE ${code}.parts WITH NO DATA;
-
+-- name: views
+-- The old tables' new rules, which the new layout would otherwise silently lack.
 CREATE VIEW ${code}.added_rules AS
-  SELECT relation, kind, name FROM ${code}.parts WHERE kind <> 'column' EXCEPT SELECT relation, kind, name FROM ${code}.sealed;
+  SELECT holder AS relation, kind, name FROM ${code}.redefined WHERE was IS NULL AND kind IN (${rules}) AND holder = ANY (${ruledTables});
 
 -- Columns are matched by place, which tells a rename, unless a CASCADE has dropped one and with it our view of the table.
 CREATE VIEW ${code}.changed_columns AS
   WITH side AS (
-    SELECT *, CASE WHEN to_regclass(${codeName} || '.migration_in_progress_' || number) IS NULL THEN name ELSE place::text END AS match
-    FROM (SELECT false AS present, * FROM ${code}.sealed UNION ALL SELECT true, * FROM ${code}.parts) p WHERE kind = 'column')
+    SELECT present, holder AS relation, name, definition AS type, place,
+           CASE WHEN to_regclass(${codeName} || '.migration_in_progress_' || array_position(${tables}, holder) - 1) IS NULL THEN name ELSE place::text END AS match
+    FROM (SELECT false AS present, * FROM ${code}.agreed UNION ALL SELECT true, * FROM ${code}.facts()) p WHERE kind = 'column')
   SELECT relation, was.name AS was, now.name AS now, now.type, coalesce(now.place, was.place) AS place
   FROM (SELECT * FROM side WHERE NOT present) was FULL JOIN (SELECT * FROM side WHERE present) now USING (relation, match)
   WHERE (was.name, was.type) IS DISTINCT FROM (now.name, now.type);
+
+-- All the other changes, but for those that go with a column.
+CREATE VIEW ${code}.changed_definitions AS
+  SELECT * FROM ${code}.redefined r
+  WHERE kind <> 'column' AND (unsettled OR with_holder AND was IS NULL)
+    -- Whatever names a column that was renamed reads differently, which says nothing new.
+    AND NOT (holder IN (SELECT relation FROM ${code}.changed_columns WHERE was IS DISTINCT FROM now AND was IS NOT NULL))
+    AND NOT (was IS NULL AND kind IN (${rules}) AND holder = ANY (${ruledTables}))
+    AND NOT (kind IN (${ofAColumn}) AND (holder, name) IN (SELECT relation, unnest(ARRAY_REMOVE(ARRAY[was, now], NULL)) FROM ${code}.changed_columns));
+
+-- Which amendment last set each definition here.
+CREATE TABLE ${code}.carried (holder text, kind text, name text, amendment integer NOT NULL, make text, PRIMARY KEY (holder, kind, name));
+
+-- name: definitions
+SELECT holder, kind, name, root, was, now, make, unmake, unsettled FROM ${code}.changed_definitions ORDER BY holder, kind, name
+
+-- name: hidden
+SELECT dependency FROM ${code}.hidden_dependencies WHERE purpose = ? ORDER BY 1 LIMIT 5
 
 -- name: in_words
 SELECT DISTINCT CASE WHEN to_regclass(relation) IS NULL THEN format('%s was renamed or dropped', relation)

@@ -1,35 +1,10 @@
 -- The fence. Every write holds the dataset's advisory lock shared while it reads its fence, and until it commits.
 
 -- name: shared
--- In PL/pgSQL, which keeps its plan: every look calls it, and planning takes far longer than running.
-CREATE FUNCTION ${code}.shape() RETURNS text LANGUAGE plpgsql STABLE AS $switchback$
-BEGIN RETURN (
-  SELECT md5(string_agg(concat_ws(' ', t.name, a.attname, format_type(a.atttypid, a.atttypmod), a.attgenerated, c.blind_spots),
-                        ',' ORDER BY t.n, a.attnum))
-       || (SELECT concat(string_agg(concat_ws(' ', relation, kind, name), ',' ORDER BY relation, kind, name)) FROM ${code}.added_rules)
-  FROM ${state}.state s, unnest(s.tables) WITH ORDINALITY t(name, n), pg_attribute a,
-       -- What could hide rows from us: a parent or child through which writes pass our triggers by, or a policy that binds our role.
-       LATERAL (SELECT nullif(concat(
-                  CASE WHEN relispartition OR relkind = 'r' AND EXISTS (SELECT FROM pg_inherits WHERE c.oid IN (inhrelid, inhparent)) THEN 'inherits' END,
-                  CASE WHEN row_security_active(c.oid) THEN ARRAY(
-                    SELECT ROW(polcmd, polpermissive, polroles, pg_get_expr(polqual, polrelid), pg_get_expr(polwithcheck, polrelid))::text
-                    FROM pg_policy WHERE polrelid = c.oid AND EXISTS (SELECT FROM unnest(polroles) role WHERE role = 0 OR pg_has_role(role, 'USAGE'))
-                      AND (NOT polpermissive OR pg_get_expr(polqual, polrelid) = 'true') ORDER BY polname) END), '') AS blind_spots
-                FROM pg_class c WHERE c.oid = to_regclass(t.name) OFFSET 0) c
-  WHERE a.attrelid = to_regclass(t.name) AND a.attnum > 0 AND NOT a.attisdropped);
-END $switchback$;
-
 CREATE VIEW ${code}.triggers AS
   SELECT g.oid, g.xmin::text AS changed_by, g.tgenabled = 'A' AS armed
   FROM ${state}.state s, unnest(s.tables) t(name), pg_trigger g
   WHERE g.tgrelid = to_regclass(t.name) AND g.tgname LIKE '%switchback\_%';
-
--- A trigger that was disabled and enabled again has a new xmin, so a verdict from before it does not match.
-CREATE FUNCTION ${code}.fingerprint() RETURNS text LANGUAGE plpgsql STABLE AS $switchback$
-BEGIN
-  RETURN (SELECT md5(concat(${code}.shape(), string_agg(concat_ws(' ', oid, changed_by, armed), ',' ORDER BY oid), ${code}.partitions_fingerprint()))
-          FROM ${code}.triggers);
-END $switchback$;
 
 -- The one function that applications call, so it has a schema that lasts and that any role may use.
 CREATE SCHEMA IF NOT EXISTS ${sql};
@@ -60,11 +35,14 @@ BEGIN
   RETURN NULL;
 END $switchback$;
 
-CREATE FUNCTION ${code}.verdict_stands() RETURNS boolean LANGUAGE sql STABLE AS $switchback$
-  SELECT EXISTS (SELECT FROM ${state}.mirror WHERE built AND verdict_fingerprint = ${code}.fingerprint())
-     AND (SELECT shape FROM ${state}.state) = ${code}.shape()
+CREATE FUNCTION ${code}.verdict_holds_for(_fingerprint text) RETURNS boolean LANGUAGE sql STABLE AS $switchback$
+  SELECT EXISTS (SELECT FROM ${state}.mirror WHERE built AND verdict_fingerprint = _fingerprint)
      AND NOT EXISTS (SELECT FROM ${state}.misfits)
      AND NOT EXISTS (SELECT FROM ${state}.differences)
+$switchback$;
+
+CREATE FUNCTION ${code}.verdict_stands() RETURNS boolean LANGUAGE sql STABLE AS $switchback$
+  SELECT settled AND ${code}.verdict_holds_for(fingerprint) FROM ${code}.summary()
 $switchback$;
 
 -- A compare-and-set on each slice, so a late or repeated call does nothing. A cutover that the shard is no longer

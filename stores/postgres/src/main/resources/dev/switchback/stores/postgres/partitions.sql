@@ -14,14 +14,6 @@ FROM (SELECT oid FROM pg_class WHERE oid IN (SELECT to_regclass(name) FROM unnes
 -- name: any
 SELECT EXISTS (SELECT FROM ${state}.state s, unnest(s.tables) name, pg_class c WHERE c.oid = to_regclass(name) AND c.relkind = 'p')
 
--- name: functions
--- A partition can come or go with rows, which no trigger sees, and so can a TRUNCATE before it has its copies.
-CREATE FUNCTION ${code}.partitions_fingerprint() RETURNS text LANGUAGE plpgsql STABLE AS $switchback$
-BEGIN RETURN (
-  SELECT string_agg(concat_ws(' ', g.oid, g.xmin, g.tgenabled, CASE WHEN g.tgname = 'switchback_row' AND g.tgenabled <> 'D' THEN m.relfilenode END), ',' ORDER BY g.oid)
-  FROM (${members}) m JOIN pg_trigger g ON g.tgrelid = m.oid AND g.tgname LIKE '%switchback\_%');
-END $switchback$;
-
 -- name: rolls
 -- Which partitions each table has, against those that it had when they were last covered. A partition that is detached
 -- and attached again gets a new row trigger, so that shows too.

@@ -64,8 +64,7 @@ LOCK TABLE ${tables} IN ${mode} MODE;
 UPDATE ${state}.state SET generation = ${generation}, tables = ${tables}, fields = ${fields};
 
 -- name: seal_code
-INSERT INTO ${code}.sealed TABLE ${code}.parts;
-UPDATE ${state}.state SET shape = ${code}.shape(), triggers = (SELECT count(*) FROM ${code}.triggers);
+UPDATE ${state}.state SET shape = '', triggers = (SELECT count(*) FROM ${code}.triggers);
 
 -- name: unlog_boot
 -- This and the next must come just before a commit. If a server crashes right after an unlogged table's creation has been
@@ -85,8 +84,25 @@ UPDATE ${state}.state SET expansion = NULL, layout = ${layout};
 SELECT bool_and(authority = ${layout}) FROM ${state}.fences
 
 -- name: require_verdict
-DO $switchback$ BEGIN
-  IF NOT ${code}.verdict_stands() OR EXISTS (SELECT FROM ${state}.fences WHERE authority <> ${layout}) THEN
+-- It runs before the lock and again under it. By then the next functions may stand ready, which know nothing of the
+-- migration's facts, so those are taken to be as before only if the catalog is.
+DO $switchback$
+DECLARE
+  _stands boolean;
+BEGIN
+  IF to_regnamespace(${oldCodeName}) IS NOT NULL THEN
+    IF (SELECT ${oldCode}.catalog_mark(objects, words) FROM ${oldCode}.reading) <> current_setting('switchback.catalog_mark') THEN
+      RAISE lock_not_available USING MESSAGE = 'the tables were altered while contract waited for its lock';
+    END IF;
+    _stands := ${code}.verdict_holds_for(current_setting('switchback.fingerprint'));
+  ELSIF to_regclass(${codeName} || '.reading') IS NULL THEN
+    RAISE SQLSTATE 'SB503' USING MESSAGE = 'the functions of an earlier release have yet to be replaced';
+  ELSE
+    SELECT ${code}.verdict_stands() INTO _stands
+    FROM ${code}.reading, set_config('switchback.catalog_mark', ${code}.catalog_mark(objects, words), true) mark,
+         set_config('switchback.fingerprint', ${code}.fingerprint(), true) noted;
+  END IF;
+  IF NOT _stands OR EXISTS (SELECT FROM ${state}.fences WHERE authority <> ${layout}) THEN
     RAISE SQLSTATE 'SB409' USING MESSAGE = 'the verdict no longer stands, so nothing was dropped; run verify or repair';
   END IF;
   IF ${strays} THEN

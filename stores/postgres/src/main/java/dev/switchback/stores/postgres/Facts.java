@@ -1,0 +1,171 @@
+package dev.switchback.stores.postgres;
+
+import dev.switchback.protocol.Json;
+import dev.switchback.protocol.spec.Layout;
+import dev.switchback.protocol.spec.TableSpec;
+import java.util.Collection;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Fills in facts.sql, fact_kinds.sql and reach.sql: all that a shard's layouts, functions and verdict rest on. */
+record Facts(Blueprint blueprint) {
+    /** As the server prints the condition of a {@link TriggerGuard}. */
+    private static final String GUARD =
+            "(current_setting('" + Transplant.LANDING + "'::text, true) IS DISTINCT FROM 'on'::text)";
+
+    /** What tells one fact from every other. */
+    record Key(String holder, String kind, String name) {
+        private static final List<String> OF_THE_HOLDER_ITSELF =
+                List.of("function", "procedure", "type", "sequence", "table", "view", "schema", "collation");
+
+        boolean isTheHolder() {
+            return OF_THE_HOLDER_ITSELF.contains(kind);
+        }
+
+        String label() {
+            if (isTheHolder()) {
+                return "the " + kind + " " + holder;
+            }
+            return "the " + (kind + " " + name).strip()
+                    + (kind.equals("comment on")
+                            ? ""
+                            : (kind.contains(" of") || kind.contains(" for") ? " in " : " of ") + holder);
+        }
+    }
+
+    /** Functions of an earlier release know only the columns and rules, until the agents have replaced them. */
+    static boolean areKept(Session session, Names names) {
+        return session.hasRelation(names.code() + ".agreed");
+    }
+
+    /** Brings the shard's note of its facts up to date, which keeps the rest of a look cheap. */
+    static void note(Session session, Names names) {
+        if (areKept(session, names)) {
+            session.texts("SELECT " + names.code() + ".note_facts()");
+        }
+    }
+
+    /** Takes these definitions, as they are now, for those of both layouts. */
+    static void agree(Session session, Names names, Collection<Key> keys) {
+        if (!keys.isEmpty()) {
+            session.texts("SELECT " + names.code() + ".agree(?::json)", Json.text(keys));
+        }
+    }
+
+    /** For functions that replace others in the middle of a migration, so that the swap hides no change. */
+    static void inherit(Session session, CodeSwap code) {
+        if (session.hasRelation(code.oldCode() + ".agreed")) {
+            session.execute(withKinds(code.names().scope()).render("facts#inherit"));
+        }
+    }
+
+    /** The statements that make the functions, and take the present definitions as agreed. */
+    String functions(Session session) {
+        Scope base = withKinds(blueprint.keys().names().scope())
+                .with("tables", Sql.textArray(blueprint.tableNames()))
+                .with("oldTables", Sql.textArray(blueprint.old().tableNames()))
+                .with("guard", Sql.literal(GUARD));
+        Scope scope = base.with("matters", matters(base));
+        for (String part : List.of("objects", "attachments", "settings", "belongings", "storage", "hidden")) {
+            scope = scope.with(part, base.render("fact_kinds#" + part));
+        }
+        return String.join(
+                "\n",
+                reach(session, base),
+                scope.render("facts#functions"),
+                scope.with("ruledTables", ruledTables()).render("changes#views"),
+                scope.with("columns", columns()).render("facts#seal"));
+    }
+
+    private static Scope withKinds(Scope scope) {
+        return scope.with("ofAColumn", scope.render("facts#of_a_column")).with("rules", scope.render("facts#rules"));
+    }
+
+    private String reach(Session session, Scope scope) {
+        Layout next = blueprint.next();
+        boolean mapsAnew =
+                next != null && !sqlOf(next).equals(sqlOf(blueprint.old().layout()));
+        boolean inNewStore = blueprint.move() != null && !blueprint.move().isOld();
+        // Values are cast to the types of the new columns, though the plan does not say so.
+        String types = joined(blueprint.newTables().stream()
+                .flatMap(table -> table.stored().stream())
+                .map(Table.Column::type));
+        return scope.with("ours", scope.render("reach#ours"))
+                .with("name", scope.render("reach#name"))
+                .with("searched", Sql.textArray(session.texts("SELECT unnest(current_schemas(true))")))
+                .with("recordSql", Sql.literal(sqlOf(blueprint.old().layout())))
+                .with(
+                        "mappingSql",
+                        Sql.literal(next != null && (mapsAnew || inNewStore) ? sqlOf(next) + "\n;" + types : types))
+                .with(
+                        "defaultsSql",
+                        Sql.literal(joined(blueprint.fields().stream().map(Field::defaultValue))))
+                .render("reach#functions");
+    }
+
+    private static String sqlOf(Layout layout) {
+        return joined(Stream.concat(
+                Stream.of(layout.record(), layout.normalize()),
+                layout.tables().stream().map(TableSpec::rows)));
+    }
+
+    private static String joined(Stream<@Nullable String> texts) {
+        return texts.filter(Objects::nonNull).distinct().collect(Collectors.joining("\n;"));
+    }
+
+    /** The condition on which a changed definition stands in the way. */
+    private String matters(Scope scope) {
+        Blueprint.Migration migration = blueprint.migration();
+        Move move = blueprint.move();
+        if (blueprint.next() != null) {
+            return scope.with("ruled", ruledTables())
+                    .fill("was IS NULL AND kind IN (${rules}) AND holder = ANY (${ruled})");
+        }
+        if (move != null) {
+            return scope.with("isOld", move.isOld()).render("facts#matters_in_a_move");
+        }
+        if (migration == null) {
+            return scope.render("facts#matters_alone");
+        }
+        List<Replacement> replacements = migration.expansion().replacements();
+        return scope.with("droppedTables", oldTables(table -> blueprint.isDropped(table) && !isReplaced(table)))
+                .with("replacedTables", oldTables(this::isReplaced))
+                .with(
+                        "narrowedTables",
+                        oldTables(table -> !blueprint.oldOnlyColumns(table).isEmpty()))
+                .with(
+                        "stagedTables",
+                        Sql.textArray(
+                                replacements.stream().map(Replacement::staged).toList()))
+                .render("facts#matters_in_one_database");
+    }
+
+    /** The old tables, where a rule that is added would not reach the new layout. A handover compares its own. */
+    private String ruledTables() {
+        Move move = blueprint.move();
+        return oldTables(table -> blueprint.next() != null && (move == null || move.isOld()) && !isReplaced(table));
+    }
+
+    private boolean isReplaced(MappedTable table) {
+        Blueprint.Migration migration = blueprint.migration();
+        return migration != null && migration.expansion().replaces(table.name());
+    }
+
+    private String oldTables(Predicate<MappedTable> wanted) {
+        return Sql.textArray(blueprint.old().tables().stream()
+                .filter(wanted)
+                .map(MappedTable::name)
+                .toList());
+    }
+
+    /** Those that the functions are made for, which at contract leaves out the ones about to be dropped. */
+    private String columns() {
+        return Sql.textArray(blueprint.tables().stream()
+                .flatMap(table -> table.table().columns().stream().map(column -> table.name() + " " + column.name()))
+                .toList());
+    }
+}
