@@ -63,6 +63,7 @@ record DatasetCheck(DatasetSpec dataset, StoreSpec store) {
         }
         session.begin("");
         requireFitServer(session);
+        ReplicationCheck.refuse(Neighbours.subscribersAtRisk(session, List.of(), List.of()));
         session.execute("CREATE SCHEMA " + names.state());
         TableSpec rootSpec = dataset.tables().getFirst();
         Table root = Table.require(session, rootSpec.name());

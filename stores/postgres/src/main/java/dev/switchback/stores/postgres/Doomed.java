@@ -80,7 +80,10 @@ record Doomed(String table, @Nullable String column) {
     static Optional<Blocker> dependents(Session session, Names names, List<Doomed> doomed) {
         List<String> objects = session.texts(scope(names).render("catalog#dependents"), Json.text(doomed));
         return objects.isEmpty()
-                ? Optional.empty()
+                ? Subscriptions.inTheWay(
+                                session, doomed.stream().map(Doomed::table).toList())
+                        .stream()
+                        .findFirst()
                 : Optional.of(Blocker.of(
                         "dependents",
                         "contract would drop what these depend on: " + String.join("; ", objects),

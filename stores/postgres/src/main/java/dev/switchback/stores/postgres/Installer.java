@@ -217,6 +217,7 @@ final class Installer {
                 LayoutId id = migration.layout().id();
                 Expansion expansion = StandIns.expand(session, dataset.layout(), plan, id)
                         .orElseGet(() -> expandUnderLock(session, installed, plan, id));
+                new Neighbours(session, site.names()).afterCreatingLayout();
                 session.commit(TriggerCode.closeUntilMirrored(scope, expansion.newTables())
                         + scope.with("expansion", Sql.literal(Json.text(expansion)))
                                 .fill("UPDATE ${state}.state SET expansion = ${expansion};"));

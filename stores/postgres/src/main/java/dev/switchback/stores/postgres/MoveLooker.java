@@ -78,14 +78,16 @@ record MoveLooker(Site site, Move move, int link) {
                             seen.built(),
                             false,
                             seen.verifiedRound(),
-                            Flagged.faults(
-                                    seen.misfits(),
-                                    seen.differences(),
-                                    new Changes(session, site.names())
-                                            .fault(
-                                                    stamp.hasYetToFinish(move.amendment()),
-                                                    seen.shapeChanged(),
-                                                    verdictVoid)),
+                            withSubscriptions(
+                                    session,
+                                    Flagged.faults(
+                                            seen.misfits(),
+                                            seen.differences(),
+                                            new Changes(session, site.names())
+                                                    .fault(
+                                                            stamp.hasYetToFinish(move.amendment()),
+                                                            seen.shapeChanged(),
+                                                            verdictVoid))),
                             cutOver ? contractBlockers(session, moving.get()) : List.of()),
                     seen.writers(),
                     seen.copied() ? seen.copiedRecords() : Math.max(seen.totalRecords(), seen.copiedRecords()),
@@ -96,6 +98,12 @@ record MoveLooker(Site site, Move move, int link) {
                     Duration.ofMillis(seen.replicaLagMillis()),
                     stamp.callsForRefit(move.amendment(), seen.shapeChanged())));
         }
+    }
+
+    /** The fence would stop one that writes the old store at cutover. */
+    private List<Blocker> withSubscriptions(Session session, List<Blocker> faults) {
+        return Stream.concat(faults.stream(), Subscriptions.inTheWay(session, site.names()).stream())
+                .toList();
     }
 
     private void requireThisMove(Moving moving) {

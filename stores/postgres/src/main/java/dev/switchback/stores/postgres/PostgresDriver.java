@@ -50,7 +50,9 @@ public final class PostgresDriver implements StoreDriver {
     @Override
     public PlanPreview rehearse(Inspection.OfPlan request) {
         StoreSpec target = request.target();
+        ReplicationCheck replication = new ReplicationCheck(inspector, request);
         if (target != null) {
+            replication.ofMove(target);
             return new MovePlanner(inspector, request, target).preview();
         }
         Plan plan = request.plan();
@@ -75,6 +77,7 @@ public final class PostgresDriver implements StoreDriver {
                 store,
                 (session, shard) -> Rehearsal.run(session, request),
                 outcome -> outcome.sample().records());
+        replication.inOneStore(rehearsals.getFirst());
         ReshapeOutline outline = new ReshapeOutline(plan, rehearsals.getFirst());
         return new Preview(
                         plan,
@@ -135,6 +138,8 @@ public final class PostgresDriver implements StoreDriver {
     @Override
     public Feed.Sample sampleDocuments(IndexInspection request) {
         StoreSpec store = request.tables();
+        ReplicationCheck.require(
+                inspector, store, session -> Neighbours.subscribersAtRisk(session, List.of(), List.of()));
         List<Feed.Sample> samples = inspector.onSomeShards(
                 store,
                 (session, shard) -> new FeedInstaller(new Site(

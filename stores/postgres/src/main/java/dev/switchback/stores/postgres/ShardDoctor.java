@@ -55,6 +55,14 @@ record ShardDoctor(String shard, String url) {
                 Server.MOST_CONNECTIONS,
                 found.toArray(String[]::new),
                 Objects.requireNonNullElse(freeDiskBytes, -1L)));
+        Neighbours.subscribersAtRisk(session, List.of(), List.of())
+                .forEach(each -> findings.add(Finding.failure(shard, "publication", each.message(), each.next())));
+        Subscriptions.feeding(session, found)
+                .forEach(each -> findings.add(Finding.warning(
+                        shard,
+                        "subscription",
+                        each.words() + "; its writes are captured, but it cannot follow a table to a new layout",
+                        "end it before a move, or before the contract of a plan that changes that table")));
         return findings;
     }
 

@@ -111,6 +111,10 @@ checks(level, "check", message, fix) AS (
          format('ALTER ROLE %s SET %s = 0, or give the store the server''s own URL', login, name)
   FROM defaults, given, names WHERE pooled AND name IN ('statement_timeout', 'lock_timeout', 'transaction_timeout') AND value <> '0'
   UNION ALL
+  SELECT 'warning', 'event_trigger', format('the event trigger %I runs inside our steps, and one that fails a step keeps a migration from starting or being removed', evtname),
+         format('have it let %s through', me)
+  FROM pg_event_trigger, names WHERE evtenabled IN ('O', 'A') AND evtevent <> 'login'
+  UNION ALL
   SELECT 'warning', 'old_syntax', format('%s is %s; a trigger of yours that one of our writes fires runs without that', name, value),
          format('if one relies on it, ALTER FUNCTION ... SET %s = %s', name, value)
   FROM defaults WHERE (name, value) IN (('standard_conforming_strings', 'off'), ('array_nulls', 'off'), ('transform_null_equals', 'on')))

@@ -1,0 +1,65 @@
+package dev.switchback.stores.postgres;
+
+import dev.switchback.protocol.Blocker;
+import dev.switchback.protocol.Problem;
+import dev.switchback.protocol.ProblemException;
+import dev.switchback.protocol.orders.Inspection;
+import dev.switchback.protocol.spec.StoreSpec;
+import dev.switchback.protocol.spec.TableSpec;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Function;
+import java.util.stream.Stream;
+
+/** Refuses a plan that would stop logical replication, out of a shard or into it. */
+record ReplicationCheck(Inspector inspector, Inspection.OfPlan request) {
+
+    static void refuse(List<Blocker> blockers) {
+        if (!blockers.isEmpty()) {
+            throw new ProblemException(Problem.refused(blockers));
+        }
+    }
+
+    static void require(Inspector inspector, StoreSpec store, Function<Session, List<Blocker>> check) {
+        inspector.onEveryShard(store, (session, _) -> {
+            refuse(check.apply(session));
+            return true;
+        });
+    }
+
+    void inOneStore(Rehearsal.Outcome rehearsed) {
+        List<String> standIns = rehearsed.blueprint().old().tableNames();
+        List<String> widened =
+                Objects.requireNonNull(rehearsed.blueprint().migration()).expansion().addedColumns().stream()
+                        .map(added -> rehearsed.real().tableNames().get(standIns.indexOf(added.table())))
+                        .toList();
+        require(
+                inspector,
+                request.store(),
+                session -> Neighbours.subscribersAtRisk(
+                        session, names(request.plan().tables()), widened));
+    }
+
+    void ofMove(StoreSpec target) {
+        List<String> moved = inspector.onShard(
+                request.store(),
+                0,
+                (session, _) -> Installed.require(
+                                session, Names.of(request.plan().dataset()))
+                        .tables());
+        require(
+                inspector,
+                request.store(),
+                session -> Stream.concat(
+                                Neighbours.subscribersAtRisk(session, List.of(), List.of()).stream(),
+                                Subscriptions.inTheWay(session, moved).stream())
+                        .toList());
+        List<String> made = Stream.concat(moved.stream(), names(request.plan().tables()).stream())
+                .toList();
+        require(inspector, target, session -> Neighbours.subscribersAtRisk(session, made, List.of()));
+    }
+
+    private static List<String> names(List<TableSpec> tables) {
+        return tables.stream().map(TableSpec::name).toList();
+    }
+}

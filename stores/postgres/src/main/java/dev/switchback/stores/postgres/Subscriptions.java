@@ -1,0 +1,43 @@
+package dev.switchback.stores.postgres;
+
+import dev.switchback.protocol.Blocker;
+import java.util.List;
+
+/** The subscriptions that write a dataset's tables. Their writes are captured, but they cannot follow a table to its new layout. */
+final class Subscriptions {
+    private Subscriptions() {}
+
+    record Feeding(String table, String subscription) {
+        String words() {
+            return "the subscription " + subscription + " writes " + table;
+        }
+    }
+
+    static List<Feeding> feeding(Session session, List<String> tables) {
+        return tables.isEmpty()
+                ? List.of()
+                : session.records(new Scope().render("subscriptions#feeding"), Feeding.class, (Object)
+                        tables.toArray(String[]::new));
+    }
+
+    /** For a move, which takes all of the dataset's tables. */
+    static List<Blocker> inTheWay(Session session, Names names) {
+        return inTheWay(
+                session,
+                session.texts(
+                        names.scope()
+                                .fill(
+                                        "SELECT unnest(tables) FROM ${state}.state WHERE EXISTS (SELECT FROM pg_subscription_rel)")));
+    }
+
+    /** For the tables that a migration takes away, or takes columns from. */
+    static List<Blocker> inTheWay(Session session, List<String> tables) {
+        return feeding(session, tables).stream()
+                .map(each -> Blocker.of(
+                        "subscribed",
+                        each.words() + ", and cannot follow it to the new layout",
+                        "once it has caught up, DROP SUBSCRIPTION " + each.subscription()
+                                + ", or take the table out of its publication and refresh it"))
+                .toList();
+    }
+}
