@@ -8,7 +8,6 @@ import dev.switchback.stores.api.Feed;
 import dev.switchback.stores.api.SearchStore;
 import dev.switchback.stores.api.StoreException;
 import java.time.Duration;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletionException;
@@ -30,6 +29,7 @@ final class Index {
     private final Executor threads;
     private final Map<Integer, Feed> feeds = new ConcurrentHashMap<>();
     private final Map<CourierId, IndexCourier> couriers = new ConcurrentHashMap<>();
+    private final Map<LayoutId, IndexPulse> pulses = new ConcurrentHashMap<>();
     private final Searches searches;
     private volatile IndexOrders orders;
 
@@ -51,6 +51,8 @@ final class Index {
             }
             return gone;
         });
+        couriers.values().forEach(IndexCourier::ordersChanged);
+        pulses.keySet().removeIf(id -> layout(id).isEmpty());
     }
 
     IndexOrders orders() {
@@ -83,7 +85,11 @@ final class Index {
 
     IndexCourier courier(int shard, IndexLayout layout) {
         return couriers.computeIfAbsent(
-                new CourierId(shard, layout.id()), _ -> new IndexCourier(feed(shard), store, layout, threads));
+                new CourierId(shard, layout.id()), _ -> new IndexCourier(this, shard, layout, threads));
+    }
+
+    IndexPulse pulse(IndexLayout layout) {
+        return pulses.computeIfAbsent(layout.id(), _ -> new IndexPulse(this, layout, threads));
     }
 
     /** One for each attached layout. */
@@ -98,10 +104,10 @@ final class Index {
                         .allMatch(shard -> feed(shard).predates(layout.id())));
     }
 
-    /** Returns once the layout has all that these shards have committed. */
+    /** Returns once the layout has all that these shards have committed, be it suspended or not. */
     void drain(IndexLayout layout, IntStream shards, Duration patience) {
         try {
-            IndexCourier.settleAll(shards.mapToObj(shard -> courier(shard, layout)), List.of(), patience)
+            IndexCourier.drainAll(shards.mapToObj(shard -> courier(shard, layout)), patience)
                     .join();
         } catch (CompletionException late) {
             throw new StoreException(

@@ -31,6 +31,12 @@ record IndexCatchUp(Index index, IndexLayout layout) {
         onEachShard(shard -> sendWrites(shard, true));
     }
 
+    /** For a layout that has all of its copy so far, and may lack any write since. */
+    void allWrites() throws InterruptedException {
+        onEachShard(shard -> sendWrites(shard, false));
+        onEachShard(this::mendSlice);
+    }
+
     /** For disks of any age. Only the scan finds a document whose record, and that record's tombstone, have gone. */
     void everything() throws InterruptedException {
         onEachShard(shard -> {

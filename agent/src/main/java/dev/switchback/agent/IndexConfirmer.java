@@ -11,12 +11,15 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
-/** Holds back an ordinary shard's acknowledgements until every attached index has the writes. */
+/** Holds back an ordinary shard's acknowledgements until every attached index has the writes, or is suspended. */
 record IndexConfirmer(Supplier<List<IndexCourier>> couriers) implements Confirmer {
 
     @Override
     public Optional<DataReply> refusalOfWrites() {
-        return trouble().map(why -> DataReply.failed(503, LinkWork.MIRROR_UNAVAILABLE, why));
+        return couriers.get().stream()
+                .flatMap(courier -> courier.refusal().stream())
+                .findFirst()
+                .map(why -> DataReply.failed(503, LinkWork.MIRROR_UNAVAILABLE, why));
     }
 
     /** A record that is written hundreds of times a second could not wait for the index between one write and the next. */

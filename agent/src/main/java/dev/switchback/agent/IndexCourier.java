@@ -3,9 +3,11 @@ package dev.switchback.agent;
 import dev.switchback.protocol.Done;
 import dev.switchback.protocol.Version;
 import dev.switchback.protocol.search.IndexLayout;
+import dev.switchback.protocol.spec.WhenDown;
 import dev.switchback.stores.api.Doors;
 import dev.switchback.stores.api.Feed;
 import dev.switchback.stores.api.SearchStore;
+import dev.switchback.stores.api.StoreException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -15,47 +17,105 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Carries one shard's writes to one layout of an index. */
 final class IndexCourier {
 
     private static final int DOCUMENTS_AT_ONCE = 1_000;
 
+    /** Past this a suspended layout's outbox may be emptied, and the layout compared afresh with the records. */
+    private static final int ENTRIES_KEPT = 100_000;
+
+    /** Each try has the shard make documents, and nobody waits for a suspended layout. */
+    private static final Duration REST_WHILE_SUSPENDED = Duration.ofMillis(400);
+
+    private static final Duration CURRENT_FOR = Duration.ofSeconds(1);
+
+    private final Index index;
     private final Feed feed;
     private final SearchStore store;
     private final IndexLayout layout;
     private final Rounds<Done> rounds;
+    private final IndexExcuses excuses;
+    private final Outage outage;
     private final Compaction compaction;
     private final Thinning thinning = new Thinning();
     private volatile boolean detached;
     private volatile boolean backlog;
+    private volatile @Nullable Long drainedAsOfNanos;
 
-    IndexCourier(Feed feed, SearchStore store, IndexLayout layout, Executor threads) {
-        this.feed = feed;
-        this.store = store;
+    IndexCourier(Index index, int shard, IndexLayout layout, Executor threads) {
+        this.index = index;
+        this.feed = index.feed(shard);
+        this.store = index.store();
         this.layout = layout;
+        this.excuses = new IndexExcuses(index, shard, layout.id(), threads);
+        this.outage = new Outage("the index " + layout.concreteIndex());
         this.compaction = new Compaction(feed::compact);
         this.rounds = new Rounds<>("the index " + layout.concreteIndex(), threads, this::carry);
     }
 
     /**
-     * Completes once each layout has all that is in its outbox now. If keys are given it may be for those alone, which
+     * Completes once each layout has all that is in its outbox now, or is suspended. If keys are given it may be for those alone, which
      * then go ahead of a backlog. It fails only by timing out.
      */
     static CompletableFuture<Void> settleAll(
             Stream<IndexCourier> couriers, List<List<String>> keys, Duration patience) {
         return CompletableFuture.allOf(
-                couriers.map(courier -> courier.rounds.next(keys, patience)).toArray(CompletableFuture<?>[]::new));
+                couriers.map(courier -> courier.excuses.cover(courier.rounds.next(keys, patience)))
+                        .toArray(CompletableFuture<?>[]::new));
     }
 
+    /** The same, with no exception for a layout that is suspended. */
+    static CompletableFuture<Void> drainAll(Stream<IndexCourier> couriers, Duration patience) {
+        return CompletableFuture.allOf(
+                couriers.map(courier -> courier.rounds.next(patience)).toArray(CompletableFuture<?>[]::new));
+    }
+
+    /** Why writers are held up by the layout, if they are. */
     Optional<String> trouble() {
-        return rounds.trouble();
+        return excuses.areGiven()
+                ? Optional.empty()
+                : rounds.trouble().or(() -> outage.lasting(WhenDown.SUSPEND_AFTER));
+    }
+
+    /** Writers wait for a suspension, and are turned away only once that is overdue. */
+    Optional<String> refusal() {
+        return trouble()
+                .filter(_ -> !index.orders().maySuspend(layout.id())
+                        || outage.lasting(Pending.PATIENCE).isPresent());
+    }
+
+    Outage outage() {
+        return outage;
+    }
+
+    /** Whether the layout has all but the last moment's writes. */
+    boolean isCurrent() {
+        Long asOf = drainedAsOfNanos;
+        return asOf != null && System.nanoTime() - asOf < CURRENT_FOR.toNanos() && !outage.hasFailed();
+    }
+
+    void takeSuspension() {
+        excuses.takeStep();
+    }
+
+    void ordersChanged() {
+        excuses.ordersChanged();
     }
 
     void compactIfDue() {
         compaction.runIfDue();
-        thinning.runIfDue(trouble().isPresent(), () -> feed.thin(layout.id()));
+        thinning.runIfDue(outage.lasting(WhenDown.SUSPEND_AFTER).isPresent(), () -> {
+            feed.thin(layout.id());
+            if (feed.suspensions(layout.id()).overflow(ENTRIES_KEPT)) {
+                feed.compact();
+            }
+        });
     }
 
     /** The layout is no longer attached, so those who wait for it need not. */
@@ -115,23 +175,49 @@ final class IndexCourier {
     }
 
     private void carry(Rounds<Done>.Round round) {
+        if (outage.hasFailed() && index.orders().suspends(layout.id())) {
+            LockSupport.parkNanos(REST_WHILE_SUSPENDED.toNanos());
+        }
+        long began = System.nanoTime();
         List<List<String>> first =
                 backlog && !detached ? round.keys().stream().distinct().toList() : List.of();
         if (!first.isEmpty()) {
-            List<Feed.Entry> documents = feed.documents(layout.id(), first);
-            if (round.deliver(() -> send(documents))) {
+            List<Feed.Entry> documents = read(() -> feed.documents(layout.id(), first));
+            if (deliver(round, documents)) {
                 round.answerForKeys(new Done());
             }
         }
-        List<Feed.Entry> taken = detached ? List.of() : feed.take(layout.id(), DOCUMENTS_AT_ONCE);
+        List<Feed.Entry> taken = detached ? List.of() : read(() -> feed.take(layout.id(), DOCUMENTS_AT_ONCE));
         backlog = taken.size() == DOCUMENTS_AT_ONCE;
-        if ((taken.isEmpty() || round.deliver(() -> send(taken))) && !backlog) {
+        boolean landed = taken.isEmpty() || deliver(round, taken);
+        outage.end();
+        if (landed && !backlog) {
+            drainedAsOfNanos = began;
             round.answer(new Done());
         }
         if (!taken.isEmpty()) {
             feed.clear(layout.id(), taken);
             compaction.noteCleared(taken.size());
         }
+    }
+
+    /** A query that can no longer run is the layout's outage. A shard that is down or locked is not. */
+    private List<Feed.Entry> read(Supplier<List<Feed.Entry>> documents) {
+        try {
+            return documents.get();
+        } catch (StoreException e) {
+            if (e.kind() == StoreException.Kind.FAILED || e.kind() == StoreException.Kind.REJECTED) {
+                outage.note("the documents of " + layout.concreteIndex() + " cannot be made: " + e.getMessage());
+            }
+            throw e;
+        }
+    }
+
+    private boolean deliver(Rounds<Done>.Round round, List<Feed.Entry> documents) {
+        boolean landed = round.deliver(() -> outage.during(() -> send(documents)));
+        // A cluster that is slow to say how it is, and yet takes writes, is not down.
+        index.pulse(layout).outage().end();
+        return landed;
     }
 
     private static Feed.Entry failed(Feed.Entry entry, String reason) {

@@ -66,7 +66,15 @@ final class IndexSwitch {
         Feed.Fence found = fence.fence();
         if (!isOpenAt(found, wanted)) {
             reopen(found, wanted);
-            handOver(wanted, target, index.layout(found.serving()).orElse(null));
+            if (found.barred().contains(target.id())) {
+                // Searches are off the other layout, and will be back on this one with no further switch.
+                serving = isAt(found, wanted) ? wanted : serving;
+                aliasDueNanos = System.nanoTime();
+                return;
+            }
+            if (!isOpenAt(fence.fence(), wanted)) {
+                handOver(wanted, target, index.layout(found.serving()).orElse(null));
+            }
         }
         if (isOpenAt(fence.fence(), wanted) && (!wanted.equals(serving) || System.nanoTime() - aliasDueNanos > 0)) {
             index.store().pointAlias(target);
@@ -94,10 +102,13 @@ final class IndexSwitch {
         remove(orders.kept(), index.store()::leave);
     }
 
-    /** A try that was cut short has left the fence closed, and the next may wait long for the target or a shard. */
+    /** A suspension, or a try that was cut short, has left the fence closed, and the next may wait long for the target or a shard. */
     private void reopen(Feed.Fence found, Route wanted) {
         LayoutId previous = found.serving();
-        if (!found.open() && previous != null && !found.closedFor().isAfter(wanted.epoch())) {
+        if (!found.open()
+                && previous != null
+                && !found.barred().contains(previous)
+                && !found.closedFor().isAfter(wanted.epoch())) {
             fence.open(found.turn(), new Route(found.epoch(), previous));
         }
     }
@@ -149,8 +160,10 @@ final class IndexSwitch {
     }
 
     private static boolean isOpenAt(Feed.Fence fence, Route route) {
-        return fence.open()
-                && fence.epoch().equals(route.epoch())
-                && route.authority().equals(fence.serving());
+        return fence.open() && isAt(fence, route);
+    }
+
+    private static boolean isAt(Feed.Fence fence, Route route) {
+        return fence.epoch().equals(route.epoch()) && route.authority().equals(fence.serving());
     }
 }

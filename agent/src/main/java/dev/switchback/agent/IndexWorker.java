@@ -11,6 +11,7 @@ import dev.switchback.protocol.search.IndexOrders;
 import dev.switchback.protocol.search.IndexReport;
 import dev.switchback.stores.api.Feed;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -39,6 +40,7 @@ final class IndexWorker implements AutoCloseable {
     private final Streams streams = new Streams();
     private final Rate rate = new Rate();
     private final Map<LayoutId, IndexWatch> watches = new ConcurrentHashMap<>();
+    private final Map<LayoutId, IndexVitals> vitals = new HashMap<>();
     private final Trouble applying;
     private final Trouble filling;
     private volatile @Nullable Sighting sighting;
@@ -64,7 +66,9 @@ final class IndexWorker implements AutoCloseable {
         chores.every(TEND_INTERVAL, "tend", chores.newTrouble(), this::tend);
         chores.feedThrottle(
                 sampler, streams, () -> seen().map(Feed.Seen::replicaLag).orElse(Duration.ZERO));
+        chores.afterEachLook("suspend", chores.newTrouble(), this::takeSuspensions);
         if (switcher != null) {
+            chores.afterEachLook("return", chores.newTrouble(), () -> IndexReturn.advanceAll(index));
             chores.afterEachLook("switch", chores.newTrouble(), () -> {
                 Route before = switcher.serving();
                 switcher.switchSearches();
@@ -128,7 +132,11 @@ final class IndexWorker implements AutoCloseable {
         Feed.Seen seen = feed.look();
         Sighting before = sighting;
         IndexReport.Facts facts = new IndexReport.Facts(
-                seen.epoch(), seen.layouts().stream().map(Feed.Progress::facts).toList(), serving, removed);
+                seen.epoch(),
+                seen.layouts().stream().map(Feed.Progress::facts).toList(),
+                serving,
+                removed,
+                conditions(seen));
         sighting = new Sighting(orders.epoch(), seen, facts);
         rate.observe(seen.layouts().stream()
                 .mapToLong(each -> each.copiedRecords() + each.verifiedRecords())
@@ -137,6 +145,22 @@ final class IndexWorker implements AutoCloseable {
         if (before == null || !before.facts().equals(facts)) {
             news.raise();
         }
+    }
+
+    private List<IndexReport.Condition> conditions(Feed.Seen seen) {
+        List<IndexLayout> fed = seen.layouts().stream()
+                .flatMap(each -> index.layout(each.facts().layout()).stream())
+                .toList();
+        vitals.keySet().retainAll(fed.stream().map(IndexLayout::id).toList());
+        return fed.stream()
+                .map(layout -> vitals.computeIfAbsent(layout.id(), _ -> new IndexVitals(index, shard, layout))
+                        .condition())
+                .toList();
+    }
+
+    /** A writer would take the step too, but there may be none, or the shard may have been restored to before it. */
+    private void takeSuspensions() {
+        index.couriers(shard).forEach(IndexCourier::takeSuspension);
     }
 
     private void apply() throws InterruptedException {
@@ -148,9 +172,10 @@ final class IndexWorker implements AutoCloseable {
                         : orders.epoch().isAfter(seen.epoch()) || seen.outdated())) {
             return;
         }
-        // The index first, so that a store which cannot be reached stops no write.
+        // The index first, so that a store which cannot be reached stops no write. A suspended one has been made.
         orders.attached().stream()
-                .filter(layout -> progressOf(seen, layout).isEmpty())
+                .filter(layout -> progressOf(seen, layout).isEmpty()
+                        && !orders.suspends(layout.layout().id()))
                 .forEach(layout -> index.create(layout.layout()));
         patiently(
                 applying,
@@ -167,6 +192,7 @@ final class IndexWorker implements AutoCloseable {
         }
         LayoutId layout = due.layout().id();
         BooleanSupplier wanted = () -> !chores.closed()
+                && !index.orders().suspends(layout)
                 && attached(layout)
                         .filter(now -> !now.paused() && now.verifyRound() == due.verifyRound())
                         .isPresent();
@@ -224,7 +250,7 @@ final class IndexWorker implements AutoCloseable {
     /** Settles what plain SQL has written, and what a writer or an agent left behind when it crashed. */
     private void tend() {
         List<IndexCourier> couriers = index.couriers(shard).toList();
-        IndexCourier.settleAll(couriers.stream(), List.of(), AgentReport.INTERVAL)
+        IndexCourier.drainAll(couriers.stream(), AgentReport.INTERVAL)
                 .exceptionally(_ -> null)
                 .join();
         couriers.forEach(IndexCourier::compactIfDue);
@@ -234,6 +260,7 @@ final class IndexWorker implements AutoCloseable {
     private Optional<IndexOrders.Attached> due(Feed.Seen seen) {
         return index.orders().attached().reversed().stream()
                 .filter(layout -> !layout.paused()
+                        && !index.orders().suspends(layout.layout().id())
                         && seen.datasetEpoch().value() >= layout.layout().id().value())
                 .filter(layout -> progressOf(seen, layout)
                         .filter(progress ->
@@ -246,10 +273,11 @@ final class IndexWorker implements AutoCloseable {
         return index.couriers(shard)
                 .flatMap(courier -> courier.trouble().stream())
                 .findFirst()
-                .map(why -> Blocker.of(
-                        LinkWork.MIRROR_UNAVAILABLE,
-                        "no write is acknowledged, because " + why,
-                        "mend the index, or go on without it: rollback --detach for a new layout, or release"));
+                .map(
+                        why -> Blocker.of(
+                                LinkWork.MIRROR_UNAVAILABLE,
+                                "no write is acknowledged, because " + why,
+                                "mend the index, or go on without it: rollback --detach for a new layout, or release. Unless its plan says when_down: wait, it is suspended as soon as the controllers and the first shard answer"));
     }
 
     private Optional<IndexOrders.Attached> attached(LayoutId id) {

@@ -41,7 +41,8 @@ final class Indexes implements AutoCloseable {
                     null,
                     List.of(),
                     List.of(),
-                    true));
+                    true,
+                    List.of()));
         }
     }
 

@@ -6,6 +6,7 @@ import dev.switchback.protocol.ProblemException;
 import dev.switchback.protocol.search.IndexLayout;
 import dev.switchback.protocol.search.SearchReply;
 import dev.switchback.protocol.search.SearchRequest;
+import dev.switchback.protocol.spec.WhenDown;
 import dev.switchback.stores.api.Feed;
 import dev.switchback.stores.api.StoreException;
 import java.time.Duration;
@@ -84,8 +85,14 @@ final class Searches {
     private SearchReply search(SearchRequest request, long arrived) throws InterruptedException {
         long deadline = arrived + PATIENCE.toNanos();
         Feed.Fence seen = known;
-        Feed.Fence fence = seen != null && seen.open() ? seen : check(deadline);
+        Feed.Fence fence = seen != null && seen.open() && !isSuspended(request, seen) ? seen : check(deadline);
         while (true) {
+            if (isSuspended(request, fence)) {
+                throw unavailable(
+                        WhenDown.SUSPENDED,
+                        "the layout is suspended, and answers no search until it has caught up; see: switchback status "
+                                + request.index());
+            }
             if (request.layout() == null && !fence.open()) {
                 if (fence.turn() == 0 || index.orders().serving() == null) {
                     throw unavailable("index_not_ready", "the index has not been built yet");
@@ -104,11 +111,21 @@ final class Searches {
                 reply = Optional.empty();
             }
             Feed.Fence after = check(deadline);
-            if (reply.isPresent() && (request.layout() != null || after.equals(fence))) {
+            if (reply.isPresent() && after.equals(fence)) {
                 return reply.get();
             }
             fence = after;
         }
+    }
+
+    /** The fence decides. The orders are asked too, since a restore of its shard may have taken it back. */
+    private boolean isSuspended(SearchRequest request, Feed.Fence fence) {
+        return index.layouts()
+                .filter(layout -> request.layout() == null
+                        ? layout.id().equals(fence.serving())
+                        : layout.name().equals(request.layout()))
+                .anyMatch(layout ->
+                        fence.barred().contains(layout.id()) || index.orders().suspends(layout.id()));
     }
 
     /** Empty if the fence moved while it waited, or the layout has restarted. */

@@ -93,7 +93,8 @@ class IndexOutageTest {
                 WANTED,
                 List.of(),
                 List.of(),
-                false);
+                false,
+                List.of());
         Slicing oneShard =
                 new Slicing(List.of("id"), 0, Slicing.ValueType.INTEGER, Placement.Rule.MODULO, List.of(), 1, null);
         return new Index(orders, oneShard, store, _ -> feed, Thread::startVirtualThread);

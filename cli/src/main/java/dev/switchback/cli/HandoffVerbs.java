@@ -80,7 +80,7 @@ final class HandoffVerbs {
         ExitCode judge(MigrationStatus status) {
             boolean back = all ? status.phase() == MigrationStatus.Phase.ROLLED_BACK : status.slicesCutOver() == 0;
             boolean stalled = status.phase() == MigrationStatus.Phase.ROLLBACK
-                    && isBlockedBy(status, "mirror_unavailable", "old_store_restarted");
+                    && isBlockedBy(status, "mirror_unavailable", "old_store_restarted", "suspended");
             return doneIf(back && !stalled && !isBlockedBy(status, "step_failed"));
         }
     }

@@ -174,7 +174,8 @@ final class StatusText {
         return "index " + index.name() + "  store " + index.store() + "  alias " + index.alias() + "\n"
                 + index.layouts().stream()
                         .map(layout -> "  layout " + layout.name() + " (" + layout.concreteIndex() + ")"
-                                + (layout.serving() ? " serves searches" : "") + "\n")
+                                + (layout.suspended() ? " is suspended" : layout.serving() ? " serves searches" : "")
+                                + "\n")
                         .collect(Collectors.joining());
     }
 

@@ -22,8 +22,8 @@ import org.junit.jupiter.api.Test;
 
 class IndexVerbsTest extends CliFixture {
     private static final String SEARCH = "/v1/indexes/finder/_search";
-    private static final IndexSummary.Layout OLD = new IndexSummary.Layout("v1", "finder-2", true);
-    private static final IndexSummary.Layout NEW = new IndexSummary.Layout("v2", "finder-4", false);
+    private static final IndexSummary.Layout OLD = new IndexSummary.Layout("v1", "finder-2", true, false);
+    private static final IndexSummary.Layout NEW = new IndexSummary.Layout("v2", "finder-4", false, false);
 
     @BeforeEach
     void rebuildAnIndex() throws IOException {

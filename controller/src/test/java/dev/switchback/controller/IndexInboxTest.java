@@ -49,7 +49,7 @@ class IndexInboxTest {
     }
 
     private boolean take(long look, long ordersEpoch, long applied, Blocker waiting) {
-        IndexReport.Facts facts = new IndexReport.Facts(new Epoch(applied), List.of(), null, List.of());
+        IndexReport.Facts facts = new IndexReport.Facts(new Epoch(applied), List.of(), null, List.of(), List.of());
         ShardProgress progress = new ShardProgress(0, 0, 0, 0, 0, null, waiting);
         return inbox.take(List.of(new IndexReport("finder", 0, look, new Epoch(ordersEpoch), facts, progress)));
     }

@@ -95,12 +95,14 @@ final class Gates {
                     ? List.of()
                     : List.of(Blocker.of("not_verified", "verification has not finished", next));
         }));
+        addOtherCodes(blockers, subject.suspension());
         return blockers;
     }
 
     static List<Blocker> approve(Subject subject) {
         Reversible migration = subject.migration();
         List<Blocker> blockers = health(subject.dataset());
+        blockers.addAll(subject.suspension());
         blockers.addAll(faults(subject, _ -> true));
         if (subject.slicesCutOver() < subject.slices()) {
             blockers.add(Blocker.of("not_cut_over", subject.share(), "run: switchback cutover " + migration.name()));
@@ -211,7 +213,7 @@ final class Gates {
                                 .toList());
     }
 
-    private static String waitOrResume(Reversible migration) {
+    static String waitOrResume(Reversible migration) {
         return migration.paused() ? "run: switchback resume " + migration.name() : WAIT;
     }
 }

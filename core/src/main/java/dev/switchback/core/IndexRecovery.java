@@ -35,14 +35,14 @@ final class IndexRecovery {
     static Epoch highestEpoch(State state, String dataset) {
         return state.search().indexesOf(dataset).stream()
                 .flatMap(index -> Stream.concat(
-                        index.seen().stream().map(seen -> seen.facts().epoch()),
+                        index.seen().stream().flatMap(seen -> epochsOf(seen.facts())),
                         Stream.ofNullable(index.served()).map(Route::epoch)))
                 .reduce(Epoch.NONE, Epoch::max);
     }
 
     static void follow(Draft draft, String dataset, Epoch epoch) {
         draft.state().search().indexesOf(dataset).forEach(index -> {
-            Index next = index.withEpoch(epoch);
+            Index next = IndexSuspensions.pastLostSteps(draft, index.withEpoch(epoch), epoch);
             IndexOrders.Attached own = index.own();
             if (own != null) {
                 next = next.withOwn(pastLostRounds(index, own));
@@ -63,6 +63,11 @@ final class IndexRecovery {
             }
             draft.emit(new Event.IndexSet(next));
         });
+    }
+
+    private static Stream<Epoch> epochsOf(IndexReport.Facts facts) {
+        return Stream.concat(
+                Stream.of(facts.epoch()), facts.conditions().stream().map(IndexReport.Condition::epoch));
     }
 
     private static IndexOrders.Attached pastLostRounds(Index index, IndexOrders.Attached work) {

@@ -5,6 +5,7 @@ import dev.switchback.core.state.Index;
 import dev.switchback.core.state.IndexMigration;
 import dev.switchback.core.state.Leaving;
 import dev.switchback.core.state.State;
+import dev.switchback.core.state.SuspendedLayout;
 import dev.switchback.protocol.Blocker;
 import dev.switchback.protocol.LayoutId;
 import dev.switchback.protocol.Route;
@@ -58,11 +59,11 @@ final class IndexStatuses {
             return new Position(
                     subject,
                     done ? Phase.DETACHED : Phase.ROLLBACK,
-                    !done,
+                    !done && atWork(true, Stream.empty(), now),
                     migration.paused(),
                     migration.throttle(),
                     null,
-                    done ? List.of(Indexes.detached(index)) : List.of(),
+                    done ? List.of(Indexes.detached(index)) : suspended(Stream.empty()),
                     "switchback start FILE",
                     withoutStore(name));
         }
@@ -72,31 +73,34 @@ final class IndexStatuses {
                 ? Gates.contract(state, subject, now)
                 : Gates.cutover(state, subject, _ -> true);
         Optional<String> verb = ladder.remedy().or(() -> first ? Optional.empty() : Optional.of(ladder.stepUp()));
+        List<Blocker> suspended = suspended(Stream.of(migration.layoutId()));
         return new Position(
                 subject,
                 ladder.phase(),
-                ladder.storesAtWork(),
+                atWork(ladder.storesAtWork(), Stream.of(migration.layoutId()), now),
                 migration.paused(),
                 migration.throttle(),
                 index.cutOver() ? migration.windowEnd() : null,
-                gate,
-                verb.map(next -> "switchback " + next + " " + name).orElse(null),
+                Stream.concat(suspended.stream(), gate.stream()).distinct().toList(),
+                verb.filter(_ -> suspended.isEmpty())
+                        .map(next -> "switchback " + next + " " + name)
+                        .orElse(null),
                 first ? withoutStore(name) : "switchback rollback --detach " + name);
     }
 
     /** Of a migration that has ended, while a layout that it sent out is still written or awaited. */
-    Position ofEnding(EndedIndexMigration ended) {
+    Position ofEnding(EndedIndexMigration ended, Instant now) {
         String name = ended.plan().migration();
         Subject subject = Subject.of(
                 state, index, index.leavingFor(name).getFirst().layout().id());
         return new Position(
                 subject,
                 ended.contracted() ? Phase.CONTRACT : Phase.ROLLBACK,
-                true,
+                atWork(true, Stream.empty(), now),
                 false,
                 ended.throttle(),
                 null,
-                List.of(),
+                suspended(Stream.empty()),
                 null,
                 ended.contracted() ? "switchback contract --leave-old-store " + name : withoutStore(name));
     }
@@ -112,6 +116,7 @@ final class IndexStatuses {
             return ofMigration(now);
         }
         Subject subject = Subject.of(state, index, own.layout().id());
+        List<Blocker> suspended = suspended(staying());
         List<Blocker> faults = new ArrayList<>();
         List<IndexOrders.Attached> unfinished = new ArrayList<>();
         for (IndexOrders.Attached work : Indexes.complete(state, index)) {
@@ -132,12 +137,14 @@ final class IndexStatuses {
         return new Position(
                 subject,
                 unfinished.isEmpty() ? Phase.SERVING : Phase.VERIFY,
-                atWork,
+                atWork(atWork, staying(), now),
                 paused,
                 own.throttle(),
                 null,
-                faults,
-                verb.map(next -> "switchback " + next + " " + index.name()).orElse(null),
+                Stream.concat(suspended.stream(), faults.stream()).toList(),
+                verb.filter(_ -> suspended.isEmpty())
+                        .map(next -> "switchback " + next + " " + index.name())
+                        .orElse(null),
                 index.migration() == null ? wayOut : ofMigration(now).wayOut());
     }
 
@@ -153,7 +160,8 @@ final class IndexStatuses {
                         .map(layout -> new MigrationStatus.IndexSummary.Layout(
                                 layout.name(),
                                 layout.concreteIndex(),
-                                served != null && served.authority().equals(layout.id())))
+                                served != null && served.authority().equals(layout.id()),
+                                index.isSuspended(layout.id())))
                         .toList());
     }
 
@@ -165,8 +173,47 @@ final class IndexStatuses {
                                 ? " is written until searches have switched off it, and"
                                 : "")
                         + " is cleared once store " + index.store() + " answers");
-        return Stream.concat(index.releasing() ? Stream.empty() : Stream.of(PLAIN_SQL), leftovers)
+        return Stream.of(
+                        IndexSuspensions.notes(index),
+                        index.releasing() ? Stream.<String>empty() : Stream.of(PLAIN_SQL),
+                        leftovers)
+                .flatMap(notes -> notes)
                 .toList();
+    }
+
+    private Stream<LayoutId> staying() {
+        return index.staying().stream().map(work -> work.layout().id());
+    }
+
+    private List<Blocker> suspended(Stream<LayoutId> concerned) {
+        return awaited(concerned)
+                .flatMap(layout -> IndexSuspensions.blocker(index, layout.layout()).stream())
+                .toList();
+    }
+
+    /** Catching up is work. Waiting for a layout that is still failing is, only for as long as a restart might take. */
+    private boolean atWork(boolean otherwise, Stream<LayoutId> concerned, Instant now) {
+        List<SuspendedLayout> awaited = awaited(concerned).toList();
+        if (awaited.isEmpty()) {
+            return otherwise;
+        }
+        return switchTarget().anyMatch(layout -> !index.isSuspended(layout))
+                || awaited.stream()
+                        .anyMatch(each -> IndexSuspensions.failure(index, each.layout())
+                                        .isEmpty()
+                                || (otherwise && now.isBefore(each.since().plus(Statuses.OUTAGE_WAIT))));
+    }
+
+    /** Those of these layouts that are suspended, and the target of an unfinished switch if that is. */
+    private Stream<SuspendedLayout> awaited(Stream<LayoutId> concerned) {
+        return Stream.concat(concerned, switchTarget())
+                .distinct()
+                .filter(index::isSuspended)
+                .flatMap(layout -> index.suspension(layout).stream());
+    }
+
+    private Stream<LayoutId> switchTarget() {
+        return Stream.ofNullable(index.serving()).filter(_ -> !index.switched()).map(Route::authority);
     }
 
     private static String withoutStore(String migration) {

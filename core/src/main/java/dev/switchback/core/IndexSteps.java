@@ -33,6 +33,7 @@ final class IndexSteps {
             Supplier<Index> index = () -> draft.state().search().index(name);
             String dataset = index.get().dataset();
             if (!draft.state().dataset(dataset).logIsBehind() && !Recovery.awaits(draft.state(), dataset)) {
+                IndexSuspensions.advance(draft, name);
                 finishSwitch(draft, index.get());
                 serveFirst(draft, index.get());
                 stopWriting(draft, index.get());

@@ -196,9 +196,7 @@ final class Indexes {
                 byIndex ? complete(state, index) : List.of(index.running().work());
         Index next = index;
         for (IndexOrders.Attached work : chosen) {
-            next = work.equals(index.own())
-                    ? next.withOwn(change.apply(work))
-                    : next.withMigration(index.running().withWork(change.apply(work)));
+            next = next.withWork(change.apply(work));
         }
         return set(draft, next, message.apply(change.apply(chosen.getFirst())));
     }

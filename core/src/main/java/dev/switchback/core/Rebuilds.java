@@ -88,6 +88,7 @@ final class Rebuilds {
                 "searches of " + index.name() + " go to layout " + own.layout().name();
         boolean switching = index.cutOver();
         if (switching) {
+            refuseIfOldIsSuspended(index, own, command);
             Epoch epoch = IndexSteps.switchTo(draft, index, own.layout().id());
             if (!command.all() && !command.detach()) {
                 return Commands.changed("rolling back; " + back, epoch);
@@ -110,6 +111,14 @@ final class Rebuilds {
                         draft,
                         next.withMigration(new IndexMigration(migration.work(), true, null, null)),
                         "detaching the layout of " + name + "; " + back);
+    }
+
+    /** A detach from a cluster that has gone takes nothing from searches, and the fence stays closed until the old layout is whole. */
+    private static void refuseIfOldIsSuspended(Index index, IndexOrders.Attached old, Command.Rollback command) {
+        if (!command.detach() || !index.isSuspended(index.running().layoutId())) {
+            Gates.require(
+                    IndexSuspensions.blocker(index, old.layout().id()).stream().toList());
+        }
     }
 
     /** With no layout to go back to, the index goes too. A detach is then a removal that does not wait for the store. */

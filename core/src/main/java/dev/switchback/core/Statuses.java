@@ -36,7 +36,7 @@ public final class Statuses {
     private static final Duration CONFIRM_WAIT = Duration.ofSeconds(3);
 
     /** Longer than a server takes to restart, so that a short outage does not end a wait. */
-    private static final Duration OUTAGE_WAIT = Duration.ofSeconds(15);
+    static final Duration OUTAGE_WAIT = Duration.ofSeconds(15);
 
     private static final Duration COMMAND_WAIT = Duration.ofSeconds(5);
 
@@ -199,7 +199,7 @@ public final class Statuses {
         String name = ended.plan().migration();
         Index index = state.search().indexes().get(ended.plan().index());
         if (index != null && !index.leavingFor(name).isEmpty()) {
-            MigrationStatus status = status(name, index, new IndexStatuses(state, index).ofEnding(ended));
+            MigrationStatus status = status(name, index, new IndexStatuses(state, index).ofEnding(ended, now));
             // A detach does not wait for a switch that a dead store holds up.
             if (status.busy()
                     || index.switched()

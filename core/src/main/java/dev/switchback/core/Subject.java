@@ -5,11 +5,13 @@ import dev.switchback.core.state.Index;
 import dev.switchback.core.state.Reversible;
 import dev.switchback.core.state.Shard;
 import dev.switchback.core.state.State;
+import dev.switchback.protocol.Blocker;
 import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.LayoutId;
 import dev.switchback.protocol.Route;
 import dev.switchback.protocol.orders.MirrorFacts;
 import dev.switchback.protocol.orders.ShardFacts;
+import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 
@@ -51,6 +53,11 @@ sealed interface Subject {
     Epoch toConfirm();
 
     Optional<Progress.Heard> heard(Progress progress, Shard shard);
+
+    /** What a suspension of the layout holds against a step towards it, unless each shard's facts say that. */
+    default List<Blocker> suspension() {
+        return List.of();
+    }
 
     default MirrorFacts mirror(Shard shard) {
         return held(shard).orElseGet(() -> MirrorFacts.untouched(layoutId()));
@@ -187,6 +194,11 @@ sealed interface Subject {
         @Override
         public boolean storeIsLost(Shard shard) {
             return index.seen().get(shard.number()).storeIsLost();
+        }
+
+        @Override
+        public List<Blocker> suspension() {
+            return IndexSuspensions.gate(this);
         }
 
         @Override

@@ -36,7 +36,7 @@ public final class Troubles {
         return troubles.stream().distinct().toList();
     }
 
-    /** An index is written before each acknowledgement, so one that is out of reach stops its dataset's writes. One that is behind stops only searches. */
+    /** An index is written before each acknowledgement, so one that is out of reach stops its dataset's writes until it is suspended. One that is behind stops only searches. */
     private static List<Blocker> index(Progress progress, Dataset dataset, Index index) {
         return ShardBlockers.of(
                 dataset,
@@ -108,7 +108,10 @@ public final class Troubles {
         }));
         troubles.addAll(ShardBlockers.of(
                 dataset, Suspensions::isSuspended, link -> List.of(Suspensions.blocker(dataset, link))));
-        state.search().indexesOf(dataset.name()).forEach(index -> troubles.addAll(index(progress, dataset, index)));
+        state.search().indexesOf(dataset.name()).forEach(index -> {
+            troubles.addAll(IndexSuspensions.blockers(index));
+            troubles.addAll(index(progress, dataset, index));
+        });
         return troubles;
     }
 }

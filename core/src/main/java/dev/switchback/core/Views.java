@@ -7,6 +7,7 @@ import dev.switchback.core.state.Intent;
 import dev.switchback.core.state.Leaving;
 import dev.switchback.core.state.Shard;
 import dev.switchback.core.state.State;
+import dev.switchback.core.state.SuspendedLayout;
 import dev.switchback.protocol.access.Role;
 import dev.switchback.protocol.orders.DatasetOrders;
 import dev.switchback.protocol.orders.Orders;
@@ -101,7 +102,7 @@ public final class Views {
                 dataset.ending() == null ? null : dataset.ending().leftovers());
     }
 
-    private static IndexOrders orders(State state, Index index) {
+    static IndexOrders orders(State state, Index index) {
         // A layout on its way out is still written, and no longer copied or verified.
         Stream<IndexOrders.Attached> stillWritten = index.leavingAt(Leaving.Step.ATTACHED).stream()
                 .map(leaving -> new IndexOrders.Attached(leaving.layout(), true, Throttle.DEFAULT, 1, false));
@@ -118,7 +119,8 @@ public final class Views {
                 index.serving(),
                 removable.getOrDefault(false, List.of()),
                 removable.getOrDefault(true, List.of()),
-                index.releasing());
+                index.releasing(),
+                index.suspensions().stream().map(SuspendedLayout::step).toList());
     }
 
     private static List<String> agentsOf(State state, Dataset dataset, Shard shard) {

@@ -10,6 +10,7 @@ import dev.switchback.protocol.search.IndexLayout;
 import dev.switchback.protocol.search.IndexOrders;
 import dev.switchback.protocol.search.IndexPlan;
 import dev.switchback.protocol.search.IndexReport;
+import dev.switchback.protocol.search.IndexSuspension;
 import dev.switchback.protocol.search.SearchStoreSpec;
 import dev.switchback.protocol.spec.WhenDown;
 import java.time.Duration;
@@ -39,6 +40,10 @@ final class IndexScenario {
     final Set<LayoutId> dead = new HashSet<>();
     final Set<LayoutId> removed = new HashSet<>();
     boolean clusterDown;
+
+    /** Whether what is down has been so for long enough to be suspended. */
+    boolean outageLasts;
+
     Route fence;
 
     IndexScenario(Scenario rules) {
@@ -125,6 +130,7 @@ final class IndexScenario {
     /** One round of a shard's agent. That of shard 0 also switches searches and removes layouts. */
     void act(int shard, IndexOrders orders) {
         feeds.get(shard).apply(orders);
+        orders.suspensions().forEach(step -> follow(shard, step));
         if (clusterDown) {
             return;
         }
@@ -133,11 +139,42 @@ final class IndexScenario {
         if (shard == 0) {
             if (wanted != null
                     && !dead.contains(wanted.authority())
+                    && !feeds.getFirst().barred.contains(wanted.authority())
                     && (fence == null || wanted.epoch().isAfter(fence.epoch()))) {
                 fence = wanted;
             }
             removed.addAll(removable(orders));
         }
+    }
+
+    boolean isDown(LayoutId layout) {
+        return clusterDown || dead.contains(layout);
+    }
+
+    /** Whenever a shard may acknowledge a write without a layout, it does. */
+    private void follow(int shard, IndexSuspension step) {
+        ModelFeed first = feeds.getFirst();
+        ModelFeed own = feeds.get(shard);
+        if (!step.lifted()) {
+            if (step.equals(own.steps.get(step.layout())) || (first.take(step) && own.take(step))) {
+                own.lacking.add(step.layout());
+            }
+        } else if (shard == 0 && feeds.stream().allMatch(feed -> feed.take(step)) && !isDown(step.layout())) {
+            feeds.forEach(feed -> feed.lacking.remove(step.layout()));
+            first.barred.remove(step.layout());
+        }
+    }
+
+    private IndexReport.Condition condition(int shard, IndexOrders orders, LayoutId layout) {
+        ModelFeed feed = feeds.get(shard);
+        boolean well = orders.suspends(layout) && !isDown(layout);
+        return new IndexReport.Condition(
+                layout,
+                outageLasts && isDown(layout) ? "no answer" : null,
+                feed.stepOf(layout),
+                shard == 0 && feed.barred.contains(layout),
+                well,
+                well);
     }
 
     static List<LayoutId> removable(IndexOrders orders) {
@@ -148,7 +185,7 @@ final class IndexScenario {
 
     IndexReport look(int shard, IndexOrders orders) {
         Blocker waiting = null;
-        if (attached(orders).stream().anyMatch(layout -> clusterDown || dead.contains(layout))) {
+        if (attached(orders).stream().anyMatch(layout -> isDown(layout) && !orders.suspends(layout))) {
             waiting = UNAVAILABLE;
         } else if (clusterDown && shard == 0) {
             waiting = UNREACHABLE;
@@ -157,7 +194,14 @@ final class IndexScenario {
         List<LayoutId> done =
                 removable(orders).stream().filter(removed::contains).toList();
         return feeds.get(shard)
-                .look(orders, first && orders.serving() != null ? fence : null, first ? done : List.of(), waiting);
+                .look(
+                        orders,
+                        first && orders.serving() != null ? fence : null,
+                        first ? done : List.of(),
+                        waiting,
+                        feeds.get(shard).layouts.keySet().stream()
+                                .map(layout -> condition(shard, orders, layout))
+                                .toList());
     }
 
     IndexScenario deliver(IndexReport report) {

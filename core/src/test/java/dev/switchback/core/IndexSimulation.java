@@ -44,6 +44,8 @@ final class IndexSimulation {
         RELEASED,
         OVERTAKING_ROLLBACK,
         RESTORED,
+        SUSPENDED,
+        ATTACHED_AFTER_A_SUSPENSION,
         TABLES_STAYED_APPROVED
     }
 
@@ -78,6 +80,7 @@ final class IndexSimulation {
             }
         } else if (rules.routes() != null) {
             indexStep();
+            checkSuspensions(before);
             Invariants.check(before, rules.state, rules.shards);
             Migration split = before.dataset(DATASET).migration();
             assertThat(rules.state.dataset(DATASET).migration())
@@ -146,7 +149,12 @@ final class IndexSimulation {
             world.clusterDown = false;
         } else if (dice < 198) {
             world.clusterDown = random.nextBoolean();
-            IndexScenario.attached(world.orders()).stream().skip(1).forEach(world.dead::add);
+            world.outageLasts = random.nextBoolean();
+            List<LayoutId> attached = IndexScenario.attached(world.orders());
+            (random.nextInt(4) == 0
+                            ? attached.stream().limit(1)
+                            : attached.stream().skip(1))
+                    .forEach(world.dead::add);
         } else if (dice < 199) {
             IndexScenario.attached(world.orders())
                     .forEach(layout -> world.feeds.get(shard).setFaults(layout, ModelShard.MISFIT));
@@ -219,13 +227,52 @@ final class IndexSimulation {
         IndexMigration before = migration(rules.state);
         IndexOrders orders = world.exists() ? world.orders() : null;
         boolean rebuilding = before != null && rules.state.search().index(INDEX).own() != null;
+        boolean noWayBack = rebuilding && hasNoWayBack(rules.state.search().index(INDEX), command);
         Outcome outcome = rules.send(rules.request(command));
         if (command instanceof Command.Rollback && rebuilding) {
-            assertThat(outcome).as("nothing refuses a rollback").isInstanceOf(Outcome.Accepted.class);
+            assertThat(outcome)
+                    .as("only a suspension of the old layout refuses a rollback")
+                    .isInstanceOf(noWayBack ? Outcome.Refused.class : Outcome.Accepted.class);
         }
         if (outcome instanceof Outcome.Accepted(CommandReply reply) && reply.changed() && before != null) {
             tookEffect(command, before, orders);
         }
+    }
+
+    private static boolean hasNoWayBack(Index index, Command command) {
+        return command instanceof Command.Rollback rollback
+                && index.cutOver()
+                && index.isSuspended(index.own().layout().id())
+                && !(rollback.detach() && index.isSuspended(index.running().layoutId()));
+    }
+
+    private void checkSuspensions(State before) {
+        if (!world.exists()) {
+            return;
+        }
+        Index index = rules.state.search().index(INDEX);
+        for (LayoutId layout : IndexScenario.attached(world.orders())) {
+            assertThat(isWhole(layout) || index.isSuspended(layout))
+                    .as("a layout that lacks an acknowledged write is on record as suspended")
+                    .isTrue();
+            mark(Branch.SUSPENDED, !isWhole(layout));
+        }
+        IndexMigration earlier = migration(before);
+        if (earlier != null
+                && index.migration() != null
+                && before.search().index(INDEX).isSuspended(earlier.layoutId())
+                && !index.isSuspended(earlier.layoutId())
+                && !index.running().detached()) {
+            assertThat(index.running().verifyRound()).as("it is verified again").isGreaterThan(earlier.verifyRound());
+            reached.add(Branch.ATTACHED_AFTER_A_SUSPENSION);
+            approved = false;
+            roundAfterCutover =
+                    index.cutOver() && index.switched() ? index.running().verifyRound() : Long.MAX_VALUE;
+        }
+    }
+
+    private boolean isWhole(LayoutId layout) {
+        return world.feeds.stream().noneMatch(feed -> feed.lacking.contains(layout));
     }
 
     private void tookEffect(Command command, IndexMigration before, IndexOrders orders) {
@@ -234,7 +281,10 @@ final class IndexSimulation {
                 && world.fence.authority().equals(before.layoutId());
         switch (command) {
             case Command.StartIndex _ -> reached.add(Branch.REATTACHED);
-            case Command.Cutover _ -> handedOff(rules.state.at());
+            case Command.Cutover _ -> {
+                assertThat(isWhole(before.layoutId())).isTrue();
+                handedOff(rules.state.at());
+            }
             case Command.Rollback rollback -> {
                 mark(Branch.OVERTAKING_ROLLBACK, !Objects.equals(world.fence, orders.serving()));
                 mark(Branch.DETACHED_WHILE_SERVING, serves && (rollback.detach() || rollback.all()));
@@ -250,7 +300,7 @@ final class IndexSimulation {
             }
             case Command.Approve _ -> approved = true;
             case Command.Contract _ -> {
-                assertThat(serves).isTrue();
+                assertThat(serves && isWhole(before.layoutId())).isTrue();
                 assertThat(tables.roll.values()).noneMatch(world.fence.epoch()::isAfter);
                 assertPassed(before.layoutId(), roundAfterCutover);
                 assertThat(rules.state.at()).isAfterOrEqualTo(cutoverAt.plus(Scenario.WINDOW));

@@ -35,7 +35,13 @@ public record Index(
         @Nullable IndexMigration migration,
         @Nullable Route serving,
         List<Leaving> leaving,
-        List<IndexSighting> seen) {
+        List<IndexSighting> seen,
+        List<SuspendedLayout> suspensions) {
+
+    /** An earlier release stored no suspensions. */
+    public Index {
+        suspensions = Objects.requireNonNullElse(suspensions, List.of());
+    }
 
     /** One that has no layout yet. */
     public static Index of(IndexPlan plan, int shards) {
@@ -49,7 +55,8 @@ public record Index(
                 null,
                 null,
                 List.of(),
-                Collections.nCopies(shards, IndexSighting.NONE));
+                Collections.nCopies(shards, IndexSighting.NONE),
+                List.of());
     }
 
     /** Its migration, which must exist. */
@@ -120,24 +127,51 @@ public record Index(
                 .findAny();
     }
 
+    public Optional<SuspendedLayout> suspension(LayoutId layout) {
+        return suspensions.stream().filter(each -> each.layout().equals(layout)).findFirst();
+    }
+
+    /** Whether this layout may lack acknowledged writes. */
+    public boolean isSuspended(LayoutId layout) {
+        return suspension(layout)
+                .filter(each -> each.stage() != SuspendedLayout.Stage.ATTACHED)
+                .isPresent();
+    }
+
+    public Index withSuspensions(Stream<SuspendedLayout> next) {
+        return new Index(name, dataset, store, alias, epoch, own, migration, serving, leaving, seen, next.toList());
+    }
+
+    public Index with(SuspendedLayout next) {
+        return withSuspensions(Stream.concat(
+                suspensions.stream().filter(each -> !each.layout().equals(next.layout())), Stream.of(next)));
+    }
+
+    /** Replaces the work on one of the {@link #staying} layouts. */
+    public Index withWork(IndexOrders.Attached next) {
+        return own != null && own.layout().equals(next.layout())
+                ? withOwn(next)
+                : withMigration(running().withWork(next));
+    }
+
     public Index withEpoch(Epoch next) {
-        return new Index(name, dataset, store, alias, next, own, migration, serving, leaving, seen);
+        return new Index(name, dataset, store, alias, next, own, migration, serving, leaving, seen, suspensions);
     }
 
     public Index withOwn(IndexOrders.@Nullable Attached next) {
-        return new Index(name, dataset, store, alias, epoch, next, migration, serving, leaving, seen);
+        return new Index(name, dataset, store, alias, epoch, next, migration, serving, leaving, seen, suspensions);
     }
 
     public Index withMigration(@Nullable IndexMigration next) {
-        return new Index(name, dataset, store, alias, epoch, own, next, serving, leaving, seen);
+        return new Index(name, dataset, store, alias, epoch, own, next, serving, leaving, seen, suspensions);
     }
 
     public Index withServing(Route next) {
-        return new Index(name, dataset, store, alias, epoch, own, migration, next, leaving, seen);
+        return new Index(name, dataset, store, alias, epoch, own, migration, next, leaving, seen, suspensions);
     }
 
     public Index withLeaving(Stream<Leaving> next) {
-        return new Index(name, dataset, store, alias, epoch, own, migration, serving, next.toList(), seen);
+        return new Index(name, dataset, store, alias, epoch, own, migration, serving, next.toList(), seen, suspensions);
     }
 
     public Index sendingOut(Leaving layout) {
@@ -148,6 +182,6 @@ public record Index(
         List<IndexSighting> next = IntStream.range(0, seen.size())
                 .mapToObj(shard -> changed.getOrDefault(shard, seen.get(shard)))
                 .toList();
-        return new Index(name, dataset, store, alias, epoch, own, migration, serving, leaving, next);
+        return new Index(name, dataset, store, alias, epoch, own, migration, serving, leaving, next, suspensions);
     }
 }

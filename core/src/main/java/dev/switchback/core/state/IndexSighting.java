@@ -11,8 +11,8 @@ import java.util.List;
  * @param storeIsLost some attached layout was refusing the shard's writes, or was out of reach
  */
 public record IndexSighting(Epoch ordersEpoch, long look, IndexReport.Facts facts, boolean storeIsLost) {
-    public static final IndexSighting NONE =
-            new IndexSighting(Epoch.NONE, 0, new IndexReport.Facts(Epoch.NONE, List.of(), null, List.of()), false);
+    public static final IndexSighting NONE = new IndexSighting(
+            Epoch.NONE, 0, new IndexReport.Facts(Epoch.NONE, List.of(), null, List.of(), List.of()), false);
 
     public boolean tellsTheSameAs(IndexSighting other) {
         return equals(new IndexSighting(other.ordersEpoch, look, other.facts, other.storeIsLost));

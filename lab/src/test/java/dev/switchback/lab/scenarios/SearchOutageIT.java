@@ -7,8 +7,12 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** OpenSearch stops answering, or loses an index, under load. */
+/** OpenSearch stops answering, or loses an index, under load, and the plans forbid a suspension. */
 class SearchOutageIT extends SearchScenario {
+    SearchOutageIT() {
+        forbidSuspension();
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
     void anOutageDuringTheCopyAndOneDuringTheWindowLoseNothingAcknowledged(boolean dies) {

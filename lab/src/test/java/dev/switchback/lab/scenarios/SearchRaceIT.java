@@ -34,6 +34,8 @@ class SearchRaceIT extends SearchScenario {
 
     @BeforeEach
     void buildThroughTheRelay() {
+        // A suspension would end the calls' race.
+        forbidSuspension();
         relay = relay();
         sql.run(insert(ANN, history(1)));
         buildIndex();

@@ -43,7 +43,7 @@ class SearchRestoreIT extends SearchScenario {
                             .join()
                             .expect(503)
                             .body()
-                            .contains("has yet to catch up"));
+                            .matches("(?s).*(has yet to catch up|until it has caught up).*"));
             awaitWaitingFor("has come back with an old or empty disk");
             await(
                     "it is among the troubles",

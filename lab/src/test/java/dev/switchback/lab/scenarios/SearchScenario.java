@@ -38,6 +38,7 @@ abstract class SearchScenario extends QuillmarkScenario {
 
     private SearchLoad searchLoad;
     private String store = "search";
+    private String whenDown = "suspend";
 
     @BeforeEach
     final void findTheServer() {
@@ -66,9 +67,15 @@ abstract class SearchScenario extends QuillmarkScenario {
         return fitted(examplePlan("quillmark/index-employees.yaml")).replace(migration, first);
     }
 
+    /** In the plans that are written from now on. */
+    final void forbidSuspension() {
+        whenDown = "wait";
+    }
+
     /** The index forgets a delete at once, as by default it does after a minute. */
     private String fitted(String example) {
-        return example.replace("store: search", "store: " + store)
+        return example.replace("\nindex:", "\nwhen_down: " + whenDown + "\nindex:")
+                .replace("store: search", "store: " + store)
                 .replace("number_of_shards: 4", "number_of_shards: 2\n    gc_deletes: 0s");
     }
 
@@ -94,6 +101,10 @@ abstract class SearchScenario extends QuillmarkScenario {
     @Override
     final void expectNoRequestFailed() {
         assertThat(load.failures()).isEmpty();
+    }
+
+    final void expectOnlySearchesFailed() {
+        assertThat(load.failures().keySet()).allMatch(failure -> failure.contains("search, 503"));
     }
 
     /** The concrete indexes that a name or a pattern stands for. */

@@ -65,6 +65,7 @@ class SearchSwitchIT extends SearchScenario {
 
     @Test
     void aSwitchWaitsUntilItsTargetHasWhatASearchHasAlreadyShown() {
+        forbidSuspension();
         SearchRelay relay = relay();
         buildIndex();
         startAndCutOver();

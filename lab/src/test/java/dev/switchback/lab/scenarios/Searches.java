@@ -5,6 +5,7 @@ import java.net.http.HttpRequest;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Collectors;
 import tools.jackson.databind.JsonNode;
 
@@ -25,6 +26,15 @@ record Searches(Records router, String index) {
 
     Records.Reply inLayout(String layout, String body) {
         return begin("?layout=" + layout, body).join().expect(200);
+    }
+
+    /** Tries for as long as the search is refused as unavailable. */
+    Records.Reply firstAnswer(String parameters, String body) {
+        AtomicReference<Records.Reply> reply = new AtomicReference<>();
+        Scenario.await(
+                "a search is answered",
+                () -> reply.updateAndGet(_ -> begin(parameters, body).join()).status() != 503);
+        return reply.get().expect(200);
     }
 
     String servingLayout() {

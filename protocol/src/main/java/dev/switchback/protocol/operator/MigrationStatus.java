@@ -65,8 +65,13 @@ public record MigrationStatus(
             String alias,
             @Nullable String migration,
             List<Layout> layouts) {
-        /** {@code name} is that of the migration which added it. */
-        public record Layout(String name, String concreteIndex, boolean serving) {}
+        /**
+         * One concrete index.
+         *
+         * @param name that of the migration which added it
+         * @param suspended it may lack acknowledged writes, and answers no search
+         */
+        public record Layout(String name, String concreteIndex, boolean serving, boolean suspended) {}
     }
 
     /** Where a migration stands. */

@@ -1,9 +1,13 @@
 package dev.switchback.protocol.search;
 
 import dev.switchback.protocol.Epoch;
+import dev.switchback.protocol.LayoutId;
 import dev.switchback.protocol.Route;
 import dev.switchback.protocol.orders.Throttle;
+import dev.switchback.protocol.spec.WhenDown;
 import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  *     a release, are {@code kept}.
  * @param kept layouts that no shard writes any more, which stay in the store with nothing of ours but the stable alias
  * @param releasing the shards are to hold nothing of this index; {@code attached} is then empty
+ * @param suspensions one for each attached layout that has ever been suspended
  */
 public record IndexOrders(
         String name,
@@ -29,7 +34,30 @@ public record IndexOrders(
         @Nullable Route serving,
         List<IndexLayout> dropped,
         List<IndexLayout> kept,
-        boolean releasing) {
+        boolean releasing,
+        List<IndexSuspension> suspensions) {
+
+    /** An earlier release sends no suspensions. */
+    public IndexOrders {
+        suspensions = Objects.requireNonNullElse(suspensions, List.of());
+    }
+
+    public Optional<IndexSuspension> suspension(LayoutId layout) {
+        return suspensions.stream().filter(step -> step.layout().equals(layout)).findFirst();
+    }
+
+    /** Whether writers are to go on without this layout. */
+    public boolean suspends(LayoutId layout) {
+        return suspension(layout).filter(step -> !step.lifted()).isPresent();
+    }
+
+    /** A plan that forbids it speaks for its own layout, and for the one that it replaces. */
+    public boolean maySuspend(LayoutId layout) {
+        return attached.stream()
+                .map(Attached::layout)
+                .filter(each -> each.id().value() >= layout.value())
+                .allMatch(each -> each.plan().whenDown() == WhenDown.SUSPEND);
+    }
 
     /**
      * One layout, and the work on it.

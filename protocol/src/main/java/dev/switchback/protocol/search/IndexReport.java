@@ -6,6 +6,7 @@ import dev.switchback.protocol.Route;
 import dev.switchback.protocol.orders.MirrorFacts;
 import dev.switchback.protocol.orders.ShardProgress;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,10 +36,35 @@ public record IndexReport(
      * @param layouts one for each attached layout. Its faults are {@code misfits}, {@code differences} and {@code verdict_void}.
      * @param serving from shard 0 only: the route that the search fence is open at, and the stable alias follows
      * @param removed from shard 0 only: those of the orders' dropped and kept layouts that have been dealt with
+     * @param conditions one for each attached layout
      */
     public record Facts(
             Epoch epoch,
             List<MirrorFacts> layouts,
             @Nullable Route serving,
-            List<LayoutId> removed) {}
+            List<LayoutId> removed,
+            List<Condition> conditions) {
+
+        /** An earlier release sent and stored no conditions. */
+        public Facts {
+            conditions = Objects.requireNonNullElse(conditions, List.of());
+        }
+    }
+
+    /**
+     * Whether the shard's writers can wait for a layout.
+     *
+     * @param failure why they have waited too long, if they have
+     * @param epoch of the last {@link IndexSuspension} that the shard has taken, or 0
+     * @param barred from shard 0 only: the layout answers no search
+     * @param caughtUp it is suspended, and yet has been taking the shard's writes as they come
+     * @param trusted it is suspended, and has been sent whatever its disks lost in a restart
+     */
+    public record Condition(
+            LayoutId layout,
+            @Nullable String failure,
+            Epoch epoch,
+            boolean barred,
+            boolean caughtUp,
+            boolean trusted) {}
 }

@@ -508,7 +508,8 @@ class FeedTest {
                 null,
                 List.of(),
                 List.of(),
-                attached.isEmpty());
+                attached.isEmpty(),
+                List.of());
     }
 
     static IndexPlan plan(String document) {

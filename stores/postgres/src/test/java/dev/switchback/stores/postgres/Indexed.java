@@ -44,7 +44,8 @@ final class Indexed {
                         null,
                         List.of(),
                         List.of(),
-                        false),
+                        false,
+                        List.of()),
                 Rig.PATIENT);
         return feed;
     }
