@@ -261,13 +261,17 @@ remarks:
     warns:
       - also feeds public.stays.id
       - the place of public.things in the publication feed
-      - public.parts.extra travels as jsonb
       - the function public.one() belongs to postgres
       - next-0 sorts text by ICU sv
 
-  JSON nulls in a further table:
-    setup: ALTER TABLE parts ADD held jsonb DEFAULT 'null', ADD spare jsonb;
-    warns: [public.parts.held holds JSON nulls]
+  JSON in a further table that the plan maps:
+    setup: ALTER TABLE parts ADD held jsonb DEFAULT 'null', ADD spare jsonb, ADD extra json NOT NULL DEFAULT '{}';
+    to:
+      keep: [things]
+      create: CREATE TABLE boxed (id integer PRIMARY KEY, parts jsonb)
+      tables: {boxed: {record_key: [id]}}
+      record: SELECT * FROM things JOIN boxed USING (id)
+    warns: [public.parts.held holds JSON nulls, public.parts.extra travels as jsonb]
     notes: [JSON null in public.parts.spare]
 
   a reshaping move:

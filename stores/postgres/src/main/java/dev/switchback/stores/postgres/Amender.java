@@ -124,7 +124,7 @@ record Amender(Inspector inspector, Inspection.OfAmendment request) {
         List<String> key = request.slicing().keyColumns();
         requireNone(
                 session,
-                new Scope()
+                names().scope()
                         .with("before", code.oldCode() + ".migration_in_progress_" + side)
                         .with("after", blueprint.pins().records(amended))
                         .with("key", Sql.columns("o.", key))

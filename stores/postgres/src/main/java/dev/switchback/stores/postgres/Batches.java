@@ -107,15 +107,16 @@ sealed interface Batches {
         private final Names real;
         private final Scope scope;
         private final int newShard;
-        private final String standIn;
+        private final SampledRecords standIn;
         private int shardsDone;
         private @Nullable String last;
 
-        Fetched(Inspector inspector, StoreSpec old, Names real, Slicing next, int newShard, String standIn) {
+        Fetched(Inspector inspector, StoreSpec old, Names real, Slicing next, int newShard, SampledRecords standIn) {
             this.inspector = inspector;
             this.old = old;
             this.real = real;
             this.scope = real.scope()
+                    .with("records", standIn.read(real))
                     .with(
                             "goesThere",
                             next.shards() == 1
@@ -133,10 +134,7 @@ sealed interface Batches {
                         old, (newShard + shardsDone) % old.shards().size(), (session, _) -> fetch(session));
                 last = passed.last();
                 if (last != null) {
-                    return Optional.of(new Batch(
-                            passed.size(),
-                            "TRUNCATE %1$s; INSERT INTO %1$s SELECT * FROM unnest(%2$s::%1$s[])"
-                                    .formatted(standIn, Sql.literal(passed.items()))));
+                    return Optional.of(new Batch(passed.size(), standIn.empty() + standIn.add(passed.items())));
                 }
             }
             return Optional.empty();
@@ -144,7 +142,7 @@ sealed interface Batches {
 
         private Passed fetch(Session session) {
             session.beginSnapshot("READ ONLY", Installed.require(session, real).tables())
-                    .execute(new Scope().render("definitions#pin_formats"));
+                    .execute(SampledRecords.pinFormats());
             return Passed.read(session, scope, "misfits#next_records", last, SIZE);
         }
     }

@@ -4,6 +4,7 @@ import dev.switchback.protocol.spec.Layout;
 import dev.switchback.stores.postgres.Table.Column;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -44,7 +45,7 @@ record Blueprint(
     static Blueprint transplanted(Session session, Keys keys, long generation, Layout layout, Transplant transplant) {
         Mapping own = Resolver.plain(session, keys.names(), keys.slicing().keyColumns())
                 .resolve(layout, transplant.record());
-        Mapping only = new Mapping(layout, own.tables(), own.root(), own.query(), transplant.record());
+        Mapping only = own.giving(transplant.record(), own.wholeFields());
         return new Blueprint(keys, generation, only, Field.of(only, transplant.fields()), null, null);
     }
 
@@ -52,6 +53,10 @@ record Blueprint(
         Mapping next = new Resolver(
                         session, keys.names(), keys.slicing().keyColumns(), expansion.doomed(), expansion.heldBack())
                 .resolve(Staging.staged(session, expansion.replacements(), layout, old), old.fields());
+        if (Objects.equals(layout.record(), old.layout().record())) {
+            // Staging has spelled out the old layout's arrays for the tables that replace its own.
+            next = next.giving(next.fields(), old.wholeFields());
+        }
         return new Blueprint(keys, generation, old, fields, new Migration(next, expansion, attached), null);
     }
 
@@ -159,6 +164,7 @@ record Blueprint(
         MoveCode moving = move == null ? null : new MoveCode(this, move, layouts);
         List<String> parts = new ArrayList<>(List.of(
                 Stamp.FRESH.statements(keys.names()),
+                layouts.form().types(),
                 pins().views(),
                 new Facts(this).functions(session),
                 scope().render("fences#shared"),

@@ -118,18 +118,39 @@ record Carry(Blueprint blueprint, Changes.Found changes) {
     }
 
     private String widenMisfits(Session session, CodeSwap code) {
-        List<String> before = session.texts(
-                "SELECT attname FROM pg_attribute WHERE attrelid = ?::regclass", code.oldCode() + ".record");
+        List<String> before = attributes(session, code.oldCode() + ".record");
+        RecordForm form = RecordForm.of(blueprint);
         return blueprint
                 .scope()
                 .with("oldCode", code.oldCode())
+                .with("pinned", form.pinned(blueprint.scope()))
                 .with(
                         "fields",
                         Sql.list(
                                 blueprint.fields(),
                                 field -> before.contains(field.name())
-                                        ? "r." + Sql.identifier(field.name())
+                                        ? form.tableOf(field.name())
+                                                .map(table -> widenRows(session, code, form, table))
+                                                .orElse("r." + Sql.identifier(field.name()))
                                         : Objects.requireNonNullElse(field.defaultValue(), "NULL")))
                 .render("amend#widen_misfits");
+    }
+
+    private static String widenRows(Session session, CodeSwap code, RecordForm form, MappedTable table) {
+        String field = RecordForm.fieldOf(table);
+        List<String> before = attributes(session, code.oldCode() + "." + RecordForm.rowTypeName(table));
+        return "ARRAY(SELECT ROW(%s)::%s FROM unnest(r.%s) e)"
+                .formatted(
+                        Sql.list(
+                                RecordForm.columns(table),
+                                column -> before.contains(column.name())
+                                        ? "e." + column.quoted()
+                                        : Objects.requireNonNullElse(column.defaultValue(), "NULL")),
+                        form.rowType(table),
+                        Sql.identifier(field));
+    }
+
+    private static List<String> attributes(Session session, String type) {
+        return session.texts("SELECT attname FROM pg_attribute WHERE attrelid = ?::regclass", type);
     }
 }

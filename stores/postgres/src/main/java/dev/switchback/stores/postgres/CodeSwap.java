@@ -19,6 +19,7 @@ record CodeSwap(Names names) {
                         .with("tables", Sql.textArray(blueprint.tableNames()))
                         .with("fields", Sql.literal(Json.text(blueprint.fields())))
                         .render("shard#describe_code")
+                + "\n" + names.scope().render("record_form#point_indexes_at_shown")
                 + "\n" + new TriggerCode(blueprint).triggers();
     }
 

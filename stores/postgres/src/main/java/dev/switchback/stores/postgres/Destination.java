@@ -10,7 +10,6 @@ import dev.switchback.protocol.spec.Plan;
 import dev.switchback.protocol.spec.Slicing;
 import dev.switchback.protocol.spec.TableSpec;
 import dev.switchback.stores.api.StoreException;
-import dev.switchback.stores.postgres.Table.Column;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -23,7 +22,6 @@ import java.util.Map;
  */
 record Destination(
         Session session, Inspection.OfPlan request, Slicing slicing, Origin origin, List<SequenceBlock> blocks) {
-    private static final String SAMPLE_TABLE = "sampled_records";
 
     /**
      * What the shard needs, and how the sample fared.
@@ -115,29 +113,18 @@ record Destination(
                 remarks);
     }
 
-    /** The sample stands in a table as the old layout, so the checks and the mirror are those of a plan in one database. */
+    /** The sample stands in tables as the old layout, so the checks and the mirror are those of a plan in one database. */
     private Blueprint land(List<Origin.Sample> samples, Layout next, Map<String, List<String>> planned, Names names) {
         Keys keys = new Keys(names, slicing.towards(null), origin.keyColumns());
-        String table = names.state() + "." + SAMPLE_TABLE;
+        SampledRecords standIn = SampledRecords.of(names, slicing.keyColumns(), origin);
         session.execute(Installer.createState(keys, request.layout().id()));
-        run("CREATE TABLE %s (%s, PRIMARY KEY (%s));"
-                .formatted(
-                        table,
-                        Sql.list(origin.mapping().fields(), Column::definition),
-                        Sql.columns("", slicing.keyColumns())));
+        run(standIn.create());
         session.texts("SELECT set_config(?, 'on', true)", Transplant.LANDING);
         for (Origin.Sample sample : samples) {
-            session.execute("INSERT INTO %s SELECT * FROM unnest(%s::%1$s[]) ON CONFLICT DO NOTHING"
-                    .formatted(table, Sql.literal(sample.records())));
+            session.execute(standIn.add(sample.records()));
         }
         Layout sampled = new Layout(
-                request.layout().id(),
-                request.layout().name(),
-                next.store(),
-                List.of(new TableSpec(table, slicing.keyColumns(), TableSpec.Source.COLUMNS, null)),
-                null,
-                null,
-                Epoch.NONE);
+                request.layout().id(), request.layout().name(), next.store(), standIn.tables(), null, null, Epoch.NONE);
         List<Doomed> columns =
                 origin.doomed().stream().filter(each -> each.column() != null).toList();
         Expansion expansion = new Expansion(

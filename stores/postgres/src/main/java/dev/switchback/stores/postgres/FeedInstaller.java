@@ -90,7 +90,7 @@ record FeedInstaller(Site site) {
         Installed installed = Installed.require(session, site.names());
         session.begin("");
         List<Table.Column> fields =
-                Table.require(session, site.names().code() + ".record").columns();
+                Table.require(session, site.names().code() + ".shown").columns();
         Probe probe = Probe.overRecord(session, site.names(), "document", fields, plan.document());
         probe.uses().stream().map(Probe.Use::table).findFirst().ifPresent(table -> {
             throw ProblemException.refused(

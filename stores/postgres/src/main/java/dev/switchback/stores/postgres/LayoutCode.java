@@ -15,12 +15,18 @@ final class LayoutCode {
     private final Keys keys;
     private final Scope scope;
     private final Pins pins;
+    private final RecordForm form;
 
     LayoutCode(Blueprint blueprint) {
         this.blueprint = blueprint;
         this.keys = blueprint.keys();
         this.scope = blueprint.scope();
         this.pins = blueprint.pins();
+        this.form = RecordForm.of(blueprint);
+    }
+
+    RecordForm form() {
+        return form;
     }
 
     String functions() {
@@ -28,7 +34,7 @@ final class LayoutCode {
         MappedTable root = old.root();
         String rootKey = Sql.columns("t.", root.key());
         List<String> parts = new ArrayList<>();
-        parts.add(scope.with("recordDefinition", Sql.list(old.fields(), Column::definition))
+        parts.add(scope.with("recordDefinition", form.definition())
                 .with(
                         "rootKeysBetween",
                         keys.between(rootKey, pins.table(root), root.key(), "ORDER BY " + rootKey + " LIMIT _limit"))
@@ -43,6 +49,7 @@ final class LayoutCode {
                 .render("layout#types_hold"));
         parts.add(scope.render("backfill#cut_keys"));
         parts.add(load("old", old));
+        parts.add(scope.with("shown", form.shown(false)).render("record_form#load_shown"));
         parts.add(store("store_old", old.tables(), old.tables()));
         Blueprint.Migration migration = blueprint.migration();
         if (migration != null) {
@@ -55,7 +62,17 @@ final class LayoutCode {
 
     /** An expression: the record with the key {@code k}, or null. */
     String loadOne(String query) {
+        return loadOne(query, "record");
+    }
+
+    /** The same for a layout's own query, as a plan's SQL is shown it. */
+    String loadOneShown(String query) {
+        return loadOne(query, "shown");
+    }
+
+    private String loadOne(String query, String type) {
         return scope.with("fields", fieldsOf("q."))
+                .with("type", type)
                 .with("query", query)
                 .with("matches", keys.matches("q.", keys.slicing().keyColumns()))
                 .render("layout#load_one");
@@ -63,7 +80,8 @@ final class LayoutCode {
 
     /** A query: the table's rows for {@code _records}. */
     String wanted(MappedTable table) {
-        return scope.with("rows", table.rows())
+        return scope.with("rows", form.holds(table) ? form.rows(table) : table.rows())
+                .with("fields", form.holds(table) ? "*" : form.shown(true))
                 .with(
                         "casts",
                         Sql.list(
@@ -82,7 +100,7 @@ final class LayoutCode {
 
     /** A FROM clause: where the rows of {@code held} are not those of {@code _records}. */
     String difference(MappedTable table, String held) {
-        return difference(table, held, table.source() == TableSpec.Source.ARRAY);
+        return difference(table, held, table.source() == TableSpec.Source.ARRAY && !form.holds(table));
     }
 
     /** The same, but it also finds the values that an array cannot carry exactly. */
@@ -106,7 +124,18 @@ final class LayoutCode {
         return Sql.list(
                 blueprint.tables(),
                 table -> "%s, (SELECT jsonb_agg(t.*) FROM %s t WHERE %s)"
-                        .formatted(Sql.literal(table.name()), table.name(), keys.matches("t.", table.key())));
+                        .formatted(Sql.literal(table.name()), inJsonTypes(table), keys.matches("t.", table.key())));
+    }
+
+    /** The table, with the text of each value that jsonb would not keep. */
+    private String inJsonTypes(MappedTable table) {
+        String columns = Sql.list(
+                table.table().columns(),
+                column -> column.quoted()
+                        + (column.fitsJson() || table.key().contains(column.name())
+                                ? ""
+                                : "::text AS " + column.quoted()));
+        return RecordForm.fitsJson(table) ? table.name() : "(SELECT " + columns + " FROM " + pins.table(table) + ")";
     }
 
     private String difference(MappedTable table, String held, boolean asElements) {
@@ -136,7 +165,7 @@ final class LayoutCode {
         if (asElement) {
             return named.render("layout#element_differs");
         }
-        return named.render(column.baseType().equals("jsonb") ? "layout#document_differs" : "layout#text_differs");
+        return named.render("layout#text_differs");
     }
 
     private static String columnTypes(MappedTable table) {
@@ -234,7 +263,10 @@ final class LayoutCode {
     }
 
     private String normalized(String record, String rule) {
-        return scope.with("record", record).with("normalize", rule).render("layout#normalized");
+        return scope.with("record", record)
+                .with("fields", form.shown(true))
+                .with("normalize", rule)
+                .render("layout#normalized");
     }
 
     private String fieldsOf(String prefix) {

@@ -53,7 +53,10 @@ record LookAhead(Inspector inspector, Misfits.OfPlan question) {
                 realNames(),
                 groundwork.slicing(),
                 shard,
-                blueprint.old().root().name());
+                SampledRecords.of(
+                        blueprint.keys().names(),
+                        groundwork.slicing().keyColumns(),
+                        groundwork.origins().getFirst()));
         return tryAll(session, blueprint, target, shard, source, 0);
     }
 

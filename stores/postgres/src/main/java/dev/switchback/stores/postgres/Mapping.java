@@ -13,8 +13,30 @@ import java.util.stream.Stream;
  * @param root the table with exactly one row for each record
  * @param query reads every record
  * @param fields that query's columns
+ * @param wholeFields those of them that are nothing but a further table's rows
  */
-record Mapping(Layout layout, List<MappedTable> tables, MappedTable root, String query, List<Column> fields) {
+record Mapping(
+        Layout layout,
+        List<MappedTable> tables,
+        MappedTable root,
+        String query,
+        List<Column> fields,
+        List<String> wholeFields) {
+    /** The same tables, which give the record of another layout. */
+    Mapping giving(List<Column> record, List<String> whole) {
+        return new Mapping(layout, tables, root, query, record, whole);
+    }
+
+    /** The fields that are still whole in a layout that lacks these tables and columns. */
+    List<String> wholeFieldsWithout(List<Doomed> doomed) {
+        return tables.stream()
+                .filter(table -> table.source() == TableSpec.Source.ARRAY
+                        && doomed.stream().noneMatch(each -> each.table().equals(table.name())))
+                .map(RecordForm::fieldOf)
+                .filter(wholeFields::contains)
+                .toList();
+    }
+
     boolean adopted() {
         return layout.record() == null;
     }

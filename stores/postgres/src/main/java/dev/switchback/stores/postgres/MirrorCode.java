@@ -117,7 +117,7 @@ record MirrorCode(Blueprint blueprint, LayoutCode layouts) {
 
     /** A condition, or nothing: {@code t} holds a value that its record's array shows as another, which contract would keep. */
     private String holdsBlurred(MappedTable child) {
-        return child.source() != TableSpec.Source.ARRAY
+        return child.source() != TableSpec.Source.ARRAY || layouts.form().holds(child)
                 ? ""
                 : String.join(
                         " OR ",

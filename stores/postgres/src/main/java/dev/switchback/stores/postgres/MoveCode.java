@@ -139,6 +139,7 @@ record MoveCode(Blueprint blueprint, Move move, LayoutCode layouts) {
     private Scope scope() {
         return blueprint
                 .scope()
+                .with("pinned", layouts.form().pinned(blueprint.scope()))
                 .with(
                         "rowsAreRecords",
                         blueprint.old().adopted() && blueprint.tables().size() == 1);

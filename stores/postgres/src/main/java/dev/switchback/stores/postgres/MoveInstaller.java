@@ -56,7 +56,11 @@ record MoveInstaller(Site site, Move move, LockAttempt attempt) {
         site.stepFrom(installed, installed.tables(), LockMode.WRITERS, session -> {
             Keys keys = Keys.installed(session, site.names(), site.slicing());
             Blueprint blueprint = move.blueprint(session, keys, installed, old);
-            if (!isKnown(blueprint.old().fields())) {
+            if (!isKnown(blueprint.old().fields())
+                    || (move.amendment() == null
+                            && !RecordForm.of(blueprint)
+                                    .rowDefinitions()
+                                    .equals(move.transplant().wholeRows()))) {
                 throw ProblemException.refused(
                         "schema_changed",
                         "the record's fields have changed since the plan was inspected",

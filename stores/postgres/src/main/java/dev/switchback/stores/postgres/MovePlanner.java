@@ -82,7 +82,7 @@ record MovePlanner(Inspector inspector, Inspection.OfPlan request, StoreSpec tar
         Slicing slicing = groundwork.slicing();
         Origin origin = groundwork.origins().getFirst();
         Remarks remarks = groundwork.remarks();
-        List<Origin.Sample> samples = samples(slicing);
+        List<Origin.Sample> samples = samples(slicing, origin);
         List<Destination.Outcome> outcomes = inspector.onEveryShard(
                 target, (session, shard) -> groundwork.rehearse(session, shard, shard == 0 ? samples : List.of()));
         requireAlike(
@@ -205,11 +205,11 @@ record MovePlanner(Inspector inspector, Inspection.OfPlan request, StoreSpec tar
     }
 
     /** Records of different old shards are tried together only if they will share a shard, where they could collide. */
-    private List<Origin.Sample> samples(Slicing slicing) {
+    private List<Origin.Sample> samples(Slicing slicing, Origin origin) {
         Names names = Names.of(request.plan().dataset());
         return inspector.onSomeShards(
                 request.store(),
-                (session, _) -> Origin.sample(session, names),
+                (session, _) -> Origin.sample(session, names, SampledRecords.of(names, slicing.keyColumns(), origin)),
                 sample -> slicing.shards() > 1 && sample.size() > 0 ? Inspector.ENOUGH_SAMPLED : sample.size());
     }
 
@@ -231,7 +231,18 @@ record MovePlanner(Inspector inspector, Inspection.OfPlan request, StoreSpec tar
                 outcome.atContract(),
                 Sql.script(List.of(origin.triggers().guard(), Sql.lines(blocks, SequenceBlock::capOld))),
                 Sql.script(List.of(origin.triggers().restore(), Sql.lines(blocks, SequenceBlock::uncapOld))),
-                blocks.stream().map(SequenceBlock::afterRemoval).toList());
+                blocks.stream().map(SequenceBlock::afterRemoval).toList(),
+                wholeRows(origin, outcome));
+    }
+
+    /** The rehearsal knows which tables the new layout keeps whole, and the old store how it spells their types. */
+    private Map<String, String> wholeRows(Origin origin, Destination.Outcome outcome) {
+        Map<String, String> rows =
+                new TreeMap<>(RecordForm.alone("", request.slicing().keyColumns(), origin.mapping())
+                        .rowDefinitions());
+        rows.keySet()
+                .retainAll(RecordForm.of(outcome.blueprint()).rowDefinitions().keySet());
+        return rows;
     }
 
     private static Map<String, String> fingerprints(Destination.Outcome outcome) {

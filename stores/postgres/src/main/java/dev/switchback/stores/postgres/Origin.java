@@ -90,7 +90,9 @@ record Origin(
                             what + " is not carried over",
                             "set it up in the new store if it is needed there"));
         }
-        old.tables().forEach(table -> warnOfJson(session, table, remarks));
+        old.tables().stream()
+                .filter(table -> !old.wholeFieldsWithout(doomed).contains(RecordForm.fieldOf(table)))
+                .forEach(table -> warnOfJson(session, table, remarks));
         return new Origin(
                 DatabaseTraits.read(session),
                 keyColumns,
@@ -106,10 +108,15 @@ record Origin(
                 remarks);
     }
 
-    static Sample sample(Session session, Names names) {
+    static Sample sample(Session session, Names names, SampledRecords standIn) {
         session.beginSnapshot("READ ONLY", Installed.require(session, names).tables())
-                .execute(new Scope().render("definitions#pin_formats"));
-        return session.records(names.scope().with("sample", Rehearsal.SAMPLE).render("survey#sample"), Sample.class)
+                .execute(SampledRecords.pinFormats());
+        return session.records(
+                        names.scope()
+                                .with("sample", Rehearsal.SAMPLE)
+                                .with("records", standIn.read(names))
+                                .render("survey#sample"),
+                        Sample.class)
                 .getFirst();
     }
 

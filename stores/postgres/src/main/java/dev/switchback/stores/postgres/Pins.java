@@ -27,8 +27,8 @@ record Pins(Blueprint blueprint) {
                                 .render("changes#pin_table"))
                 + Sql.lines(
                         mappings.toList(),
-                        mapping -> "CREATE VIEW " + viewOf(mapping) + " AS SELECT * FROM (\n" + mapping.query()
-                                + "\n) q;");
+                        mapping -> "CREATE VIEW " + viewOf(mapping) + " AS "
+                                + RecordForm.of(blueprint).query(mapping) + ";");
     }
 
     /** What to name in a statement that reads or writes the table. */
@@ -36,9 +36,11 @@ record Pins(Blueprint blueprint) {
         return inUse() ? code() + ".migration_in_progress_" + blueprint.numberOf(table) : table.name();
     }
 
-    /** A query for the layout's records. */
+    /** A query for the layout's records, in their {@link RecordForm}. */
     String records(Mapping mapping) {
-        return inUse() ? "SELECT * FROM " + viewOf(mapping) : mapping.query();
+        return inUse()
+                ? "SELECT * FROM " + viewOf(mapping)
+                : RecordForm.of(blueprint).query(mapping);
     }
 
     /**

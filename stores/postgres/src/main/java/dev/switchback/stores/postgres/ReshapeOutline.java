@@ -97,7 +97,7 @@ record ReshapeOutline(Plan plan, Rehearsal.Outcome rehearsal) {
                 .forEach(table -> notes.add(table.table().shortName()
                         + " has no index on its record_key, so each read and write scans it."));
         Blueprint.Migration migration = Objects.requireNonNull(blueprint.migration());
-        blueprint.droppedTables().forEach(table -> noteWhatGoesWith(table, migration.expansion(), notes));
+        blueprint.droppedTables().forEach(table -> noteWhatGoesWith(blueprint, table, migration.expansion(), notes));
         notes.addAll(rehearsal.handover().notes());
         migration.expansion().heldBack().stream()
                 .filter(key -> !migration.next().has(key.parent()))
@@ -115,7 +115,8 @@ record ReshapeOutline(Plan plan, Rehearsal.Outcome rehearsal) {
         return notes;
     }
 
-    private static void noteWhatGoesWith(MappedTable dropped, Expansion expansion, List<String> notes) {
+    private static void noteWhatGoesWith(
+            Blueprint blueprint, MappedTable dropped, Expansion expansion, List<String> notes) {
         String name = dropped.table().shortName();
         if (!expansion.replaces(dropped.name())) {
             notes.add("The grants and triggers of " + name
@@ -123,6 +124,7 @@ record ReshapeOutline(Plan plan, Rehearsal.Outcome rehearsal) {
         }
         dropped.stored().stream()
                 .filter(column -> dropped.source() == TableSpec.Source.ARRAY
+                        && !RecordForm.of(blueprint).holds(dropped)
                         && column.baseType().equals("json"))
                 .forEach(
                         column -> notes.add(

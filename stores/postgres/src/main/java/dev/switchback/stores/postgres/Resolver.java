@@ -46,13 +46,20 @@ record Resolver(Session session, Names names, List<String> keyFields, List<Doome
                                         + found.getFirst().table().shortName()
                                         + " in its record_key; a new table may leave out its partition columns if it has no rows query"
                                 : "give " + found.getFirst().table().shortName() + " a primary key on its record_key"));
-        String query = recordQuery(layout, found, root);
+        List<Found> whole = leftOut(layout, found, root);
+        String query = recordQuery(layout, whole, root);
         List<Column> fields = new Probe(session, names, "record", query).columns();
         List<MappedTable> tables = found.stream()
                 .map(each -> map(each, record == null ? fields : record))
                 .toList();
         MappedTable mappedRoot = tables.get(found.indexOf(root));
-        return new Mapping(layout, parentsFirst(mappedRoot, tables), mappedRoot, query, fields);
+        return new Mapping(
+                layout,
+                parentsFirst(mappedRoot, tables),
+                mappedRoot,
+                query,
+                fields,
+                whole.stream().map(each -> each.table().shortName()).toList());
     }
 
     private Found find(TableSpec spec) {
@@ -72,12 +79,8 @@ record Resolver(Session session, Names names, List<String> keyFields, List<Doome
     }
 
     /** A plan's query need not spell out the array of a table that it keeps whole. */
-    private String recordQuery(Layout layout, List<Found> tables, Found root) {
+    private List<Found> leftOut(Layout layout, List<Found> tables, Found root) {
         String given = layout.record();
-        String base = given != null
-                ? given
-                : "SELECT " + Sql.columns("", Table.names(root.table().columns())) + " FROM "
-                        + root.table().name();
         if (given == null) {
             tables.stream().filter(each -> !each.equals(root)).forEach(child -> requireFreeField(root, child));
         }
@@ -87,12 +90,22 @@ record Resolver(Session session, Names names, List<String> keyFields, List<Doome
             throw ProblemException.refused(
                     "no_round_trip", "record does not give the key " + keyFields, "select it under those names");
         }
-        String arrays = tables.stream()
+        return tables.stream()
                 .filter(each -> each.spec().source() == TableSpec.Source.ARRAY
                         && doomed.stream()
                                 .noneMatch(column ->
                                         column.table().equals(each.table().name()))
                         && !present.contains(each.table().shortName()))
+                .toList();
+    }
+
+    private String recordQuery(Layout layout, List<Found> whole, Found root) {
+        String given = layout.record();
+        String base = given != null
+                ? given
+                : "SELECT " + Sql.columns("", Table.names(root.table().columns())) + " FROM "
+                        + root.table().name();
+        String arrays = whole.stream()
                 .map(each -> ",\n" + arrayOfRows(each) + " AS "
                         + Sql.identifier(each.table().shortName()))
                 .collect(Collectors.joining());

@@ -23,7 +23,17 @@ record RoutedCode(Blueprint blueprint, LayoutCode layouts) {
                         Sql.each(", ", keyFields.size(), i -> Sql.literal(keyFields.get(i)) + ", k.k" + (i + 1)))
                 .with("recordHasKey", blueprint.keys().matches("_record.", keyFields))
                 .with("defaults", defaults(keyFields))
-                .with("keptChecks", old.adopted() ? arraysKept(keyFields) : mappedKept())
+                .with(
+                        "wholeFields",
+                        Sql.textArray(layouts.form().whole().stream()
+                                .map(RecordForm::fieldOf)
+                                .toList()))
+                .with("requestedRows", Sql.lines(requestedRows(), RequestedRows::statements))
+                .with("patchTargets", patchTargets())
+                .with(
+                        "keptChecks",
+                        Sql.lines(requestedRows(), RequestedRows::keptCheck) + "\n"
+                                + (old.adopted() ? arraysKept(keyFields) : mappedKept()))
                 .with(
                         "mirrorForward",
                         moving
@@ -48,15 +58,32 @@ record RoutedCode(Blueprint blueprint, LayoutCode layouts) {
                 .render("routed#functions");
     }
 
+    private List<RequestedRows> requestedRows() {
+        return layouts.form().whole().stream()
+                .map(table -> new RequestedRows(blueprint, layouts.form(), table))
+                .toList();
+    }
+
+    /** The branches of a CASE over the fields that may be objects. The others are left alone, since jsonb may not hold them. */
+    private String patchTargets() {
+        return Sql.lines(
+                blueprint.old().fields().stream()
+                        .filter(field -> !field.fitsJson()
+                                && layouts.form().tableOf(field.name()).isEmpty())
+                        .toList(),
+                field -> "WHEN key = " + Sql.literal(field.name()) + " THEN to_jsonb(_current." + field.quoted() + ")");
+    }
+
     private String defaults(List<String> keyFields) {
         List<String> assignments = new ArrayList<>();
         for (int i = 0; i < blueprint.fields().size(); i++) {
             Field field = blueprint.fields().get(i);
             if (field.defaultValue() != null && !keyFields.contains(field.name())) {
+                Column column = blueprint.old().fields().get(i);
                 assignments.add(new Scope()
                         .with("name", Sql.literal(field.name()))
                         .with("expression", field.defaultValue())
-                        .with("type", blueprint.old().fields().get(i).type())
+                        .with("type", column.type() + (column.fitsJson() || column.isJson() ? "" : "::text"))
                         .render("routed#default"));
             }
         }
@@ -65,41 +92,28 @@ record RoutedCode(Blueprint blueprint, LayoutCode layouts) {
 
     private String arraysKept(List<String> keyFields) {
         List<MappedTable> arrays = blueprint.old().tables().stream()
-                .filter(table -> table.source() == TableSpec.Source.ARRAY)
+                .filter(table -> table.source() == TableSpec.Source.ARRAY
+                        && !layouts.form().holds(table))
                 .toList();
         return Sql.lines(
                 arrays,
-                child -> new Scope()
+                child -> RequestedRows.withElementChecks(new Scope(), child, "_g.", keyFields)
                         .with("field", Sql.identifier(child.table().shortName()))
                         .with("name", Sql.literal(child.table().shortName()))
-                        .with(
-                                "columnNames",
-                                Sql.textArray(Table.names(child.table().columns())))
-                        .with(
-                                "keyDefinition",
-                                Sql.list(
-                                        child.key(),
-                                        name -> child.table().column(name).definition()))
-                        .with(
-                                "sameKey",
-                                Sql.each(
-                                        " AND ",
-                                        keyFields.size(),
-                                        i -> "coalesce(x.%s = _g.%s, true)"
-                                                .formatted(
-                                                        Sql.identifier(
-                                                                child.key().get(i)),
-                                                        Sql.identifier(keyFields.get(i)))))
                         .render("routed#array_kept"));
     }
 
     private String mappedKept() {
         MappedTable root = blueprint.old().root();
-        Predicate<Column> plain = field -> root.table()
-                .exactColumn(field.name())
-                .filter(column -> root.source() == TableSpec.Source.COLUMNS || column.generated())
-                .isPresent();
-        List<Field> arrays = blueprint.fields().stream().filter(Field::array).toList();
+        Predicate<Column> plain = field -> layouts.form().tableOf(field.name()).isPresent()
+                || root.table()
+                        .exactColumn(field.name())
+                        .filter(column -> root.source() == TableSpec.Source.COLUMNS || column.generated())
+                        .isPresent();
+        List<Field> arrays = blueprint.fields().stream()
+                .filter(field ->
+                        field.array() && layouts.form().tableOf(field.name()).isEmpty())
+                .toList();
         return Sql.lines(
                         arrays,
                         field -> new Scope()

@@ -65,6 +65,11 @@ record Table(
             return deterministic && EXACT_TYPES.contains(baseType);
         }
 
+        /** Whether jsonb tells all of a value, and gives it back. */
+        boolean fitsJson() {
+            return EXACT_TYPES.contains(baseType) || baseType.equals("numeric");
+        }
+
         String quoted() {
             return Sql.identifier(name);
         }

@@ -3,6 +3,9 @@ package dev.switchback.stores.postgres;
 import dev.switchback.protocol.Json;
 import dev.switchback.protocol.spec.MoveDesign;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
 
 /**
  * The structures of a move: all that the new store must be given, and the little that the old one must change. It is
@@ -18,6 +21,7 @@ import java.util.List;
  * @param atContract run on each new shard as it leaves the move
  * @param guardOld run on each old shard, with its tables locked, before mirroring starts
  * @param unguardOld undoes that. It is safe to run where the objects that it names have gone.
+ * @param wholeRows the fields that travel as a further table's own rows, with their columns; see {@link RecordForm}
  */
 record Transplant(
         int format,
@@ -30,9 +34,15 @@ record Transplant(
         String atContract,
         String guardOld,
         String unguardOld,
-        List<Sequence> sequences) {
+        List<Sequence> sequences,
+        Map<String, String> wholeRows) {
 
-    static final int FORMAT = 1;
+    static final int FORMAT = 2;
+
+    /** Format 1 has no {@code wholeRows}. */
+    Transplant {
+        wholeRows = new TreeMap<>(Objects.requireNonNullElse(wholeRows, Map.of()));
+    }
 
     /** A setting that is {@code on} while a record from the other store is being stored. */
     static final String LANDING = "switchback.landing";
@@ -59,9 +69,14 @@ record Transplant(
         Installed.requireFormat(
                 "the move's design",
                 Json.MAPPER.readTree(structures).path("format").asInt(0),
-                FORMAT,
+                1,
                 FORMAT);
         return Json.read(structures, Transplant.class);
+    }
+
+    /** A design of format 1 has its records travel as that release sent them, so either store may be upgraded first. */
+    boolean isExact() {
+        return format > 1;
     }
 
     Transplant amended(Alteration alteration) {
@@ -76,6 +91,7 @@ record Transplant(
                 atContract,
                 guardOld,
                 unguardOld,
-                sequences);
+                sequences,
+                wholeRows);
     }
 }

@@ -279,7 +279,7 @@ final class TriggerCode {
                                                 Sql.columns("", Pins.namesOf(table)),
                                                 table.name().equals(root.name()) ? row : pins.table(table))))
                 .with("path", session.texts("SHOW search_path").getFirst() + ", " + Sql.identifier(schema))
-                .with("loadOne", layouts.loadOne(query))
+                .with("loadOne", layouts.loadOneShown(query))
                 .with("key", keyOf(root, "NEW"))
                 .with(
                         "assignments",

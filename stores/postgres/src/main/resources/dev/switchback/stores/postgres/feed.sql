@@ -178,7 +178,7 @@ BEGIN
                CASE WHEN (_w._record).${firstKeyField} IS NOT NULL THEN (WITH record AS (SELECT (_w._record).*) SELECT to_json(_d.*)::text FROM (
 ${document}
 ) _d) END, NULL)::${feed}.entry
-    FROM (SELECT unnest(_keys) AS _key, unnest(${code}.load_old(_keys)) AS _record FROM (SELECT ${keysAsked} AS _keys OFFSET 0) asked OFFSET 0) _w
+    FROM (SELECT unnest(_keys) AS _key, unnest(${code}.load_shown(_keys)) AS _record FROM (SELECT ${keysAsked} AS _keys OFFSET 0) asked OFFSET 0) _w
     CROSS JOIN LATERAL (SELECT (_w._key).*) k
     LEFT JOIN LATERAL (SELECT epoch, counter FROM ${state}.versions t WHERE ${versionMatches} OFFSET 0) _v ON true);
   RETURN QUERY SELECT * FROM unnest(_entries);

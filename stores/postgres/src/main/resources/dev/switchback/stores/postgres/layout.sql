@@ -4,7 +4,7 @@
 CREATE TYPE ${rowType} AS (${definition});
 
 -- name: load_one
-(SELECT ROW(${fields})::${code}.record FROM (
+(SELECT ROW(${fields})::${code}.${type} FROM (
 ${query}
 ) q WHERE ${matches})
 
@@ -36,7 +36,7 @@ SELECT ${columns}
 FROM record r, jsonb_array_elements(r.${field}) e(element), jsonb_to_record(e.element) x(${definition})
 
 -- name: rows_of_records
-WITH record AS (SELECT * FROM unnest(_records) r WHERE r.${firstKeyField} IS NOT NULL)
+WITH record AS (SELECT ${fields} FROM unnest(_records) r WHERE r.${firstKeyField} IS NOT NULL)
 SELECT ${casts} FROM (
 ${rows}
 ) q
@@ -58,10 +58,9 @@ SELECT t.* FROM unnest(_keys) k, LATERAL (SELECT * FROM ${table} t WHERE ${match
 w.${column} IS DISTINCT FROM h.${column}
 
 -- name: text_differs
-w.${column}::text COLLATE "C" IS DISTINCT FROM h.${column}::text
-
--- name: document_differs
-NOT record_image_eq(ROW(w.${column}), ROW(h.${column})) AND w.${column}::text IS DISTINCT FROM h.${column}::text
+-- Equal bytes are the short cut. A type's output and its cast to text may each leave something out, so both are compared.
+NOT record_image_eq(ROW(w.${column}), ROW(h.${column}))
+  AND ROW(w.${column}, w.${column}::text)::text COLLATE "C" <> ROW(h.${column}, h.${column}::text)::text
 
 -- name: element_differs
 coalesce(to_jsonb(w.${column}), 'null')::text <> coalesce(to_jsonb(h.${column}), 'null')::text
@@ -140,7 +139,7 @@ UNION ALL (SELECT ${select} FROM ${table} t WHERE _after.k1 IS NULL AND _upto.k1
 UNION ALL (SELECT ${select} FROM ${table} t WHERE _after.k1 IS NULL AND _upto.k1 IS NULL ${tail})
 
 -- name: normalized
-(WITH record AS (SELECT (${record}).*) SELECT ROW(q.*)::text FROM (
+(WITH record AS (SELECT ${fields} FROM (SELECT (${record}).*) r) SELECT ROW(q.*)::text FROM (
 ${normalize}
 ) q)
 

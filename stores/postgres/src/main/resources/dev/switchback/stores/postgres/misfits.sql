@@ -10,7 +10,7 @@ SELECT ${columnsOfT} FROM unnest(${keys}::${code}.key[]) k JOIN ${table} t ON ${
 
 -- name: next_records
 -- Of the next keys, the records that go to one new shard.
-SELECT last, cardinality(keys) AS size, ${code}.load_old(keys)::text AS records
+SELECT last, cardinality(keys) AS size, ${records} AS records
 FROM (SELECT passed[cardinality(passed)]::text AS last, ARRAY(SELECT k FROM unnest(passed) k WHERE ${goesThere}) AS keys
       FROM ${code}.keys_between(${after}::${code}.key, NULL, ${size}) passed OFFSET 0) batch
 

@@ -19,9 +19,11 @@ END $switchback$;
 -- The record that a PUT (_current is null) or a PATCH asks for. A patch leaves the bytes of other fields alone.
 CREATE FUNCTION ${code}.requested(k ${code}.key, _current ${code}.record, _body jsonb)
 RETURNS ${code}.record LANGUAGE plpgsql AS $switchback$
+#variable_conflict use_column
 DECLARE
   _unknown jsonb := _body - ${fieldNames};
   _implied jsonb;
+  _elements jsonb;
   _record ${code}.record;
 BEGIN
   IF _unknown <> '{}' THEN
@@ -33,10 +35,12 @@ BEGIN
 ${defaults}
     _body := _implied || _body;
   ELSIF jsonb_path_exists(_body, 'strict $.* ? (@.type() == "object")') THEN
-    _implied := to_jsonb(_current);
-    _body := (SELECT jsonb_object_agg(key, ${code}.merge_patch(_implied -> key, value)) FROM jsonb_each(_body));
+    _body := (SELECT jsonb_object_agg(key, ${code}.merge_patch(CASE WHEN jsonb_typeof(value) <> 'object' THEN NULL::jsonb
+${patchTargets}
+                END, value)) FROM jsonb_each(_body));
   END IF;
-  _record := jsonb_populate_record(_current, _body);
+  _record := jsonb_populate_record(_current, _body - ${wholeFields});
+${requestedRows}
   IF (${recordHasKey}) IS NOT TRUE THEN
     RAISE invalid_parameter_value USING MESSAGE = 'the key in the body is not the key in the path';
   END IF;

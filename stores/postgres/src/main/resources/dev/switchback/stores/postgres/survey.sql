@@ -98,7 +98,7 @@ UNION SELECT format('the tie of %s to the type %s', t.oid::regclass, t.reloftype
 ORDER BY 1
 
 -- name: sample
-SELECT cardinality(keys) AS size, ${code}.load_old(keys)::text AS records FROM ${code}.keys_between(NULL, NULL, ${sample}) keys
+SELECT cardinality(keys) AS size, ${records} AS records FROM ${code}.keys_between(NULL, NULL, ${sample}) keys
 
 -- name: triggers_set_apart
 SELECT format('%I on the partition %s', g.tgname, g.tgrelid::regclass)

@@ -177,7 +177,7 @@ END $switchback$;
 CREATE FUNCTION ${code}.fill() RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER ${pinned} SET search_path = ${path} AS $switchback$
 #variable_conflict use_column
 DECLARE
-  _record ${code}.record;
+  _record ${code}.shown;
   _names name[] := ARRAY(SELECT attname FROM pg_attribute WHERE attrelid = ${rootName}::regclass AND attnum > 0 AND NOT attisdropped ORDER BY attnum);
 BEGIN
   IF ${code}.enter() THEN

@@ -28,6 +28,7 @@ import dev.switchback.protocol.orders.Throttle;
 import dev.switchback.protocol.spec.Amendment;
 import dev.switchback.protocol.spec.DatasetSpec;
 import dev.switchback.protocol.spec.Layout;
+import dev.switchback.protocol.spec.MoveDesign;
 import dev.switchback.protocol.spec.Placement;
 import dev.switchback.protocol.spec.Plan;
 import dev.switchback.protocol.spec.Slicing;
@@ -51,6 +52,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
 
 /** Plays the controller and a router for a real agent, which moves one shard to a new store. */
 final class MoveRig implements AutoCloseable {
@@ -74,6 +76,7 @@ final class MoveRig implements AutoCloseable {
     private Epoch shapedAt = Epoch.NONE;
     private List<String> boots;
     private boolean readmit;
+    private boolean earlierDesign;
     private String oldRun = "";
     private boolean paused = true;
     private long round = 1;
@@ -93,6 +96,18 @@ final class MoveRig implements AutoCloseable {
         awaitFacts(ShardFacts::admitted);
     }
 
+    /** Its moves get a design of format 1, in which further tables travel as jsonb. */
+    MoveRig designingAsAnEarlierRelease() {
+        earlierDesign = true;
+        return this;
+    }
+
+    private MoveDesign asDesigned(MoveDesign design) {
+        ObjectNode structures = (ObjectNode) Json.MAPPER.readTree(design.structures());
+        structures.put("format", 1).remove("whole_rows");
+        return earlierDesign ? new MoveDesign(design.slicing(), Json.text(structures)) : design;
+    }
+
     /** Attaches the mirror, and leaves the copy paused. */
     MoveRig start(JsonNode to, int shards, Placement placement) throws SQLException {
         while (next.size() < shards) {
@@ -103,8 +118,8 @@ final class MoveRig implements AutoCloseable {
         plan = Fixtures.plan(to, target.name(), placement);
         move = new MoveOrders(
                 target,
-                driver.rehearse(new Inspection.OfPlan(store, slicing, layout, plan, target))
-                        .design(),
+                asDesigned(driver.rehearse(new Inspection.OfPlan(store, slicing, layout, plan, target))
+                        .design()),
                 false);
         slicing = slicing.towards(move.design().slicing());
         shapedAt = epoch.next();

@@ -140,7 +140,7 @@ class MoveTest {
     void rowsThatARecordCannotTellAreMisfitsUntilTheyAreMended() throws SQLException {
         adopt(
                 "UPDATE parts SET spec = '{\"a\":1}' WHERE box = 1; UPDATE parts SET extra = 'null' WHERE box = 2; DELETE FROM boxes WHERE id = 3");
-        rig.start().fill().old.write("UPDATE parts SET spec = ' 1' WHERE box = 4");
+        rig.designingAsAnEarlierRelease().start().fill().old.write("UPDATE parts SET spec = ' 1' WHERE box = 4");
         List<String> before = rig.old.rowsOf(TABLES);
 
         assertThat(rig.newRows(TABLES)).allMatch(row -> row.contains("(5,"));
@@ -158,12 +158,22 @@ class MoveTest {
     @ValueSource(
             strings = {
                 "UPDATE parts SET spec = '{\"a\":1}' WHERE box = 1",
-                "UPDATE parts SET extra = 'null' WHERE box = 1",
-                "DELETE FROM boxes WHERE id = 1",
-                SWAP + "; INSERT INTO parts VALUES (9, 1)"
+                "UPDATE parts SET extra = 'null' WHERE box = 1"
             })
-    void afterCutoverSuchRowsAreUndone(String write) throws SQLException {
-        List<String> before = adopt("").start().fill().cutOver().old.rowsOf(TABLES);
+    void afterCutoverValuesThatJsonbCannotTellAreUndoneWhereRowsTravelThatWay(String write) throws SQLException {
+        adopt("").designingAsAnEarlierRelease();
+        assertUndoneAfterCutover(write);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"DELETE FROM boxes WHERE id = 1", SWAP + "; INSERT INTO parts VALUES (9, 1)"})
+    void afterCutoverRowsWithNoRootAreUndone(String write) throws SQLException {
+        adopt("");
+        assertUndoneAfterCutover(write);
+    }
+
+    private void assertUndoneAfterCutover(String write) throws SQLException {
+        List<String> before = rig.start().fill().cutOver().old.rowsOf(TABLES);
 
         assertThat(rig.wrapped(write).toString()).contains("422", "misfit");
 
