@@ -17,7 +17,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps one layout of an index trusted. While the same runs of its shards go on, it takes checkpoints. After a restart
+ * Keeps one layout of an index trusted. While the same primaries go on, it takes checkpoints. After a restart or a failover
  * it sends what the disks may lack, and only then records the new runs. The agent of shard 0 runs it.
  */
 final class IndexWatch implements AutoCloseable {
@@ -30,6 +30,11 @@ final class IndexWatch implements AutoCloseable {
 
     /** Not often, since counting tombstones makes an index that nobody searches refresh itself for a while. */
     private static final Duration COLLECTION_INTERVAL = Duration.ofMinutes(10);
+
+    /** An alias that somebody adds shows tombstones for about as long. */
+    private static final Duration ALIAS_INTERVAL = Duration.ofSeconds(1);
+
+    private static final Duration DRAIN_PATIENCE = Duration.ofSeconds(10);
 
     private final Index index;
     private final IndexLayout layout;
@@ -57,6 +62,13 @@ final class IndexWatch implements AutoCloseable {
                 doors.collectTombstones();
             } catch (StoreException e) {
                 LOG.warn("the tombstones of {} stay for now: {}", layout.concreteIndex(), e.getMessage());
+            }
+        });
+        loops.start(layout.concreteIndex() + " aliases", new Signal(), ALIAS_INTERVAL, () -> {
+            try {
+                index.store().hideTombstones(layout);
+            } catch (StoreException e) {
+                LOG.debug("the aliases of {} stay as they are for now: {}", layout.concreteIndex(), e.getMessage());
             }
         });
         loops.start(layout.concreteIndex() + " watch", new Signal(), LOOK_INTERVAL, () -> {
@@ -101,7 +113,7 @@ final class IndexWatch implements AutoCloseable {
             if (due) {
                 checkpoint(runs, trust);
             }
-        } else if (catchUp(trust)) {
+        } else if (catchUp(runs, trust)) {
             // A search that is waiting may have had its refresh already.
             index.store().refresh(layout);
             door = doors.keepOpen();
@@ -123,8 +135,15 @@ final class IndexWatch implements AutoCloseable {
     }
 
     /** False if it must wait for the copy, which it would otherwise do over again with no throttle. */
-    private boolean catchUp(Checkpoints.Trust trust) throws InterruptedException {
+    private boolean catchUp(Runs runs, Checkpoints.Trust trust) throws InterruptedException {
         Disk disk = index.store().judge(layout, trust.witness());
+        if (disk == Disk.WITNESSED && runs.inherits(trust.runs())) {
+            // A promoted replica has all that was confirmed. What else its primary may have shown is still in an
+            // outbox.
+            behind = "has a new primary";
+            index.drain(layout, IntStream.range(0, shards.size()), DRAIN_PATIENCE);
+            return true;
+        }
         if (disk == Disk.OLD) {
             shards.getFirst().voidVerdict();
         }

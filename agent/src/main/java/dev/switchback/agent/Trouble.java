@@ -2,6 +2,7 @@ package dev.switchback.agent;
 
 import dev.switchback.protocol.Blocker;
 import dev.switchback.protocol.ProblemException;
+import dev.switchback.protocol.search.AliasCodes;
 import dev.switchback.stores.api.StoreException;
 import java.time.Duration;
 import java.util.Optional;
@@ -108,18 +109,20 @@ final class Trouble {
                                 && store.code().equals(StoreException.OTHER_LINKS)
                         ? Blocker.of(store.code(), message, "bring those shards back")
                         : blocker;
-            case REJECTED, FAILED ->
-                failures < FAILURES_THAT_COUNT
-                        ? blocker
-                        : Blocker.of(
-                                "step_failed",
-                                message,
-                                "remove the cause, and the step is tried again; or run rollback --all");
+            case REJECTED, FAILED -> failures < FAILURES_THAT_COUNT ? blocker : halt(failure, message);
         };
         if (next != null && !next.equals(blocker)) {
             LOG.warn("{}: {}", subject, next.message());
         }
         blocker = next;
         return failures;
+    }
+
+    private static Blocker halt(RuntimeException failure, String message) {
+        return failure instanceof ProblemException refused
+                        && AliasCodes.ALL.contains(refused.problem().code())
+                ? refused.problem().blockers().getFirst()
+                : Blocker.of(
+                        "step_failed", message, "remove the cause, and the step is tried again; or run rollback --all");
     }
 }

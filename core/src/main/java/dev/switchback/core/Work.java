@@ -7,6 +7,7 @@ import dev.switchback.protocol.Blocker;
 import dev.switchback.protocol.orders.MigrationOrders;
 import dev.switchback.protocol.orders.ShadowFigures;
 import dev.switchback.protocol.orders.ShardProgress;
+import dev.switchback.protocol.search.AliasCodes;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -48,11 +49,15 @@ final class Work {
                         .filter(heard ->
                                 heard.recent() && !subject.intent(shard).isAfter(heard.ordersEpoch()))
                         .map(heard -> heard.figures().waiting())
-                        .filter(blocker -> blocker.code().equals(STEP_FAILED))
+                        .filter(Work::isHalt)
                         .map(this::withoutRollbackAfterContract)
                         .stream()
                         .toList()));
         return halts;
+    }
+
+    private static boolean isHalt(Blocker blocker) {
+        return blocker.code().equals(STEP_FAILED) || AliasCodes.ALL.contains(blocker.code());
     }
 
     private Blocker withoutRollbackAfterContract(Blocker failed) {
@@ -196,10 +201,7 @@ final class Work {
                     : List.of(Blocker.of("silent", "no agent is reporting", "check that an agent is running"));
         }
         return Stream.concat(
-                        recent
-                                .map(ShardProgress::waiting)
-                                .filter(blocker -> !blocker.code().equals(STEP_FAILED))
-                                .stream(),
+                        recent.map(ShardProgress::waiting).filter(blocker -> !isHalt(blocker)).stream(),
                         recent.map(ShardProgress::slowed).map(reason -> Blocker.of("slowed", reason, "")).stream())
                 .toList();
     }

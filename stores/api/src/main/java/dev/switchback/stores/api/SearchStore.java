@@ -165,9 +165,16 @@ public interface SearchStore {
     /** The store's own status and body. */
     record Result(int status, String body) {}
 
-    /** Moves the plan's stable alias to this layout, in one step. */
+    /**
+     * Moves the plan's stable alias to this layout, in one step with the index's other aliases. It fails with a {@code
+     * ProblemException} that names any that cannot follow.
+     */
     void pointAlias(IndexLayout layout);
 
+    /** From the aliases that somebody has given the layout since. */
+    void hideTombstones(IndexLayout layout);
+
+    /** Its aliases go to the serving layout, as they do at {@link #leave}. */
     void drop(IndexLayout layout);
 
     /** Takes our tombstones and our own alias out of an index that stays. */

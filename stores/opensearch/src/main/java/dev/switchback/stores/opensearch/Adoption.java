@@ -70,6 +70,9 @@ final class Adoption {
         }
         notes.add("stop other writers of " + name + " before the start: what they write is a difference, and "
                 + plan.alias() + " will refuse writes");
+        notes.add("point clients that name " + name + " itself at " + plan.alias() + ": under its own name it shows"
+                + " deleted documents, and once a rebuild is contracted it is "
+                + (name.equals(plan.existing()) ? "closed" : "no longer written"));
     }
 
     private void checkAlias(String alias, JsonNode definition, List<Blocker> blockers, List<String> notes) {
@@ -78,14 +81,13 @@ final class Adoption {
                     "index_in_use",
                     name + " has the alias " + alias + ", so Switchback already keeps it",
                     "release that index first, or remove the alias if nothing uses it"));
-        } else if (definition.has("index_routing") || definition.has("search_routing")) {
+        } else if (new AliasFit(cluster, alias, definition).hasRouting()) {
             blockers.add(Blocker.of(
                     "routing_required",
                     "the alias " + alias + " has a routing, and documents are written by id alone",
                     "take the routing off the alias, or build a new index"));
         } else if (!alias.equals(plan.alias())) {
-            notes.add("the alias " + alias + " will stay on " + name + " after a rebuild; only " + plan.alias()
-                    + " follows a switch");
+            notes.add("the alias " + alias + " will hide deleted documents, and follow each switch");
         }
         if (!Tombstones.usersPart(definition.path("filter")).isMissingNode()) {
             notes.add("the alias " + alias
@@ -95,12 +97,9 @@ final class Adoption {
 
     private boolean hasRoutedDocuments() {
         OpenSearchStore.refresh(cluster, name);
-        ObjectNode search = Reply.JSON.createObjectNode();
-        search.putObject("query").putObject("exists").put("field", "_routing");
-        JsonNode counted =
-                cluster.send(Call.post(Call.path(name, "/_count"), search)).json();
-        Fault.requireEveryShard(counted.path("_shards"), false);
-        return counted.path("count").asLong() > 0;
+        ObjectNode routed = Reply.JSON.createObjectNode();
+        routed.putObject("exists").put("field", "_routing");
+        return Searches.count(cluster, name, routed) > 0;
     }
 
     long versionBase() {

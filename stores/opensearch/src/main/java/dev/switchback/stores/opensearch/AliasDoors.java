@@ -92,14 +92,14 @@ record AliasDoors(Cluster cluster, Indexes indexes, Witnesses witnesses, IndexLa
     @Override
     public boolean crowded() {
         OpenSearchStore.refresh(cluster, Indexes.ownAlias(layout));
-        long tombstones = count(layout.concreteIndex(), collectable());
+        long tombstones = Searches.count(cluster, layout.concreteIndex(), collectable());
         if (tombstones < FEWEST_TOMBSTONES) {
             return false;
         }
         writesUnderWay();
         ObjectNode all = Reply.JSON.createObjectNode();
         all.putObject("match_all");
-        return tombstones * DOCUMENTS_PER_TOMBSTONE >= count(Indexes.ownAlias(layout), all);
+        return tombstones * DOCUMENTS_PER_TOMBSTONE >= Searches.count(cluster, Indexes.ownAlias(layout), all);
     }
 
     /** One that is written again after the query has seen it is a conflict, and stays. */
@@ -149,15 +149,6 @@ record AliasDoors(Cluster cluster, Indexes indexes, Witnesses witnesses, IndexLa
         query.withArray("/bool/filter").add(Tombstones.query());
         query.withObject("/bool/must_not/ids").putPOJO("values", witnesses.ids(layout));
         return query;
-    }
-
-    private long count(String target, JsonNode query) {
-        return cluster.send(Call.post(
-                        Call.path(target, "/_count"),
-                        Reply.JSON.createObjectNode().set("query", query)))
-                .json()
-                .path("count")
-                .asLong();
     }
 
     /** By our own alias, so that it fails on an index that is not ours. */

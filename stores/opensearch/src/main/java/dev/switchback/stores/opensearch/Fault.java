@@ -94,12 +94,7 @@ record Fault(int status, JsonNode error) {
             return new StoreException(Kind.FAILED, StoreException.REFUSES_WRITES, reason(), null);
         }
         if (isMissingIndex()) {
-            return new StoreException(
-                    Kind.FAILED,
-                    INDEX_MISSING,
-                    "the search cluster has no index or alias "
-                            + error.path("index").asString(""),
-                    null);
+            return missing(error.path("index").asString(""));
         }
         if (type().equals("security_exception")) {
             return new StoreException(Kind.FAILED, "search_credentials", reason(), null);
@@ -123,6 +118,10 @@ record Fault(int status, JsonNode error) {
                             ? "the search timed out"
                             : "only " + answered + " of the index's " + total + " shards answered");
         }
+    }
+
+    static StoreException missing(String name) {
+        return new StoreException(Kind.FAILED, INDEX_MISSING, "the search cluster has no index or alias " + name, null);
     }
 
     static StoreException incomplete(String message) {

@@ -4,7 +4,6 @@ import dev.switchback.protocol.search.IndexLayout;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
@@ -98,26 +97,12 @@ final class Indexes {
         apply(actions);
     }
 
-    /** A filter that the user had put on the alias moves with it. */
-    void pointAlias(IndexLayout layout) {
-        String alias = layout.plan().alias();
-        JsonNode definition = Reply.JSON.createObjectNode();
-        ArrayNode actions = Reply.JSON.createArrayNode();
-        // By pattern too, in case another agent moves it to a third layout meanwhile.
-        ArrayNode holders =
-                actions.addObject().putObject("remove").put("alias", alias).putArray("indices");
-        holders.add(layout.concreteIndex());
-        String built = layout.plan().index() + "-*";
-        // OpenSearch refuses a pattern that matches nothing, as this does while the only layout is an adopted one.
-        if (layout.design().adopted() == null || !describe(built).isEmpty()) {
-            holders.add(built);
-        }
-        for (Map.Entry<String, JsonNode> holder : describe(alias).properties()) {
-            holders.add(holder.getKey());
-            definition = holder.getValue().path("aliases").path(alias);
-        }
-        add(actions, layout.concreteIndex(), alias, hiding(definition).put(WRITABLE, false));
-        apply(actions);
+    void set(String name, String setting, String value) {
+        change(
+                        "PUT",
+                        Call.path(name, "/_settings"),
+                        Reply.JSON.createObjectNode().put(setting, value).toString())
+                .requireAcknowledged();
     }
 
     void drop(IndexLayout layout) {
@@ -130,8 +115,10 @@ final class Indexes {
     /**
      * Takes our alias away before the sweep, so that no later write lands. One that the cluster had accepted by then
      * still may, which is why the stable alias keeps its filter.
+     *
+     * @param superseded another layout serves in its place
      */
-    void leave(IndexLayout layout, Runnable sweep) {
+    void leave(IndexLayout layout, boolean superseded, Runnable sweep) {
         String name = layout.concreteIndex();
         JsonNode index = describe(name).path(name);
         Set<String> others = new HashSet<>(index.path("aliases").propertyNames());
@@ -147,7 +134,7 @@ final class Indexes {
             apply(actions);
         }
         // It may have been adopted again since, and then its tombstones are another layout's.
-        if (index.isMissingNode() || others.stream().anyMatch(Indexes::isOwnAlias)) {
+        if (index.isMissingNode() || isClosed(index) || others.stream().anyMatch(Indexes::isOwnAlias)) {
             return;
         }
         sweep.run();
@@ -162,13 +149,19 @@ final class Indexes {
             }
             add(actions, name, alias, definition);
         }
-        if (!actions.isEmpty()) {
-            apply(actions);
+        apply(actions);
+        // Clients that know it by this name, as its plan did, would otherwise go on reading what no longer changes.
+        if (superseded && name.equals(layout.plan().existing())) {
+            change("POST", Call.path(name, "/_close"), "").requireAcknowledged();
         }
     }
 
     static ObjectNode object(@Nullable String json) {
         return json == null ? Reply.JSON.createObjectNode() : Reply.JSON.readValue(json, ObjectNode.class);
+    }
+
+    private static boolean isClosed(JsonNode index) {
+        return index.path("settings").path("index.verified_before_close").asBoolean(false);
     }
 
     static boolean isOurs(IndexLayout layout, JsonNode index) {
@@ -193,8 +186,10 @@ final class Indexes {
         cluster.send(changeOfAliases(actions).onlyOnce()).requireAcknowledged();
     }
 
-    private void apply(ArrayNode actions) {
-        attempt(actions).requireAcknowledged();
+    void apply(ArrayNode actions) {
+        if (!actions.isEmpty()) {
+            attempt(actions).requireAcknowledged();
+        }
     }
 
     private Reply attempt(ArrayNode actions) {

@@ -41,6 +41,7 @@ final class OpenSearchStore implements SearchStore {
     @Override
     public void create(IndexLayout layout, BooleanSupplier unfed) {
         creation.create(layout, unfed);
+        aliases(layout).passOnPipeline();
     }
 
     @Override
@@ -148,18 +149,31 @@ final class OpenSearchStore implements SearchStore {
 
     @Override
     public void pointAlias(IndexLayout layout) {
-        indexes.pointAlias(layout);
+        aliases(layout).pointAt(layout);
+    }
+
+    @Override
+    public void hideTombstones(IndexLayout layout) {
+        aliases(layout).hideTombstones(layout);
     }
 
     @Override
     public void drop(IndexLayout layout) {
+        aliases(layout).handOver(layout);
         indexes.drop(layout);
         creation.dropUnfinished(layout.plan().index(), layout.id()::equals);
     }
 
     @Override
     public void leave(IndexLayout layout) {
-        indexes.leave(layout, () -> deleteAll(cluster, layout.concreteIndex(), Tombstones.query(), ""));
+        indexes.leave(
+                layout,
+                aliases(layout).handOver(layout),
+                () -> deleteAll(cluster, layout.concreteIndex(), Tombstones.query(), ""));
+    }
+
+    private UserAliases aliases(IndexLayout layout) {
+        return new UserAliases(cluster, indexes, layout.plan());
     }
 
     private Primaries primaries(IndexLayout layout) {
@@ -171,7 +185,7 @@ final class OpenSearchStore implements SearchStore {
     static void deleteAll(Cluster cluster, String target, JsonNode query, String options) {
         refresh(cluster, target);
         Call call = Call.post(
-                Call.path(target, "/_delete_by_query?refresh=true&conflicts=proceed" + options),
+                Call.path(target, "/_delete_by_query?refresh=true&conflicts=proceed" + Searches.AS_STORED + options),
                 Reply.JSON.createObjectNode().set("query", query));
         JsonNode outcome = cluster.send(call.within(SWEEP_LIMIT)).json();
         if (outcome.path("timed_out").asBoolean(false)

@@ -89,17 +89,16 @@ final class Rehearsal {
         String alias = plan.alias();
         List<String> holders = List.copyOf(indexes.describe(alias).propertyNames());
         if (holders.contains(alias)) {
-            blockers.add(Blocker.of(
-                    "alias_is_index",
-                    alias + " is a concrete index, so it cannot become the stable alias",
+            blockers.add(UserAliases.aliasIsIndex(
+                    alias,
                     "give the plan another 'alias', such as " + alias
                             + "-live, and point clients that search directly at that"));
         } else if (holders.size() > 1) {
             blockers.add(Adoption.severalIndexes(alias, holders));
         } else if (first && !holders.isEmpty() && !holders.getFirst().equals(adopted)) {
-            blockers.add(Blocker.of(
-                    "alias_taken",
-                    "the alias " + alias + " already belongs to " + holders.getFirst(),
+            blockers.add(UserAliases.aliasTaken(
+                    alias,
+                    holders.getFirst(),
                     "adopt that index with 'existing: " + alias + "', or give the plan another 'alias'"));
         }
         Pattern layoutName = Pattern.compile(Pattern.quote(plan.index()) + "-[1-9]\\d*");
@@ -166,7 +165,9 @@ final class Rehearsal {
                             "take the alias out of the template, or give the plan's index another 'name'")));
             if (blockers.isEmpty()) {
                 trySample(alias, sample);
-                noteGuesses(index, indexes.describe(scratch).path(scratch));
+                JsonNode filled = indexes.describe(scratch).path(scratch);
+                noteGuesses(index, filled);
+                new UserAliases(cluster, indexes, plan).rehearse(scratch, filled, blockers, notes);
             }
         } finally {
             indexes.remove(scratch);

@@ -21,7 +21,9 @@ final class Scroll implements AutoCloseable {
     Scroll(Cluster cluster, String index, String options, ObjectNode search) {
         this.cluster = cluster;
         this.first = Call.post(
-                Call.path(index, "/_search" + KEEP + "&allow_partial_search_results=false" + options),
+                Call.path(
+                        index,
+                        "/_search" + KEEP + "&allow_partial_search_results=false" + Searches.AS_STORED + options),
                 search.put("sort", "_doc").put("version", true).put("track_total_hits", true));
     }
 

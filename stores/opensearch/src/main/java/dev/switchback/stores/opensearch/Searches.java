@@ -14,6 +14,9 @@ import tools.jackson.databind.node.ObjectNode;
 
 /** Passes a client's search to an alias, unless it would get around that alias or the search fence. */
 final class Searches {
+    /** For our own searches: an index's default pipeline may hide documents, or change them. */
+    static final String AS_STORED = "&search_pipeline=_none";
+
     private static final Duration LIMIT = Duration.ofSeconds(30);
     private static final String PARTIAL = "allow_partial_search_results";
     private static final String PREFERENCE = "preference";
@@ -64,6 +67,18 @@ final class Searches {
                 return resultOf(reply, layout);
             }
         });
+    }
+
+    static Reply tryCount(Cluster cluster, String target, JsonNode query, String options) {
+        return cluster.send(Call.post(
+                Call.path(target, "/_search?size=0&track_total_hits=true&" + PARTIAL + "=false" + AS_STORED + options),
+                Reply.JSON.createObjectNode().set("query", query)));
+    }
+
+    static long count(Cluster cluster, String target, JsonNode query) {
+        JsonNode counted = tryCount(cluster, target, query, "").json();
+        Fault.requireEveryShard(counted.path("_shards"), false);
+        return counted.at("/hits/total/value").asLong();
     }
 
     /** The client's own preference may still choose among shards, but not among their copies. */

@@ -1,0 +1,226 @@
+package dev.switchback.stores.opensearch;
+
+import dev.switchback.protocol.Blocker;
+import dev.switchback.protocol.Problem;
+import dev.switchback.protocol.ProblemException;
+import dev.switchback.protocol.search.AliasCodes;
+import dev.switchback.protocol.search.IndexLayout;
+import dev.switchback.protocol.search.IndexPlan;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/**
+ * Keeps what clients reach an index by on its serving layout: the stable alias, each alias that its team has added, and
+ * its default search pipeline. The cluster itself is the record of them, so one that is added later is found too.
+ */
+record UserAliases(Cluster cluster, Indexes indexes, IndexPlan plan) {
+    private static final String SEARCH_PIPELINE = "index.search.default_pipeline";
+
+    /** An index that has one of our own aliases, as {@link Indexes#describe} gives it. */
+    private record Held(String name, long id, JsonNode index) {
+        boolean has(String alias) {
+            return index.path("aliases").has(alias);
+        }
+    }
+
+    static Blocker aliasIsIndex(String alias, String next) {
+        return Blocker.of(
+                AliasCodes.IS_INDEX, alias + " is a concrete index, so it cannot become the stable alias", next);
+    }
+
+    static Blocker aliasTaken(String alias, String holder, String next) {
+        return Blocker.of(AliasCodes.TAKEN, "the alias " + alias + " already belongs to " + holder, next);
+    }
+
+    /**
+     * In one step, from the layout that has the stable alias, and from older ones. An alias that only a newer layout has
+     * was put there to try it.
+     */
+    void pointAt(IndexLayout layout) {
+        List<Held> layouts = layouts();
+        Held target = find(layouts, layout).orElseThrow(() -> Fault.missing(Indexes.ownAlias(layout)));
+        passOnPipeline(layouts);
+        ArrayNode actions = Reply.JSON.createArrayNode();
+        if (serving(layouts).isEmpty()) {
+            requireNameIsFree();
+            place(actions, target, plan.alias(), Reply.JSON.missingNode());
+        }
+        List<Blocker> obstacles = new ArrayList<>();
+        for (Held other : layouts) {
+            boolean older = other.id() < target.id();
+            if (!other.equals(target)) {
+                List<Blocker> left = move(actions, other, target, older || other.has(plan.alias()));
+                // Nothing may stop a rollback, and the layout that it leaves is still written.
+                obstacles.addAll(older ? left : List.of());
+            }
+        }
+        aliasesOf(target.index()).forEach((alias, definition) -> redefine(actions, target, alias, definition));
+        indexes.apply(actions);
+        if (!obstacles.isEmpty()) {
+            throw new ProblemException(Problem.refused(obstacles));
+        }
+    }
+
+    /** For a layout that is about to go. False if no other is serving. */
+    boolean handOver(IndexLayout leaving) {
+        List<Held> layouts = layouts();
+        Optional<Held> successor =
+                serving(layouts).filter(serving -> !serving.name().equals(leaving.concreteIndex()));
+        ArrayNode actions = Reply.JSON.createArrayNode();
+        successor.ifPresent(to -> find(layouts, leaving).ifPresent(from -> move(actions, from, to, true)));
+        indexes.apply(actions);
+        return successor.isPresent();
+    }
+
+    void hideTombstones(IndexLayout layout) {
+        String name = layout.concreteIndex();
+        JsonNode index = cluster.send(Call.get(Call.path(Indexes.ownAlias(layout), "/_alias")))
+                .json()
+                .path(name);
+        ArrayNode actions = Reply.JSON.createArrayNode();
+        aliasesOf(index)
+                .forEach((alias, definition) -> replace(actions, name, alias, definition, Indexes.hiding(definition)));
+        indexes.apply(actions);
+    }
+
+    /** To each layout that has none of its own, so that it has it before its first search. */
+    void passOnPipeline() {
+        passOnPipeline(layouts());
+    }
+
+    /** What would keep the serving layout's aliases from following it to such an index. */
+    void rehearse(String scratch, JsonNode planned, List<Blocker> blockers, List<String> notes) {
+        serving(layouts()).ifPresent(serving -> {
+            aliasesOf(serving.index()).forEach((alias, definition) -> {
+                new AliasFit(cluster, alias, definition)
+                        .obstacle(serving.index(), scratch, planned, "the planned index")
+                        .ifPresent(blockers::add);
+                if (!alias.equals(plan.alias())) {
+                    notes.add("the alias " + alias + " will follow each switch");
+                }
+            });
+            pipelineOf(serving.index())
+                    .filter(_ -> pipelineOf(planned).isEmpty())
+                    .ifPresent(pipeline -> notes.add("the new layout will get the search pipeline " + pipeline + " of "
+                            + serving.name() + ", unless the settings give " + SEARCH_PIPELINE));
+        });
+    }
+
+    /**
+     * Gives the obstacles of those that stay behind. One that both have would show each document twice.
+     *
+     * @param all false to take away only the aliases that both have
+     */
+    private List<Blocker> move(ArrayNode actions, Held from, Held to, boolean all) {
+        List<Blocker> obstacles = new ArrayList<>();
+        aliasesOf(from.index()).forEach((alias, definition) -> {
+            if (to.has(alias)) {
+                Indexes.remove(actions, from.name(), alias).put("must_exist", true);
+            } else if (all) {
+                Optional<Blocker> obstacle = alias.equals(plan.alias()) && to.id() < from.id()
+                        ? Optional.empty()
+                        : new AliasFit(cluster, alias, definition)
+                                .obstacle(from.index(), to.name(), to.index(), to.name());
+                obstacle.ifPresentOrElse(obstacles::add, () -> {
+                    // So that a late call fails, and brings back no alias that has been moved or removed since.
+                    Indexes.remove(actions, from.name(), alias).put("must_exist", true);
+                    place(actions, to, alias, definition);
+                });
+            }
+        });
+        return obstacles;
+    }
+
+    private void place(ArrayNode actions, Held on, String alias, JsonNode definition) {
+        Indexes.add(actions, on.name(), alias, whileServing(alias, definition));
+    }
+
+    private void redefine(ArrayNode actions, Held on, String alias, JsonNode definition) {
+        replace(actions, on.name(), alias, definition, whileServing(alias, definition));
+    }
+
+    private ObjectNode whileServing(String alias, JsonNode definition) {
+        ObjectNode hiding = Indexes.hiding(definition);
+        return alias.equals(plan.alias()) ? hiding.put(Indexes.WRITABLE, false) : hiding;
+    }
+
+    private static void replace(ArrayNode actions, String index, String alias, JsonNode found, ObjectNode wanted) {
+        if (!wanted.equals(found)) {
+            Indexes.remove(actions, index, alias).put("must_exist", true);
+            Indexes.add(actions, index, alias, wanted);
+        }
+    }
+
+    private void requireNameIsFree() {
+        String alias = plan.alias();
+        String orAbandon = ", and the step is tried again; or run rollback --all, and give the plan another 'alias'";
+        String holder =
+                indexes.describe(alias).propertyNames().stream().findFirst().orElse(null);
+        if (holder != null) {
+            Blocker blocker = holder.equals(alias)
+                    ? aliasIsIndex(
+                            alias,
+                            "stop whatever writes to " + alias + ", copy what you need of that index, and delete it"
+                                    + orAbandon)
+                    : aliasTaken(alias, holder, "take the alias off " + holder + orAbandon);
+            throw new ProblemException(Problem.refused(List.of(blocker)));
+        }
+    }
+
+    private void passOnPipeline(List<Held> layouts) {
+        serving(layouts)
+                .flatMap(serving -> pipelineOf(serving.index()))
+                .ifPresent(pipeline -> layouts.stream()
+                        .filter(layout -> pipelineOf(layout.index()).isEmpty())
+                        .forEach(layout -> indexes.set(layout.name(), SEARCH_PIPELINE, pipeline)));
+    }
+
+    private static Optional<String> pipelineOf(JsonNode index) {
+        return index.path("settings").path(SEARCH_PIPELINE).stringValueOpt();
+    }
+
+    private List<Held> layouts() {
+        List<Held> layouts = new ArrayList<>();
+        indexes.describe(Indexes.ownAlias(plan.index()) + "-*").forEachEntry((name, index) -> {
+            for (String alias : index.path("aliases").propertyNames()) {
+                Matcher own = ours().matcher(alias);
+                if (own.matches() && own.group(2) == null) {
+                    layouts.add(new Held(name, Long.parseLong(own.group(1)), index));
+                }
+            }
+        });
+        return layouts;
+    }
+
+    private Optional<Held> serving(List<Held> layouts) {
+        return layouts.stream().filter(layout -> layout.has(plan.alias())).findFirst();
+    }
+
+    private static Optional<Held> find(List<Held> layouts, IndexLayout layout) {
+        return layouts.stream()
+                .filter(held -> held.id() == layout.id().value() && held.name().equals(layout.concreteIndex()))
+                .findFirst();
+    }
+
+    /** All but our own. */
+    private Map<String, JsonNode> aliasesOf(JsonNode index) {
+        Pattern ours = ours();
+        return index.path("aliases")
+                .propertyStream()
+                .filter(alias -> !ours.matcher(alias.getKey()).matches())
+                .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue, (first, _) -> first, TreeMap::new));
+    }
+
+    private Pattern ours() {
+        return Pattern.compile(Pattern.quote(Indexes.ownAlias(plan.index())) + "-(\\d{1,18})(\\..+)?");
+    }
+}

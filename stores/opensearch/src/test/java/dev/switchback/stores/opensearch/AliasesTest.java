@@ -1,0 +1,197 @@
+package dev.switchback.stores.opensearch;
+
+import static dev.switchback.stores.opensearch.Fixtures.MAPPINGS;
+import static dev.switchback.stores.opensearch.Fixtures.adopting;
+import static dev.switchback.stores.opensearch.Fixtures.building;
+import static dev.switchback.stores.opensearch.Fixtures.document;
+import static dev.switchback.stores.opensearch.Fixtures.layout;
+import static dev.switchback.stores.opensearch.Fixtures.tombstone;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
+
+import dev.switchback.protocol.Blocker;
+import dev.switchback.protocol.LayoutId;
+import dev.switchback.protocol.ProblemException;
+import dev.switchback.protocol.search.IndexLayout;
+import dev.switchback.protocol.search.IndexPlan;
+import dev.switchback.stores.api.Doors;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import tools.jackson.databind.JsonNode;
+
+/** What a team has attached to its index follows the layout that serves. */
+class AliasesTest extends OnAServer {
+    private static final String RED = "{'filter':{'term':{'team':'red'}}}";
+
+    @Test
+    void everyAliasFollowsASwitchAndARollbackAsItIs() {
+        behind.call("PUT", "/crew_archive", "{'aliases':{'crew_all':{}}}");
+        IndexLayout old = adopted(
+                "crew",
+                "'crew':{},'crew_red':" + RED + ",'crew_all':{'is_write_index':true},'crew_quiet':{'is_hidden':true}",
+                "crew");
+        IndexLayout rebuilt = filled(layout("crew", 2));
+        behind.call("PUT", "/crew_v1/_alias/crew_late", "");
+        store.hideTombstones(old);
+        assertThat(behind.visible("crew_late")).containsExactlyInAnyOrder("r", "b");
+        JsonNode attached = aliasesOf(old);
+        assertThat(attached.propertyNames())
+                .containsExactlyInAnyOrder("crew", "crew_red", "crew_all", "crew_quiet", "crew_late");
+
+        store.pointAlias(rebuilt);
+        assertThat(aliasesOf(rebuilt)).isEqualTo(attached);
+        assertThat(aliasesOf(old)).isEmpty();
+        assertThat(behind.visible("crew_red")).containsExactly("r");
+        assertThat(behind.indexes("crew_all")).containsExactlyInAnyOrder("crew_archive", "crew-2");
+
+        store.pointAlias(old);
+        assertThat(aliasesOf(old)).isEqualTo(attached);
+        assertThat(aliasesOf(rebuilt)).isEmpty();
+    }
+
+    @Test
+    void aLayoutThatGoesHandsOverTheAliasesThatItGotLast() {
+        IndexLayout old = adopted("gang", "'gang':{}", "gang");
+        IndexLayout abandoned = filled(layout("gang", 2));
+        behind.call("PUT", "/gang-2/_alias/gang_trial", "");
+        store.pointAlias(old);
+        assertThat(behind.indexes("gang_trial")).containsExactly("gang-2");
+        store.drop(abandoned);
+
+        IndexLayout rebuilt = filled(layout("gang", 3));
+        store.pointAlias(rebuilt);
+        behind.call("PUT", "/gang_v1/_alias/gang_last", "");
+        store.leave(old);
+
+        assertThat(aliasesOf(rebuilt).propertyNames()).containsExactlyInAnyOrder("gang", "gang_trial", "gang_last");
+        assertThat(behind.visible("gang_last")).containsExactlyInAnyOrder("r", "b");
+    }
+
+    @Test
+    void anIndexThatWasAdoptedByItsOwnNameIsClosedOnceAnotherServes() {
+        IndexLayout released = adopted("band", "", "band_v1");
+        store.leave(released);
+        assertThat(behind.visible("band_v1")).hasSize(2);
+
+        IndexLayout old = adopted("choir", "", "choir_v1");
+        store.pointAlias(filled(layout("choir", 2)));
+        store.leave(old);
+        store.leave(old);
+        assertThat(behind.attempt("GET", "/choir_v1/_search", "").text()).contains("index_closed_exception");
+        behind.call("POST", "/choir_v1/_open?wait_for_active_shards=1", "");
+        assertThat(behind.visible("choir_v1")).containsExactlyInAnyOrder("r", "b");
+    }
+
+    @Test
+    void anAliasThatWouldShowOtherDocumentsIsRefusedByName() {
+        IndexLayout old = adopted("troop", "'troop':{},'troop_red':" + RED, "troop");
+        String renamed = "{'dynamic':false,'properties':{'colour':{'type':'keyword'}}}";
+        for (String mappings : List.of(renamed, "{'properties':{'team':{'type':'long'}}}")) {
+            expect(
+                    refusal(() -> store.rehearse(building("troop", "{}", mappings), false, List.of())),
+                    "alias_does_not_fit",
+                    "troop_red");
+        }
+        assertThat(store.rehearse(building("troop", "{}", MAPPINGS), false, List.of())
+                        .notes())
+                .anyMatch(note -> note.contains("troop_red"));
+
+        IndexLayout rebuilt = filled(layout(building("troop", "{}", renamed), 2));
+        expect(refusal(() -> store.pointAlias(rebuilt)), "alias_does_not_fit", "troop_red");
+        assertThat(behind.indexes("troop")).containsExactly("troop-2");
+        assertThat(behind.visible("troop_red")).containsExactly("r");
+
+        behind.call("PUT", "/troop_v1/_alias/troop_red", "{'routing':'x'}");
+        expect(refusal(() -> store.pointAlias(rebuilt)), "alias_does_not_fit", "routing");
+        behind.call("PUT", "/troop-2/_alias/troop_new", "{'filter':{'term':{'colour':'red'}}}");
+        store.pointAlias(old);
+        assertThat(behind.indexes("troop")).containsExactly("troop_v1");
+    }
+
+    @Test
+    void anAliasThatATemplateGivesToANewLayoutShowsNothingTwice() {
+        IndexLayout old = adopted("squad", "'squad':{},'squad_all':{}", "squad");
+        behind.call(
+                "PUT",
+                "/_index_template/squad",
+                "{'index_patterns':['squad-2'],'template':{'aliases':{'squad_all':{}}}}");
+        filled(layout("squad", 2));
+        store.pointAlias(old);
+        assertThat(behind.visible("squad_all")).containsExactlyInAnyOrder("r", "b");
+    }
+
+    @Test
+    void aNewLayoutGetsTheSearchPipelineOfTheOld() {
+        behind.call(
+                "PUT",
+                "/_search/pipeline/only_red",
+                "{'request_processors':[{'filter_query':{'query':{'term':{'team':'red'}}}}]}");
+        adopted("party", "'party':{}", "party");
+        behind.call("PUT", "/party_v1/_settings", "{'index.search.default_pipeline':'only_red'}");
+        IndexLayout rebuilt = filled(layout("party", 2));
+        IndexLayout without = filled(layout(building("party", "{'search.default_pipeline':'_none'}", MAPPINGS), 3));
+
+        assertThat(found(rebuilt)).containsExactly("r");
+        assertThat(scanned(store, rebuilt, 1)).as("what verification reads").containsExactlyInAnyOrder("r", "b");
+        assertThat(found(without)).containsExactlyInAnyOrder("r", "b");
+    }
+
+    @Test
+    void aNameThatIsTakenDuringTheFirstBuildIsNamedAndLeftAlone() {
+        IndexLayout first = created("ovens");
+        behind.call("PUT", "/ovens/_doc/1", "{}");
+        expect(refusal(() -> store.pointAlias(first)), "alias_is_index", "ovens");
+
+        behind.call("DELETE", "/ovens", "");
+        behind.call("PUT", "/kilns", "{'aliases':{'ovens':{}}}");
+        expect(refusal(() -> store.pointAlias(first)), "alias_taken", "kilns");
+
+        behind.call("DELETE", "/kilns/_alias/ovens", "");
+        store.pointAlias(first);
+        assertThat(behind.indexes("ovens")).containsExactly("ovens-1");
+    }
+
+    /** Makes the index NAME_v1, and has it serve. */
+    private static IndexLayout adopted(String index, String aliases, String existing) {
+        behind.call("PUT", "/" + index + "_v1", "{'mappings':" + MAPPINGS + ",'aliases':{" + aliases + "}}");
+        IndexPlan plan = adopting(index, existing);
+        IndexLayout layout = filled(new IndexLayout(
+                new LayoutId(1), plan, store.rehearse(plan, true, List.of()).design()));
+        store.pointAlias(layout);
+        return layout;
+    }
+
+    private static IndexLayout filled(IndexLayout layout) {
+        store.create(layout, () -> true);
+        store.write(
+                layout,
+                Doors.FIRST,
+                List.of(document("r", 1, "{'team':'red'}"), document("b", 1, "{'team':'blue'}"), tombstone("gone", 1)));
+        store.witness(layout, Doors.FIRST, 0);
+        return layout;
+    }
+
+    private static List<String> found(IndexLayout layout) {
+        store.refresh(layout);
+        return Reply.JSON.readTree(store.search(layout, Map.of(), "").body()).findValuesAsString("_id");
+    }
+
+    private static JsonNode aliasesOf(IndexLayout layout) {
+        return behind.call("GET", "/" + layout.concreteIndex() + "?filter_path=-*.aliases.switchback*", "")
+                .path(layout.concreteIndex())
+                .path("aliases");
+    }
+
+    private static Blocker refusal(Runnable call) {
+        ProblemException refused = catchThrowableOfType(ProblemException.class, call::run);
+        assertThat(refused).as("the refusal").isNotNull();
+        assertThat(refused.problem().blockers()).hasSize(1);
+        return refused.problem().blockers().getFirst();
+    }
+
+    private static void expect(Blocker blocker, String code, String named) {
+        assertThat(blocker.code()).isEqualTo(code);
+        assertThat(blocker.message()).contains(named);
+    }
+}
