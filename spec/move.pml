@@ -33,6 +33,9 @@
 #ifndef REATTACH
 #define REATTACH 0
 #endif
+#ifndef SUSPENDS
+#define SUSPENDS 0
+#endif
 #ifndef DECLINE
 #define DECLINE 0     /* the new store may find a misfit at any moment */
 #endif
@@ -63,7 +66,9 @@ mtype:mutant = {
   NO_UNDO_STAMP, NO_UNDO_VALID, LOGS_LAST_ONLY, LOGS_ALL, NO_READ_RETRY, REFUSES_ANY_RUN, NEVER_STUCK,
   ACK_BEFORE_CLEAR, NO_CLEAR_STAMP, INTACT_AT_ANY_VERSION,
   NO_CONTRACT_CLOSE, CONTRACT_INVALID, CONTRACT_SHIPS_BACK, CONTRACT_OPENS_MIRRORED,
-  ATTACH_INVALID, READMIT_KEEPS_ALONE, COPY_WHILE_ALONE, REATTACH_KEEPS_RUN, REATTACH_BEFORE_REPORT
+  ATTACH_INVALID, READMIT_KEEPS_ALONE, COPY_WHILE_ALONE, REATTACH_KEEPS_RUN, REATTACH_BEFORE_REPORT,
+  SUSPENDS_ANY_RUN, SUSPENDS_SERVED, ACK_BEFORE_FENCE, NO_FIRST_PASS, NO_SECOND_PASS, RESUMES_ANY_EPOCH,
+  ATTACHES_SUSPENDED, CUTS_OVER_SUSPENDED
 };
 #ifdef MUTANT
 #define SCRATCH        /* Spin's breadth-first search cannot leave a variable out of the state */
@@ -81,6 +86,7 @@ mtype:mutant = {
 #include "move/clients.pml"
 #include "move/couriers.pml"
 #include "move/executors.pml"
+#include "move/suspension.pml"
 #include "move/controller.pml"
 #include "move/faults.pml"
 #include "move/finish.pml"
@@ -105,6 +111,9 @@ init {
 #endif
     for (i : 0 .. COURIERS - 1) { run Courier(i) }
     for (i : 2 .. INTENTS + 1) { run Executors(i) }
+#if SUSPENDS
+    for (i : 2 .. INTENTS + 1) { run Suspender(i) }
+#endif
     run Writers(); run Readers(); run Controller(); run Invariant();
 #if !SAFETY_ONLY
     run Finish()

@@ -43,7 +43,7 @@ inline endSlowRead() {
 
 #define READ_STANDS(s) (SAME_RUN(s, slow.route) && !slow.spoiled && !slow.settled)
 #define LIST_STANDS(s) \
-  (!st[s].reconciling && (s == OLD || st[NEW].alone) && !slow.spoiled && \
+  ((!st[s].reconciling || (s == OLD && lastSuspension >= EPOCH(OLD))) && (s == OLD || st[NEW].alone) && !slow.spoiled && \
    ((st[s].admitted <= slow.route && EPOCH(s) == slow.route) || BROKEN(NO_LIST_RUN)))
 
 /* Sets `due`. Answering every request that it may, at the earliest moment, is the hardest to keep. */

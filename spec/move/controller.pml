@@ -1,7 +1,7 @@
 /* The controllers, as one correct log. They may hear of a restart late, and commit other intents first. */
 
 inline commit(what, target) {
-  epoch++; reported = 0; authority = target;
+  epoch++; reported = 0; authority = target; served = served || (SUSPENDS && authority == NEW);
   intent[epoch].kind = what; intent[epoch].to = authority; intent[epoch].last = contracting
 }
 
@@ -16,31 +16,41 @@ inline commitAlone(oldRun) {
   detached = 1; named[OLD] = oldRun; intent[epoch].runs[OLD] = oldRun
 }
 
+inline commitSuspension(withNew) {
+  commit(SUSPEND, OLD);
+  lastSuspension = epoch; named[OLD] = trusted; intent[epoch].runs[OLD] = trusted;
+  if :: withNew -> named[NEW] = boot[NEW]; intent[epoch].runs[NEW] = boot[NEW]; intent[epoch].catches = 1 :: else fi
+}
+
 inline seeRuns() { named[OLD] = boot[OLD]; named[NEW] = boot[NEW] }
 
 /* The new store is built again, and with it the token that names its run. */
 inline reattach() {
   layout = epoch + 1; assign(st[NEW], blank);
   if :: !BROKEN(REATTACH_KEEPS_RUN) -> boot[NEW]++ :: else fi;
-  detached = 0; detachReported = 0; left[NEW] = 0; behind[NEW] = 0;
+  detached = 0; detachReported = 0; left[NEW] = 0; behind[NEW] = 0; served = 0; apart = 0;
   seeRuns(); commitReadmit(OLD)
 }
 
 /* The look behind a report may be old, so all that a report proves is that some store was opened. */
-#define CAN_REPORT (!reported && (opened & BIT(epoch)) && (!contracting || left[OLD]))
+#define CAN_REPORT \
+  (!reported && (opened & BIT(epoch)) && (!contracting || left[OLD]) && \
+   (!IS(epoch, SUSPEND) || caughtUp == epoch || BROKEN(CUTS_OVER_SUSPENDED)))
 
 inline report() {
   reported = 1; detachReported = detached;
   if :: (openedOld & BIT(epoch)) && !BROKEN(KEEPS_DECLINED_ROUTE) -> authority = OLD :: else fi;
   if :: IS(epoch, READMIT) || IS(epoch, GO_ALONE) -> trusted = intent[epoch].runs[OLD] :: else fi;
   if :: IS(epoch, READMIT) && NAMED(OLD, epoch) -> behind[OLD] = 0 :: else fi;
-  if :: IS(epoch, READMIT) && NAMED(NEW, epoch) -> behind[NEW] = 0 :: else fi
+  if :: IS(epoch, READMIT) && NAMED(NEW, epoch) -> behind[NEW] = 0 :: else fi;
+  if :: IS(epoch, READMIT) -> apart = 0 :: else fi
 }
 
 /* Once contract is reported the move is over. */
 #define MORE (epoch <= INTENTS && !(contracting && reported))
 #define PAIRED (!detached && !contracting)
 #define RESTARTED(s) (boot[s] != named[s])
+#define MAY_LOSE_NEW (SUSPENDS && PAIRED && (!served || BROKEN(SUSPENDS_SERVED)))
 #define WAITING (RESTARTED(OLD) || (RESTARTED(NEW) && !detached))
 
 proctype Controller() {
@@ -53,6 +63,9 @@ proctype Controller() {
 
   :: d_step { MORE && WAITING && (!detached || BROKEN(READMITS_DETACHED)) -> seeRuns(); commitReadmit(authority) }
   :: d_step { MORE && WAITING && detached && (detachReported || BROKEN(ALONE_BEFORE_REPORT)) -> commitAlone(boot[OLD]) }
+
+  :: d_step { MORE && MAY_LOSE_NEW -> commitSuspension(0) }
+  :: d_step { MORE && MAY_LOSE_NEW -> commitSuspension(1) }
 
   :: d_step { MORE && DETACH && PAIRED -> commitAlone(trusted) }
   /* The operator states, truly, that the old store lost nothing. */

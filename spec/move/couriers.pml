@@ -9,12 +9,16 @@ inline drop(p) {
   (intent[e].kind == HANDOFF -> intent[e].step == CLOSED && intent[e].to != (s) \
                               : intent[e].kind == READMIT && intent[e].step == DRAINED(s) - 1)
 
+#define IN_A_PASS(e) (intent[e].kind == SUSPEND && (intent[e].step == CAUGHT || intent[e].step == RESUMED))
+
 /* The stamp is read in the same transaction as the record. */
 inline take(p, what, sender) {
   p.job = what; p.leg = TAKEN; p.from = sender;
   p.rec = st[sender].rec; p.version = st[sender].version; p.stamp = st[sender].stamp;
   if
-  :: what == SHIP -> p.awaited = intent[st[sender].readmit].step == SHIPPED(sender) - 1
+  :: what == SHIP && intent[st[sender].readmit].kind != SUSPEND ->
+     p.awaited = intent[st[sender].readmit].step == SHIPPED(sender) - 1
+  :: what == SHIP && IN_A_PASS(st[sender].readmit) -> p.awaited = 1; p.taken = intent[st[sender].readmit].step
   :: what == DRAIN ->
      findDue(sender); p.answers = due; p.awaited = AWAITS_DRAIN(sender, EPOCH(sender));
      if
@@ -71,7 +75,13 @@ inline land(p) {
      if
      :: p.job == DRAIN -> if :: p.from == OLD -> p.stamp = 0 :: else fi
      :: p.job == COPY -> st[NEW].copied = 1; drop(p)
-     :: p.job == SHIP -> if :: p.awaited -> advance(p.stamp, SHIPPED(p.from)) :: else fi; drop(p)
+     :: p.job == SHIP ->
+        if
+        :: p.awaited && !p.taken -> advance(p.stamp, SHIPPED(p.from))
+        :: p.awaited && p.taken -> advance(p.stamp, p.taken + 1)
+        :: else
+        fi;
+        drop(p)
      fi
   :: ACCEPTS(p) && MARKED(p) && MAY_REJECT(p) -> reject(p)
   :: else ->
@@ -131,7 +141,16 @@ inline undo(p) {
 #define RECONCILING(s, e) (VALID(s) && st[s].readmit == (e) && st[s].reconciling)
 
 /* An executor goes on to ship even where the old store, in doubt, has failed the new one's drain. */
-#define CAN_SHIP(s) (RECONCILING(s, st[s].readmit) && intent[st[s].readmit].step >= DRAINED(OLD) && LISTED(s))
+#define CAN_SHIP(s) \
+  (RECONCILING(s, st[s].readmit) && LISTED(s) && \
+   (intent[st[s].readmit].kind == SUSPEND -> s == OLD && intent[st[s].readmit].step >= CAUGHT && TO_BE_SENT(st[s].readmit) \
+                                          : intent[st[s].readmit].step >= DRAINED(OLD)))
+
+/* The second pass of a catch-up lists only what was written during the first. */
+#define TO_BE_SENT(e) (LISTED(OLD) && (intent[e].step != RESUMED || EPOCH_OF(st[OLD].version) >= (e)))
+
+/* A suspension's first step is in the old store, and its fences are yet to rise. */
+#define EXCUSED (VALID(OLD) && (BROKEN(ACK_BEFORE_FENCE) -> lastSuspension : st[OLD].readmit) > EPOCH(OLD))
 
 #define MINE parcel[me]
 
@@ -139,6 +158,7 @@ inline undo(p) {
 proctype Courier(byte me) {
   do
   :: d_step { me == 0 && CAN_TAKE(OLD) && !st[OLD].outbox -> findDue(OLD); answer(due, EPOCH(OLD)) }
+  :: d_step { me == 0 && SUSPENDS && EXCUSED -> findDue(OLD); answer(due, EPOCH(OLD)) }
   :: d_step { me == 0 && CAN_TAKE(NEW) && !st[NEW].outbox -> findDue(NEW); answer(due, EPOCH(NEW)) }
   :: d_step { !MINE.job && CAN_DRAIN(OLD) -> take(MINE, DRAIN, OLD) }
   :: d_step { !MINE.job && CAN_DRAIN(NEW) -> take(MINE, DRAIN, NEW) }

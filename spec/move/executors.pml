@@ -147,7 +147,14 @@ inline endAfterReconciling(which, of_epoch) {
 #define NEW_ENDED 2
 #define SERVES_ALONE (st[OLD].alone && (VALID(OLD) || BROKEN(ATTACH_INVALID)))
 
-inline seeOldAlone(e) { if :: SERVES_ALONE && !intent[e].attaching -> intent[e].attaching = SAW_ALONE :: else fi }
+/* An old store that is alone by a suspension has writes that no copy will bring. */
+inline seeOldAlone(e) {
+  if
+  :: SERVES_ALONE && (!st[OLD].reconciling || BROKEN(ATTACHES_SUSPENDED)) && !intent[e].attaching ->
+     intent[e].attaching = SAW_ALONE
+  :: else
+  fi
+}
 
 inline endToAttach(e) {
   if

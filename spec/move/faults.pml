@@ -1,7 +1,11 @@
 /* Restarts, and what must survive them. */
 
 /* Whether a store is meant to hold every acknowledged write. */
-#define WHOLE(s) (!left[s] && !behind[s] && st[s].copied)
+#define UNHARMED(s) (!left[s] && !behind[s] && st[s].copied)
+#define WHOLE(s) (UNHARMED(s) && !((s) == NEW && apart))
+
+/* A suspended store still guards the old one against a restore, for as long as no write has one copy. */
+#define GUARDS(s) (WHOLE(s) || (UNHARMED(s) && HAS(history[st[s].rec], seen)))
 
 #define SAME_DATA(a, b) \
   (a.version == b.version && a.outbox == b.outbox && a.refused == b.refused && a.copied == b.copied)
@@ -13,7 +17,7 @@ proctype Restart() {
   atomic { if :: s = OLD :: s = NEW fi; d_step { assign(snapshot, st[s]); of_layout = layout * s } }
   d_step {
     if :: s == NEW && of_layout != layout -> assign(snapshot, blank) :: else fi;
-    if :: !WHOLE(OTHER(s)) -> assignData(snapshot, st[s]) :: else fi;
+    if :: !GUARDS(OTHER(s)) -> assignData(snapshot, st[s]) :: else fi;
     behind[s] = behind[s] || !SAME_DATA(snapshot, st[s]);
     assign(st[s], snapshot); st[s].valid = 0; boot[s]++;
     assign(snapshot, blank); s = 0; of_layout = 0

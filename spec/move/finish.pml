@@ -52,10 +52,31 @@ inline beginAfresh() {
    (st[NEW].outbox || st[NEW].version > st[OLD].version))
 #define SINGLE (detached || contracting)
 
+inline judge() {
+  if :: CAN_REPORT -> report() :: else fi;
+  drainBoth();
+  if :: CAN_COPY -> carry(COPY, OLD) :: else fi;
+
+  if
+  :: !STUCK_IN_DOUBT ->
+     assert(no_authority || (reported && AT(authority, AUTHORITY(epoch)) && !st[authority].doubt));
+     assert(no_authority || SINGLE || (AT(OTHER(authority), MIRROR(epoch)) && !st[OTHER(authority)].reconciling));
+     assert(stores_differ || SINGLE || st[OLD].rec == st[NEW].rec);
+     assert(stuck_entry || (!st[authority].outbox && (SINGLE || !st[OTHER(authority)].outbox)));
+     assert(refused_seen || (history[st[authority].rec] & undone) == 0)
+  :: else
+  fi
+}
+
+inline pass() {
+  seeNothingToSend(epoch);
+  if :: IN_A_PASS(epoch) && CAN_SHIP(OLD) -> carry(SHIP, OLD) :: else fi
+}
+
 proctype Finish() {
   do
   :: d_step {
-       !WAITING ->
+       !WAITING && !IS(epoch, SUSPEND) ->
        beginAfresh();
        drainBoth();
        if
@@ -64,19 +85,17 @@ proctype Finish() {
        :: else
        fi;
        if :: REACHED(epoch, READY) -> openTarget(epoch); seeDecline(epoch); reopenOld(epoch) :: else fi;
-       if :: CAN_REPORT -> report() :: else fi;
-       drainBoth();
-       if :: CAN_COPY -> carry(COPY, OLD) :: else fi;
-
+       judge()
+     }
+#if SUSPENDS
+  :: d_step {
+       !WAITING && IS(epoch, SUSPEND) ->
+       suspend(epoch); beginCatchUp(epoch); pass(); resume(epoch); pass(); endAtNew(epoch); endAtOld(epoch);
        if
-       :: !STUCK_IN_DOUBT ->
-          assert(no_authority || (reported && AT(authority, AUTHORITY(epoch)) && !st[authority].doubt));
-          assert(no_authority || SINGLE || (AT(OTHER(authority), MIRROR(epoch)) && !st[OTHER(authority)].reconciling));
-          assert(stores_differ || SINGLE || st[OLD].rec == st[NEW].rec);
-          assert(stuck_entry || (!st[authority].outbox && (SINGLE || !st[OTHER(authority)].outbox)));
-          assert(refused_seen || (history[st[authority].rec] & undone) == 0)
-       :: else
+       :: intent[epoch].catches -> judge()
+       :: else -> assert(no_authority || (AT(OLD, AUTHORITY(epoch)) && st[OLD].alone))
        fi
      }
+#endif
   od
 }

@@ -57,13 +57,14 @@ SCRATCH Store blank;
 
 /* ---- The controllers ---- */
 
-mtype:kind = { HANDOFF, READMIT, GO_ALONE, RETIRE };
+mtype:kind = { HANDOFF, READMIT, GO_ALONE, RETIRE, SUSPEND };
 
 typedef Intent {
   mtype:kind kind;
   bit  to;        /* the authority that it asks for */
   bit  last;      /* it was committed with contract or after it */
   byte runs[2];   /* the runs that it admits */
+  bit  catches;   /* a suspension that names a run of the new store too */
   byte step;      /* how far the furthest executor has come */
   byte attaching; /* the same, for those that found the old store alone */
   bit  sawEnded   /* one found that the new store had already ended this readmit */
@@ -77,6 +78,14 @@ typedef Intent {
 #define READY       8
 #define SAW_DECLINE 9
 
+/* The steps of a suspension. A pass that sends the new store what it lacks follows CAUGHT, and another RESUMED. */
+#define FENCED      1
+#define CAUGHT      2
+#define SENT        3
+#define RESUMED     4
+#define SENT_AGAIN  5
+#define NEW_WHOLE   6
+
 Intent intent[INTENTS + 2];
 inline advance(which_intent, next) {
   if :: intent[which_intent].step == (next) - 1 -> intent[which_intent].step = next :: else fi
@@ -86,6 +95,9 @@ byte epoch = 1;
 bit  authority = FIRST;   /* as last committed, or as reported since */
 bit  reported = 1, detached, contracting;
 bit  detachReported;
+bit  served = SUSPENDS && FIRST == NEW;   /* there has been a cutover since the new store was last emptied */
+byte lastSuspension;
+byte caughtUp;    /* the last suspension that the old store has ended */
 byte named[2];    /* the last runs that the controller has seen */
 byte trusted;     /* the old store's run in the last reported intent */
 
@@ -102,7 +114,7 @@ typedef Parcel {
   byte rec;
   byte version;
   byte stamp;
-  byte taken;     /* the epoch of the fence that its take saw, where someone waits for that */
+  byte taken;     /* the epoch of the fence that its take saw, where someone waits for that; or a catch-up's step */
   bit  awaited;   /* an executor waits for it */
   byte intact;    /* one more than a version past which none has been acknowledged, or 0 if none is known */
   byte kept;      /* rejected: the version that the old store holds */
@@ -124,6 +136,8 @@ byte openedOld;             /* those of them that followed a decline */
 byte rejects;
 bit  behind[2];             /* it lost data, and no readmit has been reported since */
 bit  left[2];               /* the other store has gone on alone */
+
+bit  apart;                 /* a suspension has been fenced, and the new store has not caught up since */
 
 /* Always false: they put a name in the message of a failed assertion. */
 bit lost_write, went_back, stale_write, overwrote_newer, refused_seen, acked_undone;

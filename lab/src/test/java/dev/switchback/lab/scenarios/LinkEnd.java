@@ -66,6 +66,15 @@ final class LinkEnd {
         observer.run("DROP FUNCTION last_write CASCADE");
     }
 
+    /** Until {@link #closeAgain}, a step that would close the fence fails, so whatever succeeds has not needed that. */
+    void refuseToClose() {
+        observer.run("ALTER TABLE " + SCHEMA + ".fences ADD CONSTRAINT stays_open CHECK (authority)");
+    }
+
+    void closeAgain() {
+        observer.run("ALTER TABLE " + SCHEMA + ".fences DROP CONSTRAINT stays_open");
+    }
+
     /** Returns once some other session waits for one of the holder's locks. */
     void awaitBlockedBy(SqlSession holder) {
         String blocked = "SELECT 1 FROM pg_stat_activity WHERE " + holder.pid() + " = ANY (pg_blocking_pids(pid))";

@@ -9,7 +9,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
-/** One store dies, or refuses writes, under load, and is then mended. */
+/** One store dies, or refuses writes, under load, and is then mended. The plan has writes wait for it. */
 class StoreOutageIT extends MoveScenario {
     enum Refusal {
         READ_ONLY(
@@ -31,6 +31,18 @@ class StoreOutageIT extends MoveScenario {
             this.cause = cause;
             this.cure = cure;
         }
+
+        static void administer(Cluster cluster, Side side, String sql) {
+            try (SqlSession superuser = new SqlSession(cluster.asSuperuser(side.store), 0)) {
+                superuser.run(sql);
+                superuser.run("SELECT pg_reload_conf()");
+            }
+        }
+    }
+
+    @Override
+    String plan() {
+        return super.plan() + "when_down: wait\n";
     }
 
     @ParameterizedTest
@@ -71,7 +83,7 @@ class StoreOutageIT extends MoveScenario {
         records.put(ANN, employee(history(1))).expect(201);
         WrappedSql application = wrapped(Side.values());
 
-        administer(mirror, refusal.cause);
+        Refusal.administer(cluster, mirror, refusal.cause);
         await("writes are refused, with the reason", () -> {
             Records.Reply reply = records.put(BOB, employee(history(1)));
             if (reply.status() < 300) {
@@ -91,19 +103,12 @@ class StoreOutageIT extends MoveScenario {
         assertThatThrownBy(() -> application.inTransaction(BOB, update(BOB, history(2))))
                 .hasMessageContaining(refusal.reason);
 
-        administer(mirror, refusal.cure);
+        Refusal.administer(cluster, mirror, refusal.cure);
         putUntilAcknowledged(BOB, 3);
         expectPayInBothStores(BOB, "3");
         expectPayInBothStores(ANN, "1");
         awaitStatus("status has nothing more to say", status -> status.waiting().isEmpty());
         run("verify");
         expectPromisesKept(Layouts.BOTH);
-    }
-
-    private void administer(Side side, String sql) {
-        try (SqlSession superuser = new SqlSession(cluster.asSuperuser(side.store), 0)) {
-            superuser.run(sql);
-            superuser.run("SELECT pg_reload_conf()");
-        }
     }
 }
