@@ -1,21 +1,46 @@
 package dev.switchback.agent;
 
+import dev.switchback.protocol.FairShare;
 import dev.switchback.protocol.Problem;
 import dev.switchback.protocol.ProblemException;
 import dev.switchback.protocol.data.DataReply;
 import dev.switchback.protocol.search.SearchReply;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Semaphore;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
-/** Bounds the memory of all the requests that wait in this agent. */
+/** Bounds the memory of all the requests that wait in this agent, and the part of it that a stalled shard or index can take. */
 final class Admission {
     private static final int BUDGET_BYTES = 128 << 20;
     private static final int REQUEST_OVERHEAD_BYTES = 4 << 10;
+    private static final Problem OVERLOADED =
+            Problem.of(503, "overloaded", "too many requests are waiting at the agent");
 
-    private final Semaphore bytes = new Semaphore(BUDGET_BYTES);
+    private final FairShare bytes;
+
+    /** {@link Payloads} counts these before it can know whose they are. */
+    private final FairShare largeBodies;
+
+    private final String owner;
+
+    Admission() {
+        this(new FairShare(BUDGET_BYTES, 1), new FairShare(Payloads.BODY_CEILING_BYTES, 1), "");
+    }
+
+    private Admission(FairShare bytes, FairShare largeBodies, String owner) {
+        this.bytes = bytes;
+        this.largeBodies = largeBodies;
+        this.owner = owner;
+    }
+
+    Admission ofShard(String dataset, int shard) {
+        return new Admission(bytes, largeBodies, "shard " + shard + " of " + dataset);
+    }
+
+    Admission ofIndex(String index) {
+        return new Admission(bytes, largeBodies, "index " + index);
+    }
 
     /** Runs the call if there is room for it, and sheds it otherwise. */
     CompletableFuture<DataReply> admit(int bodyBytes, Supplier<CompletableFuture<DataReply>> call) {
@@ -45,11 +70,21 @@ final class Admission {
     private <T> CompletableFuture<T> admit(
             int bodyBytes, Supplier<CompletableFuture<T>> call, Function<Problem, CompletableFuture<T>> shed) {
         int cost = Math.min(BUDGET_BYTES, REQUEST_OVERHEAD_BYTES + 2 * bodyBytes);
-        if (!bytes.tryAcquire(cost)) {
-            return shed.apply(Problem.of(503, "overloaded", "too many requests are waiting at the agent"));
+        boolean large = bodyBytes > Payloads.SMALL_BYTES;
+        if (!bytes.tryTake(owner, cost)) {
+            return shed.apply(OVERLOADED);
+        }
+        if (large && !largeBodies.tryTake(owner, bodyBytes)) {
+            bytes.giveBack(owner, cost);
+            return shed.apply(OVERLOADED);
         }
         CompletableFuture<T> reply = call.get();
-        var _ = reply.whenComplete((_, _) -> bytes.release(cost));
+        var _ = reply.whenComplete((_, _) -> {
+            bytes.giveBack(owner, cost);
+            if (large) {
+                largeBodies.giveBack(owner, bodyBytes);
+            }
+        });
         return reply;
     }
 }

@@ -27,9 +27,9 @@ import java.util.function.ToLongFunction;
  */
 final class Payloads {
     /** Smaller ones are left to {@link Admission}, so that a flood of large records does not shed them. */
-    private static final int SMALL_BYTES = 8 << 10;
+    static final int SMALL_BYTES = 8 << 10;
 
-    private static final long BODY_CEILING_BYTES = 20 << 20;
+    static final long BODY_CEILING_BYTES = 20 << 20;
     private static final long READ_REPLY_CEILING_BYTES = 32 << 20;
 
     /** The highest, because dropping a write's reply leaves its outcome unknown. */

@@ -281,7 +281,7 @@ final class Shards implements AutoCloseable {
         return held.opened().computeIfAbsent(shard, index -> {
             Traffic.Shared shared = new Traffic.Shared(
                     threads,
-                    admission,
+                    admission.ofShard(dataset.name(), index),
                     metrics.counter("switchback.agent.stale.rejections", "dataset", dataset.name()),
                     new WriteLatency(hops),
                     new ShadowReads());

@@ -1,6 +1,8 @@
 package dev.switchback.router;
 
+import dev.switchback.protocol.FairShare;
 import dev.switchback.protocol.ProblemException;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** Bounds a router's memory, by counting the bytes that its requests hold and refusing those that do not fit. */
@@ -11,9 +13,11 @@ final class Budget {
 
     private final long capacityBytes;
     private final AtomicLong usedBytes = new AtomicLong();
+    private final FairShare forwarded;
 
     Budget(long capacityBytes) {
         this.capacityBytes = capacityBytes;
+        this.forwarded = new FairShare(capacityBytes, 1);
     }
 
     long usedBytes() {
@@ -43,6 +47,14 @@ final class Budget {
         /** A write's reply has headroom over new work, because dropping it leaves the outcome unknown. */
         boolean takeForReply(int bytes, boolean ofWrite) {
             return take(WEIGHT_OF_TEXT * bytes, ofWrite ? 2 * capacityBytes : capacityBytes);
+        }
+
+        /** Counts what it holds now against what it is to wait for, until the result is run. Empty if that holds too much. */
+        Optional<Runnable> waitFor(Object owner) {
+            long bytes = heldBytes;
+            return forwarded.tryTake(owner, bytes)
+                    ? Optional.of(() -> forwarded.giveBack(owner, bytes))
+                    : Optional.empty();
         }
 
         void giveBack(long bytes) {

@@ -46,6 +46,7 @@ final class Forwarder {
     private final Map<String, AgentLink> links = new HashMap<>();
     private final Allowance<ShardKey> allowance;
     private final Allowance<String> searchAllowance;
+    private final Retries paced;
 
     /** What may be done when a call's answer is lost. */
     enum Safety {
@@ -94,6 +95,7 @@ final class Forwarder {
         this.limits = limits;
         this.allowance = new Allowance<>(limits.requestsPerShard());
         this.searchAllowance = new Allowance<>(limits.requestsPerShard());
+        this.paced = new Retries(vertx);
         this.staleRejections = server.metrics().counter("switchback.router.stale.rejections");
         this.retries = server.metrics().counter("switchback.router.retries");
         HttpClientOptions options = new HttpClientOptions()
@@ -113,13 +115,15 @@ final class Forwarder {
     Future<Served> forward(ShardCall call, Budget.Share share) {
         ShardAttempts attempts = new ShardAttempts(call, share);
         return allowance.run(
-                new ShardKey(call.dataset(), attempts.stamped.shard()), () -> attempts.start(attempts::sendStamped));
+                new ShardKey(call.dataset(), attempts.stamped.shard()),
+                share,
+                () -> attempts.start(attempts::sendStamped));
     }
 
     /** Fails with a {@link ProblemException}. */
     Future<SearchReply> search(SearchRequest request, Budget.Share share) {
         SearchAttempts attempts = new SearchAttempts(request, share);
-        return searchAllowance.run(request.index(), () -> attempts.start(attempts::next));
+        return searchAllowance.run(request.index(), share, () -> attempts.start(attempts::next));
     }
 
     /** The agent that is {@code skip} places down the list of those believed up, or of all if none is. */
@@ -167,6 +171,13 @@ final class Forwarder {
 
         /** What the last attempt was for, as a message names it. */
         abstract String subject();
+
+        /** Equal for the calls that are likely to be turned away together. */
+        abstract Object target();
+
+        void served() {
+            paced.release(List.of(target(), safety));
+        }
 
         Future<T> start(Runnable first) {
             Steps.guarded(result, first);
@@ -218,6 +229,7 @@ final class Forwarder {
                 lost(problem.detail(), 1);
             } else {
                 result.fail(refusal(problem));
+                served();
             }
         }
 
@@ -233,10 +245,24 @@ final class Forwarder {
         }
 
         void retryLater(String why) {
-            if (!backoff.isOver()) {
-                retries.increment();
-                vertx.setTimer(backoff.pauseMillis(), _ -> Steps.guarded(result, this::next));
-            } else if (mirrorUnavailable != null) {
+            if (backoff.isOver()) {
+                giveUp(why);
+                return;
+            }
+            vertx.setTimer(
+                    backoff.pauseMillis(),
+                    _ -> paced.inTurn(
+                            List.of(target(), safety),
+                            limits.retryFor().minus(backoff.elapsed()),
+                            () -> {
+                                retries.increment();
+                                Steps.guarded(result, this::next);
+                            },
+                            () -> giveUp(why)));
+        }
+
+        private void giveUp(String why) {
+            if (mirrorUnavailable != null) {
                 // It tells the operator what to do, so it outranks whatever a spare agent said after it.
                 result.fail(new ProblemException(mirrorUnavailable));
             } else {
@@ -276,6 +302,7 @@ final class Forwarder {
                 followStore(inStore);
             } else {
                 result.complete(new Served(((DataReply.Served) reply).results(), stamped.routes()));
+                served();
             }
         }
 
@@ -287,6 +314,11 @@ final class Forwarder {
         @Override
         String subject() {
             return "shard " + stamped.shard();
+        }
+
+        @Override
+        Object target() {
+            return new ShardKey(call.dataset(), stamped.shard());
         }
 
         private void followStore(List<Route> inStore) {
@@ -329,6 +361,7 @@ final class Forwarder {
         @Override
         void answered(Record reply) {
             result.complete((SearchReply) reply);
+            served();
         }
 
         @Override
@@ -339,6 +372,11 @@ final class Forwarder {
         @Override
         String subject() {
             return "index '" + request.index() + "'";
+        }
+
+        @Override
+        Object target() {
+            return request.index();
         }
     }
 }

@@ -62,7 +62,7 @@ final class ServiceProxy {
     /** Sets the reply's status and headers, and gives its body. */
     Future<Buffer> forward(HttpServerRequest request, ServiceTarget target, byte[] body, Budget.Share share) {
         Attempts attempts = new Attempts(request, target, Buffer.buffer(body), share);
-        return allowance.run(target.service().name(), () -> {
+        return allowance.run(target.service().name(), share, () -> {
             Steps.guarded(attempts.result, attempts::next);
             return attempts.result.future();
         });

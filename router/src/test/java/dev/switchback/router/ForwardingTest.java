@@ -206,6 +206,22 @@ class ForwardingTest extends RouterFixture {
     }
 
     @Test
+    void aStalledDatasetLeavesTheOthersRoomThoughNoShardOfItIsAtItsLimit() throws IOException {
+        start(new Limits(LONG, LONG.dividedBy(2), LONG, LONG, LONG, 1 << 20, 1000));
+        String body = "{\"a\":\"" + "x".repeat(10_000) + "\"}";
+        CompletableFuture<HttpResponse<String>> last = new CompletableFuture<>();
+        for (int key = 0; !last.isDone(); key++) {
+            CompletableFuture<HttpServerRequest> held = agent.willHold();
+            last = sendAsync("PUT", PEOPLE + "/" + key, body.getBytes(StandardCharsets.UTF_8));
+            CompletableFuture.anyOf(held, last).join();
+        }
+        agent.script.clear();
+
+        assertProblem(last.join(), 503, "overloaded");
+        assertThat(send("PUT", FILES + "/a/b", body).statusCode()).isEqualTo(201);
+    }
+
+    @Test
     void bodiesPastTheBudgetAreShedUntilAClientThatHoldsItHangsUp() throws IOException {
         start(new Limits(LONG, LONG.dividedBy(2), LONG, LONG, LONG, 3 << 20, 10));
         String body = "{\"a\":\"" + "x".repeat(600_000) + "\"}";

@@ -4,6 +4,7 @@ import com.zaxxer.hikari.HikariConfig;
 import com.zaxxer.hikari.HikariDataSource;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.time.Duration;
 import org.postgresql.util.PSQLState;
 
 /**
@@ -12,15 +13,40 @@ import org.postgresql.util.PSQLState;
  */
 final class Pool implements AutoCloseable {
     private final HikariConfig config;
+    private final Turns turns;
     private volatile HikariDataSource source;
 
     Pool(HikariConfig config) {
         this.config = config;
+        this.turns = new Turns(config.getMaximumPoolSize());
         this.source = new HikariDataSource(config);
     }
 
     HikariConfig config() {
         return config;
+    }
+
+    /** False if this dataset already has all the connections that it may, and none has come free in time. */
+    boolean takeTurn(Object dataset, Duration patience) {
+        try {
+            boolean taken = turns.take(dataset, patience);
+            if (source.getMaximumPoolSize() < turns.size()) {
+                grow();
+            }
+            return taken;
+        } catch (InterruptedException stopping) {
+            Thread.currentThread().interrupt();
+            return false;
+        }
+    }
+
+    void endTurn(Object dataset) {
+        turns.giveBack(dataset);
+    }
+
+    private synchronized void grow() {
+        config.setMaximumPoolSize(turns.size());
+        source.getHikariConfigMXBean().setMaximumPoolSize(turns.size());
     }
 
     Connection connection() throws SQLException {

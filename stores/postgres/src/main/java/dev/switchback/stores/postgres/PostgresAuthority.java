@@ -75,6 +75,7 @@ final class PostgresAuthority implements Authority {
     @Override
     public Answers read(List<Operation> gets) {
         return separately(ReplyLimit.within(
+                site,
                 ReplyLimit.USUAL_BYTES,
                 gets.size() == 1,
                 allowed -> call(() -> site.server().reading(gets), read, allowed, keyParts(gets), epochs(gets))));
@@ -86,6 +87,7 @@ final class PostgresAuthority implements Authority {
                 request.after() == null ? new String[0] : request.after().toArray(String[]::new);
         long[] epochs = request.epochs().stream().mapToLong(Epoch::value).toArray();
         return together(() -> ReplyLimit.within(
+                site,
                 LIST_BYTES + ReplyLimit.USUAL_BYTES,
                 true,
                 allowed -> call(site.server()::foreground, list, allowed, after, request.limit(), epochs, LIST_BYTES)));
@@ -107,6 +109,7 @@ final class PostgresAuthority implements Authority {
                 .sum();
         try {
             return ReplyLimit.within(
+                    site,
                     ReplyLimit.USUAL_BYTES + sentBytes,
                     atomic || writes.size() == 1,
                     allowed -> call(

@@ -1,9 +1,9 @@
 package dev.switchback.stores.postgres;
 
+import dev.switchback.protocol.FairShare;
 import dev.switchback.stores.api.StoreException;
 import dev.switchback.stores.api.StoreException.Kind;
-import java.util.concurrent.Semaphore;
-import java.util.concurrent.TimeUnit;
+import java.time.Duration;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongFunction;
 import org.postgresql.util.ServerErrorMessage;
@@ -11,12 +11,13 @@ import org.postgresql.util.ServerErrorMessage;
 /**
  * Bounds the memory that records take on their way out. A request's size says nothing about its reply's, so each call
  * is first allowed little. A lone request that needs more runs again, as one of a few in the whole process.
+ * A shard that hangs cannot have all of those.
  */
 final class ReplyLimit {
     static final int USUAL_BYTES = 1 << 20;
     private static final int MOST_BYTES = 9 << 20;
     private static final String MARKER = "switchback_reply_too_large";
-    private static final Semaphore LARGE_CALLS = new Semaphore(4, true);
+    private static final FairShare LARGE_CALLS = new FairShare(4, 3);
 
     private static volatile BooleanSupplier room = () -> true;
 
@@ -33,7 +34,7 @@ final class ReplyLimit {
     }
 
     /** {@code call} takes the bytes allowed. */
-    static <T> T within(long expectedBytes, boolean oneRequest, LongFunction<T> call) {
+    static <T> T within(Site site, long expectedBytes, boolean oneRequest, LongFunction<T> call) {
         try {
             return call.apply(expectedBytes);
         } catch (StoreException e) {
@@ -41,11 +42,12 @@ final class ReplyLimit {
                 throw e;
             }
         }
-        awaitTurn();
+        Server owner = site.server();
+        awaitTurn(owner);
         try {
             return call.apply(Math.max(expectedBytes, MOST_BYTES));
         } finally {
-            LARGE_CALLS.release();
+            LARGE_CALLS.giveBack(owner, 1);
         }
     }
 
@@ -61,13 +63,13 @@ final class ReplyLimit {
                 null);
     }
 
-    private static void awaitTurn() {
+    private static void awaitTurn(Server owner) {
         try {
-            if (LARGE_CALLS.tryAcquire(1, TimeUnit.SECONDS)) {
+            if (LARGE_CALLS.tryTake(owner, 1, Duration.ofSeconds(1))) {
                 if (room.getAsBoolean()) {
                     return;
                 }
-                LARGE_CALLS.release();
+                LARGE_CALLS.giveBack(owner, 1);
             }
         } catch (InterruptedException _) {
             Thread.currentThread().interrupt();

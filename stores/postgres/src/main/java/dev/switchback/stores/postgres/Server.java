@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Properties;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.postgresql.jdbcurlresolver.PgPassParser;
@@ -32,22 +33,45 @@ final class Server implements AutoCloseable {
     private static final int COURIER_CONNECTIONS = 8;
     static final int MOST_CONNECTIONS = FOREGROUND_CONNECTIONS + BACKGROUND_CONNECTIONS + COURIER_CONNECTIONS;
     private static final int WAITS_FOR_A_CONNECTION = 12;
+    private static final Duration WAIT_FOR_A_TURN = Duration.ofSeconds(3);
 
     // Separate pools, so that traffic and couriers keep the sessions that have their plans cached, and never wait for
     // the copy's.
     private final Pool foreground;
     private final Pool courier;
     private final Pool background;
-    private final Connections connections = new Connections();
-    private final Standbys standbys = new Standbys();
-    private final Warming warming = new Warming();
-    private final Map<Names, Standstill> standstills = new ConcurrentHashMap<>();
-    private volatile boolean refusing;
+    private final Connections connections;
+    private final Standbys standbys;
+    private final Warming warming;
+    private final Standstill standstill = new Standstill();
+    private final AtomicBoolean refusing;
+    private final Map<Names, Server> byDataset;
 
     Server(String url) {
+        connections = new Connections();
+        standbys = new Standbys();
+        warming = new Warming();
+        refusing = new AtomicBoolean();
+        byDataset = new ConcurrentHashMap<>();
         foreground = pool(url, FOREGROUND_CONNECTIONS, Duration.ofSeconds(20), Duration.ofMinutes(10));
         courier = pool(url, COURIER_CONNECTIONS, Duration.ofSeconds(20), Duration.ofMinutes(10));
         background = pool(url, BACKGROUND_CONNECTIONS, Duration.ZERO, Duration.ofSeconds(30));
+    }
+
+    private Server(Server whole) {
+        foreground = whole.foreground;
+        courier = whole.courier;
+        background = whole.background;
+        connections = whole.connections;
+        standbys = whole.standbys;
+        warming = whole.warming;
+        refusing = whole.refusing;
+        byDataset = whole.byDataset;
+    }
+
+    /** The same connections, taken in this dataset's own {@link Turns}. */
+    Server of(Names dataset) {
+        return byDataset.computeIfAbsent(dataset, _ -> new Server(this));
     }
 
     Session foreground() {
@@ -79,7 +103,7 @@ final class Server implements AutoCloseable {
     }
 
     Standstill standstill(Names dataset) {
-        return standstills.computeIfAbsent(dataset, _ -> new Standstill());
+        return of(dataset).standstill;
     }
 
     /** For a quick question, which must not wait hours for TCP to miss a dead host. */
@@ -99,8 +123,24 @@ final class Server implements AutoCloseable {
     }
 
     private Session borrowUnconfirmed(Pool pool) {
+        // No request waits for background work.
+        if (pool.equals(background)) {
+            return connect(pool);
+        }
+        if (!pool.takeTurn(this, WAIT_FOR_A_TURN)) {
+            throw unreachable(new SQLException("all of the dataset's connections to the server are busy"));
+        }
+        try {
+            return connect(pool).afterClose(() -> pool.endTurn(this));
+        } catch (RuntimeException e) {
+            pool.endTurn(this);
+            throw e;
+        }
+    }
+
+    private Session connect(Pool pool) {
         for (int waits = 1; ; waits++) {
-            if (refusing) {
+            if (refusing.get()) {
                 knock(pool);
             }
             try {
@@ -108,7 +148,7 @@ final class Server implements AutoCloseable {
             } catch (SQLException e) {
                 Throwable reason = Objects.requireNonNullElse(e.getCause(), e);
                 // A pool that is merely busy gives no cause.
-                refusing = reason instanceof PSQLException failed && isNoServer(failed);
+                refusing.set(reason instanceof PSQLException failed && isNoServer(failed));
                 if (waits == WAITS_FOR_A_CONNECTION) {
                     throw unreachable(reason);
                 }
@@ -141,7 +181,7 @@ final class Server implements AutoCloseable {
             properties.setProperty("user", pool.config().getUsername());
         }
         try (var _ = DriverManager.getConnection(pool.config().getJdbcUrl(), properties)) {
-            refusing = false;
+            refusing.set(false);
         } catch (SQLException e) {
             if (isNoServer(e)) {
                 connections.unanswered();

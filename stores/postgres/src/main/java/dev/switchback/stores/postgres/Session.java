@@ -25,6 +25,7 @@ final class Session implements AutoCloseable {
     private final SessionSettings settings;
     private final Standbys standbys;
     private boolean began;
+    private Runnable afterClose = () -> {};
 
     Session(Connection connection, SessionSettings settings) {
         this(connection, settings, new Standbys());
@@ -222,14 +223,23 @@ final class Session implements AutoCloseable {
         }
     }
 
+    Session afterClose(Runnable step) {
+        afterClose = step;
+        return this;
+    }
+
     @Override
     public void close() {
+        Runnable last = afterClose;
+        afterClose = () -> {};
         try (connection) {
             if (began && !connection.isClosed()) {
                 execute("ROLLBACK");
             }
         } catch (SQLException e) {
             throw Errors.translate(e);
+        } finally {
+            last.run();
         }
     }
 }

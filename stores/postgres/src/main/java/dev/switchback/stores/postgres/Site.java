@@ -11,6 +11,10 @@ import java.util.function.Consumer;
 
 /** One dataset on one shard's server. */
 record Site(Server server, Names names, Slicing slicing, int index) {
+    Site {
+        server = server.of(names);
+    }
+
     /** How strongly a step must lock the dataset's tables. */
     enum LockMode {
         WRITERS("SHARE ROW EXCLUSIVE"),

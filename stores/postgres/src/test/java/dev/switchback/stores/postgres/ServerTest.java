@@ -4,8 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import dev.switchback.stores.api.StoreException;
 import java.net.URI;
 import java.sql.Connection;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
@@ -20,6 +23,29 @@ class ServerTest {
                 Server server = new Server(database.url());
                 Session session = server.foreground()) {
             assertThat(session.texts("SHOW tcp_keepalives_idle")).containsExactly("60");
+        }
+    }
+
+    @Test
+    void datasetsThatHoldAllTheConnectionsThatTheyMayLeaveAnotherItsOwn() throws Exception {
+        List<Session> held = new ArrayList<>();
+        try (Database database = new Database("");
+                Server server = new Server(database.url())) {
+            for (String stalled : List.of("stalled", "stalled_too")) {
+                assertThatThrownBy(() -> {
+                            while (true) {
+                                held.add(server.of(Names.of(stalled)).foreground());
+                            }
+                        })
+                        .isInstanceOf(StoreException.class);
+            }
+
+            try (Session session = server.of(Names.of("healthy")).foreground()) {
+                assertThat(session.texts("SELECT 1")).containsExactly("1");
+            }
+            assertThat(held).hasSize(12 + Turns.OWN_CONNECTIONS);
+            held.forEach(Session::close);
+            server.of(Names.of("stalled")).foreground().close();
         }
     }
 
