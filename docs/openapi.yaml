@@ -573,7 +573,7 @@ components:
             migration: {type: [string, "null"]}
             layouts:
               type: array
-              items: {type: object, properties: {name: {type: string}, concrete_index: {type: string}, serving: {type: boolean}}}
+              items: {type: object, properties: {name: {type: string}, concrete_index: {type: string}, serving: {type: boolean}, suspended: {type: boolean}}}
         shadow_reads:
           type: [object, "null"]
           properties:
