@@ -1,12 +1,15 @@
 package dev.switchback.fleet;
 
 import dev.switchback.fleet.Member.Role;
+import dev.switchback.lab.data.Shards;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 
 /**
@@ -104,6 +107,28 @@ public final class Members {
     /** Of a PostgreSQL server. Nothing is started yet. */
     public Standby standbyOf(String name) {
         return new Standby(folder, fleet, install, member(name));
+    }
+
+    /** Of a PostgreSQL server, with no password. */
+    public String url(String name, String host) {
+        return "postgresql://%s@%s:%d/%s"
+                .formatted(FleetFile.OWNER, host, member(name).port(), FleetFile.DATABASE);
+    }
+
+    public Shards asOwner(String name) {
+        return new Shards(List.of(url(name, Member.HOST).replace("@", ":" + fleet.ownerPassword() + "@")));
+    }
+
+    public Shards asSuperuser(String store) {
+        return new Shards(Objects.requireNonNull(fleet.superuserUrls().get(store)));
+    }
+
+    /** Gives the agents each server's password for that host too. */
+    public void allowHost(String host) {
+        unchecked(() -> Files.writeString(
+                folder.pgpass(),
+                Files.readString(folder.pgpass()).replace(Member.HOST, host),
+                StandardOpenOption.APPEND));
     }
 
     /** Runs a program to its end, and fails with its output. */

@@ -83,6 +83,14 @@ public final class Standby {
         return disk();
     }
 
+    /** Makes the stopped primary's disk that of a standby which has received no more than is on it. */
+    public void markAsStandby() {
+        unchecked(() -> {
+            Path mark = Files.createFile(folder.data(primary.name()).resolve("standby.signal"));
+            return Files.setOwner(mark, Files.getOwner(folder.data(primary.name())));
+        });
+    }
+
     /** For when it has been launched in the primary's place. */
     public void awaitReadOnly() {
         await(name + " answers at the address of " + primary.name(), "SELECT pg_is_in_recovery()::int");

@@ -3,7 +3,8 @@
  *   LAB_DIALS   a file of two 64-bit numbers, which may change at any time: the seconds that its clock is ahead,
  *               and whether its disk is full
  *   LAB_RELAYS  the loopback address at which this process's relays listen
- *   LAB_PORTS   the ports of 127.0.0.1 that it reaches through them, as ",7400,7401,"
+ *   LAB_PORTS   the ports of 127.0.0.1 that it reaches through them, as ",7400,7401,". Those of 127.0.0.2 lead
+ *               to the address after LAB_RELAYS.
  */
 #define _GNU_SOURCE
 #include <arpa/inet.h>
@@ -42,9 +43,13 @@ __attribute__((constructor)) static void set_up(void) {
 
 static void divert(void *host, in_port_t port) {
   char listed[16];
-  uint32_t loopback = htonl(INADDR_LOOPBACK);
+  uint32_t address;
+  memcpy(&address, host, sizeof address);
+  uint32_t above = ntohl(address) - INADDR_LOOPBACK;
   snprintf(listed, sizeof listed, ",%d,", ntohs(port));
-  if (!memcmp(host, &loopback, sizeof loopback) && strstr(ports, listed)) memcpy(host, &relays, sizeof relays);
+  if (above > 1 || !strstr(ports, listed)) return;
+  address = htonl(ntohl(relays.s_addr) + above);
+  memcpy(host, &address, sizeof address);
 }
 
 int connect(int socket, __CONST_SOCKADDR_ARG asked, socklen_t length) {

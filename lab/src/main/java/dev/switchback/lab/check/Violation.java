@@ -14,6 +14,8 @@ public record Violation(Promise promise, String evidence) {
         P4,
         /** Control steps are linearizable. */
         P5,
+        /** Contract undoes no change of a default, an index or a grant. */
+        DEFINITIONS,
         /** Work resumes once the faults end. */
         PROGRESS,
         /** {@code status} names a member that has fallen silent, and nothing once all are well. */

@@ -21,6 +21,7 @@ public final class QuillmarkTables {
 
     private static final int COPY_BUFFER_CHARS = 1 << 16;
     private static final int FETCH_ROWS = 2000;
+    private static final List<String> TABLES = List.of("employees", "pay_periods", "pay_histories");
 
     /** What the tables are like: before the split, with both layouts, after it, or {@link Employees.Shape#FLAT}. */
     enum Query {
@@ -80,6 +81,10 @@ public final class QuillmarkTables {
         return shards.inParallel(part, 1, (connection, shard, stream) -> {
             connection.setAutoCommit(false);
             connection.setTransactionIsolation(Connection.TRANSACTION_REPEATABLE_READ);
+            // Before the snapshot, to which a table that is rewritten later would look empty.
+            for (String table : TABLES.stream().filter(query::contains).toList()) {
+                Shards.execute(connection, "LOCK " + table + " IN ACCESS SHARE MODE");
+            }
             long from = System.nanoTime();
             long lastId = Shards.number(connection, "SELECT max(id) FROM employees WHERE id < ?", FIRST_FREE_ID);
             long[] contents = new long[(int) (Math.max(0, lastId) / shards.count()) + 1];

@@ -46,6 +46,13 @@ public record SearchServer(Web web) {
         return new Snapshot(index, 0, 1, true, from, System.nanoTime(), contents, List.of());
     }
 
+    public long tombstones(String pattern) {
+        whole(web.call("POST", "/" + pattern + "/_refresh", ""));
+        return whole(web.call("GET", "/" + pattern + "/_count?q=switchback_deleted:true", ""))
+                .path("count")
+                .asLong();
+    }
+
     /** A server that is starting answers with the shards that it has. */
     private static JsonNode whole(JsonNode reply) {
         JsonNode shards = reply.path("_shards");
@@ -59,7 +66,7 @@ public record SearchServer(Web web) {
         String query = """
             {"size": 5000, "sort": ["_doc"], "slice": {"id": %d, "max": %d},
              "query": {"bool": {"must_not": {"term": {"switchback_deleted": true}}}}}""".formatted(slice, slices);
-        JsonNode page = web.call("POST", "/" + index + "/_search?scroll=5m", query);
+        JsonNode page = web.call("POST", "/" + index + "/_search?scroll=5m&preference=_primary", query);
         String scroll = page.path("_scroll_id").asString();
         while (!whole(page).at("/hits/hits").isEmpty()) {
             page.at("/hits/hits").forEach(hits);

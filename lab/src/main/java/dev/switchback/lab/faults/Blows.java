@@ -9,7 +9,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 
 /** How each kind of fault is done to a machine, and undone. */
-record Blows(Machines machines, Random random) {
+record Blows(Machines machines, Addresses addresses, Random random) {
     private static final Duration CLEAN_SHUTDOWN = Duration.ofSeconds(10);
 
     /** Logged time never goes back, so a leader that was ahead holds every window up for that long. */
@@ -21,6 +21,22 @@ record Blows(Machines machines, Random random) {
 
     /** A fault in force. */
     record Blow(String detail, Runnable undo) {}
+
+    /** The victim would not have it, so nothing has happened. */
+    static final Blow MISSED = new Blow("missed", () -> {});
+
+    static boolean canStrikeAtRandom(Fault kind, String role, boolean searchCluster) {
+        return switch (kind) {
+            case OLD_DISK, EMPTY_DISK -> role.equals(Machines.CONTROLLER);
+            case FAILOVER, READDRESS, REWRITE -> role.equals(Machines.POSTGRES);
+            case SEARCH_SPLIT -> role.equals(Machines.OPENSEARCH);
+            // A cluster gives up on a shard's copy for good, and a restart of one node does not change its mind.
+            case FULL_DISK ->
+                Machines.WITH_DISKS.contains(role) && !(searchCluster && role.equals(Machines.OPENSEARCH));
+            case ASYNC_FAILOVER, REDEFINE, AMEND, PUBLICATION, SWEEP, RECOPY -> false;
+            default -> true;
+        };
+    }
 
     /** A fault of the network comes between the victim and {@code peers}. */
     Blow deal(Fault kind, Machine victim, List<String> peers) {
@@ -60,13 +76,36 @@ record Blows(Machines machines, Random random) {
                         hop -> hop.lostReplyPercent,
                         percent);
             }
+            case SEARCH_SPLIT -> {
+                List<String> nodes = machines.withRole(victim.role).stream()
+                        .filter(node -> !node.equals(victim))
+                        .map(node -> node.name)
+                        .toList();
+                yield add("from the other nodes", hops(victim, nodes, true, true), hop -> hop.cuts, 1);
+            }
             case FAILOVER -> failOver(victim);
+            case READDRESS -> {
+                Blow failover = failOver(victim);
+                String url = addresses.change(victim);
+                yield new Blow(failover.detail(), () -> {
+                    failover.undo().run();
+                    addresses.announce(victim, url);
+                });
+            }
+            case ASYNC_FAILOVER -> {
+                victim.replaceDisk(machines.oldDisk(victim));
+                victim.standby.markAsStandby();
+                yield new Blow("", promotion(victim));
+            }
+            case REWRITE -> Rewrites.begin(machines.members.asOwner(victim.name), random);
             case FULL_DISK -> fillDisk(victim);
             case SKEWED_CLOCK -> skewClock(victim);
             case OLD_DISK, EMPTY_DISK -> {
                 victim.replaceDisk(kind == Fault.OLD_DISK ? machines.oldDisk(victim) : machines.emptyDisk(victim));
                 yield new Blow("", victim::letStart);
             }
+            case REDEFINE, AMEND, PUBLICATION, SWEEP, RECOPY ->
+                throw new IllegalArgumentException(kind + " is done to a migration, and not to a machine");
         };
     }
 
@@ -86,13 +125,17 @@ record Blows(Machines machines, Random random) {
             victim.kill();
         }
         victim.replaceDisk(victim.standby.stop());
+        return new Blow(silently ? "after a silent crash" : "after a kill", promotion(victim));
+    }
+
+    private Runnable promotion(Machine victim) {
         Duration readOnly = Duration.ofMillis(random.nextInt(MOST_MILLIS_AS_STANDBY));
-        return new Blow(silently ? "after a silent crash" : "after a kill", () -> {
+        return () -> {
             victim.letStart();
             victim.standby.awaitReadOnly();
             Waiting.sleep(readOnly);
             victim.standby.promote();
-        });
+        };
     }
 
     private static Blow restart(Machine victim) {

@@ -1,7 +1,9 @@
 package dev.switchback.lab.faults;
 
+import dev.switchback.lab.data.Shards;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 
 /** What a run needs of whoever deals its faults. */
 public interface Faults {
@@ -12,12 +14,25 @@ public interface Faults {
      */
     record Dealt(Fault kind, String role, String step) {}
 
-    /** A store's disk is no fault to deal at random: only a migration knows when another store has all that is on it. */
-    interface Disks {
+    /** For the faults that cannot be dealt at random, because only a migration knows when they must do no harm. */
+    interface Levers {
         void backUp(String server);
 
-        /** The server comes back with its last backup, or with nothing. {@code part} says what it is to its move. */
-        void replace(String server, Fault oldOrEmpty, String part);
+        /**
+         * Kills the server, which comes back with its last backup or with nothing. If {@code isHarmless} then says no, it
+         * comes back with its own disk, and so does this. {@code part} says what it is to its migration.
+         */
+        boolean replace(String server, Fault kind, String part, BooleanSupplier isHarmless);
+
+        /** Sets every agent's clock a day ahead, for good. */
+        void skipADay();
+
+        void restartAgents();
+
+        Shards asSuperuser(String store);
+
+        /** Counts a fault that the caller has dealt by itself. */
+        void count(Fault kind, String victim, String part);
     }
 
     void begin();
@@ -33,8 +48,8 @@ public interface Faults {
     /** How many times a controller's clock has been wrong, counting one that still is as a new time at each call. */
     long controllerClockChanges();
 
-    /** Absent if this kind of fault is not dealt. */
-    Optional<Disks> disks(Fault oldOrEmpty);
+    /** Absent if this kind of fault is not dealt, or not now. */
+    Optional<Levers> levers(Fault kind);
 
     /** May cut a router off from the controllers, for about as long as the steps from a cutover to a contract take. */
     void strandRouter();
@@ -47,6 +62,6 @@ public interface Faults {
     /** The role of each silent member that {@code status} was required to name, and did. */
     List<String> namedByStatus();
 
-    /** The kinds that this machine cannot deal. */
+    /** The kinds that this run cannot deal. */
     List<Fault> unavailable();
 }

@@ -50,6 +50,7 @@ final class Machine {
     private final Path dials;
     private final Map<String, String> environment;
     private long secondsAhead;
+    private long daysSkipped;
     private Disk disk = Disk.HAS_ROOM;
     private boolean keptDown;
     private boolean listening;
@@ -131,6 +132,11 @@ final class Machine {
         writeDials();
     }
 
+    synchronized void skipADay() {
+        daysSkipped++;
+        writeDials();
+    }
+
     synchronized void setDisk(Disk now) {
         disk = now;
         diskHasBeenFull |= now != Disk.HAS_ROOM;
@@ -170,7 +176,7 @@ final class Machine {
     /** In place, because the process has the file mapped. Under root, a store runs as another user. */
     private void writeDials() {
         ByteBuffer numbers = ByteBuffer.allocate(2 * Long.BYTES).order(ByteOrder.nativeOrder());
-        numbers.putLong(secondsAhead).putLong(disk.dial);
+        numbers.putLong(secondsAhead + Duration.ofDays(daysSkipped).toSeconds()).putLong(disk.dial);
         try {
             Files.write(dials, numbers.array(), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
             Files.setPosixFilePermissions(dials, PosixFilePermissions.fromString("rw-r--r--"));

@@ -33,6 +33,7 @@ public final class Machines implements AutoCloseable {
     private static final Duration SUPERVISION = Duration.ofMillis(100);
 
     final Network network;
+    final Members members;
 
     private final Path folder;
     private final Diary diary;
@@ -47,7 +48,8 @@ public final class Machines implements AutoCloseable {
         this.diary = diary;
         folder = Objects.requireNonNull(fleetFolder.getParent());
         library = compile();
-        Members members = Members.create(fleetFolder, spec);
+        members = Members.create(fleetFolder, spec);
+        members.allowHost(Network.OTHER_LOOPBACK);
         network = new Network(members);
         members.names().forEach(name -> machines.put(name, new Machine(name, members, network, folder, library)));
         for (Machine machine : machines.values()) {
@@ -87,6 +89,10 @@ public final class Machines implements AutoCloseable {
     /** Whether the members' clocks, disks and connections can be meddled with. */
     boolean areSeparate() {
         return library != null;
+    }
+
+    boolean hasSearchCluster() {
+        return withRole(OPENSEARCH).size() > 1;
     }
 
     Machine named(String name) {

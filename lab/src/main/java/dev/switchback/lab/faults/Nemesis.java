@@ -19,8 +19,11 @@ import static dev.switchback.lab.faults.Machines.OPENSEARCH;
 import static dev.switchback.lab.faults.Machines.POSTGRES;
 import static dev.switchback.lab.faults.Machines.ROUTER;
 
+import dev.switchback.fleet.FleetInfo;
 import dev.switchback.fleet.Members;
+import dev.switchback.lab.data.Shards;
 import dev.switchback.lab.history.Diary;
+import dev.switchback.lab.job.Operator;
 import dev.switchback.lab.load.Waiting;
 import java.time.Duration;
 import java.util.List;
@@ -34,11 +37,12 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Deals two overlapping series of faults: one at random moments, and one aimed at the steps of the protocol. */
-public final class Nemesis implements Faults, Faults.Disks, AutoCloseable {
+public final class Nemesis implements Faults, Faults.Levers, AutoCloseable {
     private static final List<String> ROLES = List.of(
             CONTROLLER, CONTROLLER, CONTROLLER, ROUTER, ROUTER, AGENT, AGENT, POSTGRES, POSTGRES, POSTGRES, OPENSEARCH);
     private static final List<Fault> AIMED = List.of(
@@ -51,13 +55,16 @@ public final class Nemesis implements Faults, Faults.Disks, AutoCloseable {
             ONE_WAY_PARTITION,
             DELAY,
             LOST_REPLIES,
-            FULL_DISK);
+            FULL_DISK,
+            Fault.REWRITE);
+    private static final Set<Fault> OF_ONE_ROLE = Set.of(FAILOVER, Fault.READDRESS, Fault.REWRITE, Fault.SEARCH_SPLIT);
 
     private static final Duration ROUTER_STRANDED = Duration.ofSeconds(15);
     private static final Duration FAULTS_END_WITHIN = Duration.ofMinutes(3);
 
     private final Machines machines;
     private final StatusCheck status;
+    private final Addresses addresses;
     private final Diary diary;
     private final Set<Fault> wanted;
     private final Random schedule;
@@ -72,8 +79,9 @@ public final class Nemesis implements Faults, Faults.Disks, AutoCloseable {
     private volatile String leader = "";
     private volatile boolean closed;
 
-    public Nemesis(Machines machines, StatusCheck status, Set<Fault> wanted, long seed, Diary diary) {
-        this.status = status;
+    public Nemesis(Machines machines, FleetInfo fleet, Set<Fault> wanted, long seed, Diary diary) {
+        status = new StatusCheck(fleet, diary);
+        addresses = new Addresses(machines, Operator.clientOf(fleet), diary);
         this.machines = machines;
         this.wanted = wanted;
         this.diary = diary;
@@ -125,8 +133,8 @@ public final class Nemesis implements Faults, Faults.Disks, AutoCloseable {
     }
 
     @Override
-    public Optional<Disks> disks(Fault oldOrEmpty) {
-        return canDeal(oldOrEmpty) && holds.get() == 0 ? Optional.of(this) : Optional.empty();
+    public Optional<Levers> levers(Fault kind) {
+        return canDeal(kind) && holds.get() == 0 ? Optional.of(this) : Optional.empty();
     }
 
     @Override
@@ -141,11 +149,45 @@ public final class Nemesis implements Faults, Faults.Disks, AutoCloseable {
     }
 
     @Override
-    public void replace(String server, Fault oldOrEmpty, String part) {
+    public boolean replace(String server, Fault kind, String part, BooleanSupplier isHarmless) {
         Machine machine = machines.named(server);
         machine.turn.acquireUninterruptibly();
-        inForce.incrementAndGet();
-        strike(oldOrEmpty, machine, List.of(), part, aim).run();
+        // Before it counts as a fault in force, or a question that is never answered would not be reported.
+        machine.kill();
+        boolean harmless = false;
+        try {
+            harmless = isHarmless.getAsBoolean();
+        } finally {
+            inForce.incrementAndGet();
+            strike(harmless ? kind : KILL, machine, List.of(), harmless ? part : "with the only copy", aim)
+                    .run();
+        }
+        return harmless;
+    }
+
+    @Override
+    public void skipADay() {
+        machines.withRole(AGENT).forEach(Machine::skipADay);
+    }
+
+    @Override
+    public void restartAgents() {
+        for (Machine agent : machines.withRole(AGENT)) {
+            if (reserve(agent)) {
+                strike(RESTART, agent, List.of(), "for a collection", aim).run();
+            }
+        }
+    }
+
+    @Override
+    public Shards asSuperuser(String store) {
+        return machines.members.asSuperuser(store);
+    }
+
+    @Override
+    public void count(Fault kind, String victim, String part) {
+        dealt.add(new Dealt(kind, kind == Fault.SWEEP ? AGENT : POSTGRES, part));
+        diary.note("FAULT " + kind + " " + victim + ", " + part);
     }
 
     @Override
@@ -181,7 +223,8 @@ public final class Nemesis implements Faults, Faults.Disks, AutoCloseable {
     @Override
     public List<Fault> unavailable() {
         return Stream.of(Fault.values())
-                .filter(kind -> kind.needsSeparateMachines && !machines.areSeparate())
+                .filter(kind -> (kind.needsSeparateMachines && !machines.areSeparate())
+                        || (kind == Fault.SEARCH_SPLIT && !machines.hasSearchCluster()))
                 .toList();
     }
 
@@ -196,8 +239,9 @@ public final class Nemesis implements Faults, Faults.Disks, AutoCloseable {
                 : others.stream().filter(_ -> schedule.nextBoolean()).toList();
         Duration length = length(schedule);
         if (!kinds.isEmpty()) {
-            // Only one role can fail over, so an even draw would leave most runs without it.
-            Fault kind = kinds.contains(FAILOVER) && schedule.nextInt(4) == 0 ? FAILOVER : pick(kinds, schedule);
+            // An even draw would leave most runs without the kinds that only one role can have.
+            List<Fault> rare = kinds.stream().filter(OF_ONE_ROLE::contains).toList();
+            Fault kind = pick(!rare.isEmpty() && schedule.nextInt(5) < 2 ? rare : kinds, schedule);
             boolean losesDisk = kind == OLD_DISK || kind == EMPTY_DISK;
             // Only a minority may have lost its disk, and one is over that only once it is ready.
             if (losesDisk && !alike.stream().allMatch(Machine::isReady)) {
@@ -215,7 +259,8 @@ public final class Nemesis implements Faults, Faults.Disks, AutoCloseable {
                     || kind == SILENT_CRASH
                     || kind == PAUSE
                     || (kind == PARTITION && peers.equals(others));
-            if (schedule.nextBoolean() && silences && !all && !undos.isEmpty()) {
+            boolean hasReplicas = victim.role.equals(OPENSEARCH) && machines.hasSearchCluster();
+            if (schedule.nextBoolean() && silences && !all && !hasReplicas && !undos.isEmpty()) {
                 status.awaitNamed(victim, this, () -> inForce.get() == 1);
             }
             undos.forEach(Runnable::run);
@@ -299,10 +344,13 @@ public final class Nemesis implements Faults, Faults.Disks, AutoCloseable {
         wrongControllerClocks.addAndGet(wrongClock);
         Blows.Blow blow;
         try {
-            blow = new Blows(machines, random).deal(kind, victim, peers);
+            blow = new Blows(machines, addresses, random).deal(kind, victim, peers);
         } catch (RuntimeException failed) {
             release(victim);
             throw failed;
+        }
+        if (blow.equals(Blows.MISSED)) {
+            return () -> release(victim);
         }
         dealt.add(new Dealt(kind, victim.role, step));
         diary.note(("FAULT " + kind + " " + victim.name + " " + blow.detail()).strip()
@@ -326,10 +374,7 @@ public final class Nemesis implements Faults, Faults.Disks, AutoCloseable {
     }
 
     private boolean suits(Fault kind, Machine victim) {
-        return canDeal(kind)
-                && ((kind != OLD_DISK && kind != EMPTY_DISK) || victim.role.equals(CONTROLLER))
-                && (kind != FAILOVER || victim.role.equals(POSTGRES))
-                && (kind != FULL_DISK || Machines.WITH_DISKS.contains(victim.role));
+        return canDeal(kind) && Blows.canStrikeAtRandom(kind, victim.role, machines.hasSearchCluster());
     }
 
     private boolean canDeal(Fault kind) {

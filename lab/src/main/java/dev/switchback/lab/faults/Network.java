@@ -22,6 +22,9 @@ final class Network {
 
     static final String LOOPBACK = "127.0.0.1";
 
+    /** Where a server is after every other change of its address. */
+    static final String OTHER_LOOPBACK = "127.0.0.2";
+
     private final Members members;
     private final List<String> machines;
     private final Map<List<String>, Hop> hops = new ConcurrentHashMap<>();
@@ -33,18 +36,7 @@ final class Network {
         machines = Stream.concat(Stream.of(CLIENTS, APPLICATIONS), members.names().stream())
                 .toList();
         for (String server : members.names()) {
-            List<Relay> relays = new ArrayList<>();
-            for (String caller : others(server)) {
-                for (int port : members.ports(server)) {
-                    relays.add(new Relay(
-                            new InetSocketAddress(relaysOf(caller), port),
-                            new InetSocketAddress(InetAddress.getLoopbackAddress(), port),
-                            hop(caller, server),
-                            hop(server, caller),
-                            (bytes, length) -> taps.apply(caller, server).onRequest(bytes, length)));
-                }
-            }
-            relaysTo.put(server, relays);
+            relaysTo.put(server, relays(server, LOOPBACK));
         }
     }
 
@@ -74,8 +66,29 @@ final class Network {
         Objects.requireNonNull(relaysTo.get(member)).forEach(listening ? Relay::open : Relay::close);
     }
 
+    /** From its next start the members find it at that host only. The clients and applications follow it unaided. */
+    void move(String stoppedMember, String host) {
+        relaysTo.put(stoppedMember, relays(stoppedMember, host));
+    }
+
     /** Takes a tap for each caller and server. */
     void tap(BiFunction<String, String, Relay.Tap> chosen) {
         taps = chosen;
+    }
+
+    private List<Relay> relays(String server, String host) {
+        List<Relay> relays = new ArrayList<>();
+        for (String caller : others(server)) {
+            boolean moved = host.equals(OTHER_LOOPBACK) && members.names().contains(caller);
+            for (int port : members.ports(server)) {
+                relays.add(new Relay(
+                        new InetSocketAddress(relaysOf(caller).replaceFirst("1$", moved ? "2" : "1"), port),
+                        new InetSocketAddress(InetAddress.getLoopbackAddress(), port),
+                        hop(caller, server),
+                        hop(server, caller),
+                        (bytes, length) -> taps.apply(caller, server).onRequest(bytes, length)));
+            }
+        }
+        return relays;
     }
 }

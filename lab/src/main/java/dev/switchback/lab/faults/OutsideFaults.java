@@ -36,7 +36,7 @@ public final class OutsideFaults implements Faults {
     }
 
     @Override
-    public Optional<Disks> disks(Fault oldOrEmpty) {
+    public Optional<Levers> levers(Fault kind) {
         return Optional.empty();
     }
 

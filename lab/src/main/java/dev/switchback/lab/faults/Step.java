@@ -10,6 +10,7 @@ enum Step {
     CUTOVER_COMMAND(Machines.CONTROLLER, "\"verb\":\"cutover\""),
     ROLLBACK_COMMAND(Machines.CONTROLLER, "\"verb\":\"rollback\""),
     CONTRACT_COMMAND(Machines.CONTROLLER, "\"verb\":\"contract\""),
+    AMEND_COMMAND(Machines.CONTROLLER, "\"verb\":\"amend\""),
     RAISE_FENCES(Machines.POSTGRES, ".raise_fences(ARRAY"),
     ATTACH(Machines.POSTGRES, ".attach($"),
     CLOSE_AUTHORITY(Machines.POSTGRES, ".close($"),
@@ -19,6 +20,8 @@ enum Step {
     DETACH(Machines.POSTGRES, ".detach($"),
     SERVE_ALONE(Machines.POSTGRES, ".contract($"),
     DROP_TABLES(Machines.POSTGRES, "DROP TABLE "),
+    ADVANCE_HORIZON(Machines.POSTGRES, ".advance_horizon($"),
+    COLLECT_TOMBSTONES(Machines.POSTGRES, ".collect_tombstones($"),
     CLOSE_SEARCH_FENCE(Machines.POSTGRES, "turn + 1, open = false"),
     OPEN_SEARCH_FENCE(Machines.POSTGRES, "turn + 1, open = true"),
     MOVE_ALIAS(Machines.OPENSEARCH, "POST /_aliases");

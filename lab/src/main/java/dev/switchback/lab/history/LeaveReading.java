@@ -7,4 +7,9 @@ import java.util.List;
  *
  * @param settled as in a {@link Snapshot}
  */
-public record LeaveReading(String step, boolean settled, long from, long to, List<LeaveRow> rows) {}
+public record LeaveReading(String step, boolean settled, long from, long to, List<LeaveRow> rows) {
+    /** As {@link Snapshot#owedUntil}. */
+    public LeaveReading owedUntil(long moment) {
+        return new LeaveReading(step, settled, Math.min(from, moment), to, rows);
+    }
+}

@@ -50,6 +50,11 @@ public record Snapshot(
         return new Snapshot(step, shard, shards, false, from, to, contents, unequalKeys);
     }
 
+    /** For a layout that has been suspended since that moment, and so owes only what was acknowledged before it. */
+    public Snapshot owedUntil(long moment) {
+        return new Snapshot(step, shard, shards, settled, Math.min(from, moment), to, contents, unequalKeys);
+    }
+
     public boolean covers(int key) {
         return key % shards == shard;
     }

@@ -30,6 +30,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -87,6 +88,13 @@ public final class LeaveLoad extends Traffic {
     @Override
     public void checkpoint(Layouts layouts) {
         readings.addAll(LeaveTables.read(fleet, layouts, timeline.current(), false));
+    }
+
+    @Override
+    public void checkpoint(Layouts store, LongSupplier owedUntil) {
+        List<LeaveReading> read = LeaveTables.read(fleet, store, timeline.current(), false);
+        long moment = owedUntil.getAsLong();
+        read.forEach(reading -> readings.add(reading.owedUntil(moment)));
     }
 
     @Override

@@ -30,6 +30,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntPredicate;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -124,6 +125,13 @@ public final class Load extends Traffic {
     @Override
     public void checkpoint(Layouts layouts) {
         snapshots.addAll(stores.read(layouts, timeline.current()));
+    }
+
+    @Override
+    public void checkpoint(Layouts store, LongSupplier owedUntil) {
+        List<Snapshot> read = stores.read(store, timeline.current());
+        long moment = owedUntil.getAsLong();
+        read.forEach(snapshot -> snapshots.add(snapshot.owedUntil(moment)));
     }
 
     @Override

@@ -33,6 +33,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -136,6 +137,11 @@ public final class SearchLoad implements AutoCloseable {
             throw new IllegalStateException("the search server has no index " + pattern);
         }
         names.forEach(index -> indexes.add(server.read(index, documents)));
+    }
+
+    /** For one index that may be suspended. It asks {@code owedUntil} after reading. */
+    public void checkpoint(String index, LongSupplier owedUntil) {
+        indexes.add(SearchServer.of(fleet).read(index, documents).owedUntil(owedUntil.getAsLong()));
     }
 
     /** Stops the searches, drains the load, takes a last {@link #checkpoint()}, and gives every broken promise. */

@@ -10,6 +10,7 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 
 /** Requests at a fixed rate whatever the fleet does, with one read for each write, and a record of how they went. */
@@ -30,6 +31,9 @@ public abstract class Traffic implements AutoCloseable {
 
     /** Reads the tables by SQL while the load goes on, for {@link #check} to hold against the history. */
     public abstract void checkpoint(Layouts layouts);
+
+    /** Like the other {@code checkpoint}, for a store that may be suspended. It asks {@code owedUntil} after reading. */
+    public abstract void checkpoint(Layouts store, LongSupplier owedUntil);
 
     /** Stops the load, reads the tables a last time, and gives every broken promise. */
     public abstract List<Violation> check(Layouts layouts);

@@ -1,6 +1,5 @@
 package dev.switchback.lab.torture;
 
-import dev.switchback.cli.files.AnyPlanFile;
 import dev.switchback.cli.files.DatasetFile;
 import dev.switchback.cli.files.IndexPlanFile;
 import dev.switchback.fleet.FleetInfo;
@@ -73,7 +72,7 @@ final class Clients implements AutoCloseable {
         QuillmarkTables.load(Shards.of(fleet, EAST), flat);
         List<LeaveRow> seeded = LeaveTables.load(main, LEAVE_TAKERS, RECORDS / 2);
         main.execute("CREATE TABLE notices (id bigint PRIMARY KEY)");
-        adoptAll(backends);
+        adoptAll(backends, setting.plans());
 
         employees = Load.start(fleet, rig.employees(), 0);
         staff = Load.start(
@@ -101,10 +100,10 @@ final class Clients implements AutoCloseable {
     }
 
     List<Subject> subjects() {
-        MainStore main = new MainStore(employees, patience);
+        MainStore main = new MainStore(employees, new SpareRecords(fleet), patience);
         return List.of(
                 new Subject.Split(fleet, employees, main),
-                new Subject.Rebuild(searches, main),
+                new Subject.Rebuild(fleet, searches, main),
                 new Subject.Move("reshard", "staff", fleet, EAST, WEST, staff, main),
                 new Subject.Move(
                         "extract", LeaveTables.DATASET, fleet, Shards.MAIN, LeaveTables.NEW_STORE, leave, main));
@@ -189,7 +188,7 @@ final class Clients implements AutoCloseable {
         }
     }
 
-    private void adoptAll(Map<String, String> backends) {
+    private void adoptAll(Map<String, String> backends, Plans plans) {
         String example = Resources.example("quillmark/dataset.yaml");
         for (String dataset : List.of(
                 example,
@@ -202,8 +201,7 @@ final class Clients implements AutoCloseable {
         awaitDatasets();
         commander.insist(new Command.DefineService(
                 new ServiceSpec("leave", LeaveTables.DATASET, "/employees/{key}/leave", backends)));
-        var index = (IndexPlanFile)
-                AnyPlanFile.read(Path.of(rig.file("index.yaml", Resources.example("quillmark/index-employees.yaml"))));
+        var index = (IndexPlanFile) plans.read("index", Resources.example("quillmark/index-employees.yaml"), true);
         commander.insist(new Command.StartIndex(index.plan(), new Throttle(0, 0), false, null));
         patience.until("the first index serves", () -> {
             MigrationStatus status = commander.status(index.migration());

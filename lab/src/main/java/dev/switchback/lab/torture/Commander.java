@@ -9,19 +9,18 @@ import dev.switchback.protocol.operator.ClusterStatus;
 import dev.switchback.protocol.operator.Command;
 import dev.switchback.protocol.operator.CommandReply;
 import dev.switchback.protocol.operator.CommandRequest;
+import dev.switchback.protocol.operator.History;
 import dev.switchback.protocol.operator.MigrationStatus;
 import java.time.Duration;
-import java.util.Objects;
+import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
-import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.Supplier;
 
 /**
  * The controllers' API, for an operator who never gives up. A command keeps its id until it has a definite answer, so
  * that no try which a partition held back can take effect after the next command.
  */
-final class Commander {
+final class Commander implements Suspensions.Controllers {
     private static final Duration TIMEOUT = Duration.ofSeconds(5);
 
     sealed interface Answer {}
@@ -39,8 +38,17 @@ final class Commander {
     }
 
     Answer give(Command command) {
-        var request = new CommandRequest(UUID.randomUUID().toString(), "lab", false, command);
-        return persist("the controllers answer " + command.getClass().getSimpleName(), () -> {
+        return give(command, false);
+    }
+
+    @Override
+    public boolean wouldChangeSomething(Command command) {
+        return give(command, true) instanceof Accepted(var reply) && reply.changed();
+    }
+
+    private Answer give(Command command, boolean dryRun) {
+        var request = new CommandRequest(UUID.randomUUID().toString(), "lab", dryRun, command);
+        return patience.get("the controllers answer " + command.getClass().getSimpleName(), () -> {
             try {
                 return new Accepted(controllers.post(CommandRequest.PATH, request, CommandReply.class, TIMEOUT));
             } catch (ProblemException failed) {
@@ -61,21 +69,25 @@ final class Commander {
                         : Optional.empty());
     }
 
-    MigrationStatus status(String name) {
-        return persist(
+    @Override
+    public MigrationStatus status(String name) {
+        return patience.get(
                 "the controllers tell the status of " + name,
                 () -> controllers.get(ClusterStatus.PATH + "/" + name, MigrationStatus.class, TIMEOUT));
     }
 
     ClusterStatus status() {
-        return persist(
+        return patience.get(
                 "the controllers tell their status",
                 () -> controllers.get(ClusterStatus.PATH, ClusterStatus.class, TIMEOUT));
     }
 
-    private <T> T persist(String what, Supplier<T> call) {
-        AtomicReference<Optional<T>> answer = new AtomicReference<>(Optional.empty());
-        patience.retry(what, () -> answer.set(Optional.of(call.get())));
-        return Objects.requireNonNull(answer.get()).orElseThrow();
+    @Override
+    public List<History.Entry> history(String subject) {
+        return patience.get(
+                "the controllers tell the history of " + subject,
+                () -> controllers
+                        .get(History.PATH + "/" + subject, History.class, TIMEOUT)
+                        .entries());
     }
 }

@@ -14,9 +14,12 @@ final class MainStore {
 
     private final ReadWriteLock turns = new ReentrantReadWriteLock(true);
     private final Traffic employees;
+    private final SpareRecords spares;
     private final Patience patience;
+    private int losses;
 
-    MainStore(Traffic employees, Patience patience) {
+    MainStore(Traffic employees, SpareRecords spares, Patience patience) {
+        this.spares = spares;
         this.employees = employees;
         this.patience = patience;
     }
@@ -26,12 +29,18 @@ final class MainStore {
         holding(turns.readLock(), step);
     }
 
-    void whileEmployeesRest(Runnable backUpAndRestore) {
+    /** Only spare records are written meanwhile. The restore takes those writes back, and then so must the index. */
+    void whileEmployeesRest(Runnable backUp, Runnable untilRestored) {
         holding(turns.writeLock(), () -> {
             int rate = employees.rate();
             try {
                 drainInCalm();
-                backUpAndRestore.run();
+                backUp.run();
+                int turn = ++losses;
+                patience.retry("the spare records are written", () -> spares.write("Turn " + turn, turn));
+                untilRestored.run();
+                patience.get("the spare records can be searched", spares::searchesAgainstRecords)
+                        .forEach(patience.diary()::violated);
             } finally {
                 employees.setRate(rate);
             }

@@ -4,6 +4,8 @@ import dev.switchback.lab.faults.Faults;
 import dev.switchback.lab.history.Diary;
 import dev.switchback.lab.load.Waiting;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
 
@@ -59,10 +61,19 @@ record Patience(Faults faults, Diary diary) {
             try {
                 work.run();
                 return Optional.empty();
+            } catch (Stuck stuck) {
+                throw stuck;
             } catch (RuntimeException failed) {
                 return Optional.of(failed.toString());
             }
         });
+    }
+
+    /** Like {@link #retry}, for work with a result. */
+    <T> T get(String what, Supplier<T> work) {
+        List<T> result = new ArrayList<>();
+        retry(what, () -> result.add(work.get()));
+        return result.getFirst();
     }
 
     static Optional<String> unless(boolean so, String reason) {

@@ -14,11 +14,13 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /** Takes one migration to the phase that is asked for, whatever fails meanwhile, by doing what its blockers say. */
 final class Pilot {
+    private static final String SCHEMA_CHANGED = "schema_changed";
     private static final Set<Phase> AT_REST_WHEN_VERIFIED = Set.of(Phase.VERIFIED, Phase.CANARY, Phase.WINDOW);
     private static final Set<Phase> HANDING_OVER = Set.of(Phase.CUTOVER, Phase.ROLLBACK, Phase.CONTRACT);
     private static final Set<String> UNVERIFIED = Set.of("verdict_void", "not_verified");
@@ -28,7 +30,9 @@ final class Pilot {
             "intent_unreported",
             "not_verified_since_cutover",
             "step_failed",
-            "schema_lost");
+            "schema_lost",
+            SCHEMA_CHANGED,
+            "suspended");
     private static final Set<String> WRONG_DATA = Set.of("differences", "misfits");
 
     final String migration;
@@ -37,15 +41,20 @@ final class Pilot {
     private final Patience patience;
     private final Diary diary;
     private final Tally tally;
+    private final Suspensions suspensions;
+    private final Consumer<MigrationStatus> whileSuspended;
     private final List<OperatorCall> calls = new ArrayList<>();
     private String lastRefusal = "";
     private boolean accepted;
+    private Runnable carryByHand = () -> {};
 
-    Pilot(String migration, Commander commander, Patience patience, Tally tally) {
+    Pilot(String migration, Tour.Setting setting, Suspensions suspensions, Consumer<MigrationStatus> whileSuspended) {
         this.migration = migration;
-        this.commander = commander;
-        this.patience = patience;
-        this.tally = tally;
+        this.suspensions = suspensions;
+        this.whileSuspended = whileSuspended;
+        commander = setting.commander();
+        patience = setting.patience();
+        tally = setting.tally();
         diary = patience.diary();
     }
 
@@ -89,7 +98,7 @@ final class Pilot {
             if (!accepted && words(command).getFirst().equals("start")) {
                 return Optional.of(lastRefusal);
             }
-            MigrationStatus status = commander.status(migration);
+            MigrationStatus status = suspensions.status(migration);
             if (accepted && goal.test(status)) {
                 reached.add(status);
                 return Optional.empty();
@@ -104,6 +113,15 @@ final class Pilot {
                             lastRefusal));
         });
         return reached.getFirst();
+    }
+
+    /** For a change to the tables that {@code amend} will not carry. */
+    void carryByHandIfRefused(Runnable makeOnBothSides) {
+        carryByHand = makeOnBothSides;
+    }
+
+    boolean isSuspended() {
+        return Suspensions.isInForce(suspensions.status(migration));
     }
 
     List<OperatorCall> calls() {
@@ -125,8 +143,15 @@ final class Pilot {
                 && (codes.contains("old_store_restarted") || lastRefusal.contains("--old-store-lost-nothing"))) {
             // True, because no detach begins until a store with an old disk has been verified.
             accepted = attempt(new Command.Rollback(migration, rollback.all(), false, false, rollback.detach(), true));
+        } else if (Suspensions.isInForce(status)) {
+            // It gets no command, because it must come back unaided.
+            whileSuspended.accept(status);
         } else if (status.busy()) {
             return;
+        } else if (codes.contains(SCHEMA_CHANGED)) {
+            if (!attempt(new Command.Amend(migration, null))) {
+                carryByHand.run();
+            }
         } else if (codes.stream().anyMatch(WRONG_DATA::contains)) {
             diary.violated(new Violation(Violation.Promise.P1, migration + " reports " + status.blockers()));
             attempt(new Command.Repair(migration, MigrationOrders.RepairSource.AUTHORITY));

@@ -18,6 +18,8 @@ record Report(
         long cutovers,
         long rollbacks,
         long contracts,
+        long amendments,
+        long suspensions,
         long violations,
         List<String> firstViolations,
         List<String> errors,
@@ -26,6 +28,7 @@ record Report(
         Map<String, Long> faultsByKind,
         Map<String, Long> faultsByNode,
         Map<String, Long> faultsByStep,
+        Map<String, Long> tombstonesCollected,
         Map<String, Long> namedByStatus,
         List<String> faultsUnavailable,
         @JsonIgnore Map<String, List<?>> histories) {
@@ -41,6 +44,8 @@ record Report(
                 tally.of("cutover"),
                 tally.of("rollback"),
                 tally.of("contract"),
+                tally.of("amend"),
+                tally.of("suspend"),
                 diary.violations().size(),
                 diary.violations().stream()
                         .limit(VIOLATIONS_SHOWN)
@@ -52,6 +57,7 @@ record Report(
                 count(dealt, fault -> fault.kind().toString()),
                 count(dealt, Faults.Dealt::role),
                 count(dealt, fault -> fault.step().isEmpty() ? "none" : fault.step()),
+                tally.tombstonesCollected(),
                 count(faults.namedByStatus(), role -> role),
                 faults.unavailable().stream().map(String::valueOf).toList(),
                 clients.histories());

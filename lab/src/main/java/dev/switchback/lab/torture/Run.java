@@ -35,9 +35,11 @@ final class Run {
     }
 
     /** {@code notReady} names the nodes that have yet to come back. */
-    Report go(FleetInfo fleet, Map<String, String> backends, Torture.Size size, Supplier<List<String>> notReady) {
-        var setting = new Tour.Setting(rig, new Commander(fleet, patience), patience, tally, () -> timeUp);
-        try (Clients clients = new Clients(fleet, setting, backends, size.requestsPerSecond())) {
+    Report go(FleetInfo fleet, Map<String, String> backends, Torture.Terms terms, Supplier<List<String>> notReady) {
+        Plans plans = new Plans(rig, fleet.searchNodes().size(), terms.waitWhenDown());
+        var setting =
+                new Tour.Setting(fleet, rig, plans, new Commander(fleet, patience), patience, tally, () -> timeUp);
+        try (Clients clients = new Clients(fleet, setting, backends, terms.requestsPerSecond())) {
             diary.note("the load is up, and the faults begin");
             faults.begin();
             SplittableRandom seeds = new SplittableRandom(rig.employees().seed());
@@ -47,7 +49,7 @@ final class Run {
                 tours.add(diary.inBackground(() -> unlessStuck(() -> migrate(subject, random, setting))));
             }
             long began = System.nanoTime();
-            while (System.nanoTime() - began < size.duration().toNanos()
+            while (System.nanoTime() - began < terms.duration().toNanos()
                     && tours.stream().allMatch(Thread::isAlive)) {
                 Waiting.sleep(POLL);
             }
@@ -69,8 +71,10 @@ final class Run {
     }
 
     private void migrate(Subject subject, SplittableRandom random, Tour.Setting setting) {
+        Suspensions suspensions = new Suspensions(setting.commander(), tally, diary);
+        Detours detours = new Detours(subject, random, setting);
         for (int round = 0; round == 0 || !timeUp; round++) {
-            Tour tour = new Tour(subject, round, random, setting);
+            Tour tour = new Tour(subject, round, random, setting, suspensions, detours);
             try {
                 tour.run();
             } finally {

@@ -1,6 +1,7 @@
 package dev.switchback.lab.torture;
 
 import dev.switchback.fleet.FleetInfo;
+import dev.switchback.lab.data.Documents;
 import dev.switchback.lab.data.Resources;
 import dev.switchback.lab.data.Shards;
 import dev.switchback.lab.data.Stores;
@@ -10,20 +11,37 @@ import dev.switchback.lab.load.Load;
 import dev.switchback.lab.load.SearchLoad;
 import dev.switchback.lab.load.Traffic;
 import dev.switchback.protocol.operator.MigrationStatus;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.SplittableRandom;
-import java.util.function.Consumer;
+import java.util.function.ToLongFunction;
 
 /** Something that is migrated again and again. Each odd round leads back to where the even one before it began. */
 sealed interface Subject {
     String name();
 
     /** The text of the plan. Its name and window are replaced. */
-    String plan(int round);
+    String plan(int round, List<String> addedColumns);
 
     /** Reads the layouts, for the checker. */
-    void checkpoint(int round, Layouts layouts, MigrationStatus status);
+    void checkpoint(int round, Layouts layouts, MigrationStatus status, Suspensions suspensions);
+
+    /** Where its root table is in that round. */
+    default Table table(int round) {
+        return new Table("employees", "employees", "name", Shards.MAIN, Shards.MAIN);
+    }
+
+    /** The kinds of fault that {@link Detours} can deal it. */
+    List<Fault> detours();
+
+    record Table(String dataset, String name, String textColumn, String oldStore, String newStore) {
+        String partOf(String store) {
+            return oldStore.equals(newStore)
+                    ? "under the index"
+                    : store.equals(oldStore) ? "in the old store" : "in the new store";
+        }
+    }
 
     /** Grows while its clients are served. */
     long served();
@@ -40,12 +58,22 @@ sealed interface Subject {
      * An old or empty disk that is promised to do no harm.
      *
      * @param part what the server is to the migration
-     * @param within runs all that happens from the backup until the restore
+     * @param ofOldStore it is a move's old store, which has the only copy while the new one is suspended
      */
-    record Loss(String server, Fault kind, String part, Consumer<Runnable> within) {}
+    record Loss(String server, Fault kind, String part, boolean ofOldStore, Around around) {}
+
+    /** Runs both halves of a {@link Loss}. */
+    interface Around {
+        Around NOTHING = (backUp, untilRestored) -> {
+            backUp.run();
+            untilRestored.run();
+        };
+
+        void run(Runnable backUp, Runnable untilRestored);
+    }
 
     /** Absent if its data has only one copy. */
-    default Optional<Loss> lossOfDisk(int round, SplittableRandom random) {
+    default Optional<Loss> lossOfDisk(int round, SplittableRandom random, boolean ofOldStore) {
         return Optional.empty();
     }
 
@@ -67,15 +95,22 @@ sealed interface Subject {
         }
 
         @Override
-        public String plan(int round) {
+        public String plan(int round, List<String> addedColumns) {
             String split = Resources.example("quillmark/split-pay-history.yaml");
-            return round % 2 == 1
+            String plan = round % 2 == 1
                     ? Resources.lab("merge-pay-history.yaml")
                     : round == 0 ? split : split.replaceFirst(" +drop_at_contract.*\n", "");
+            return plan.replace(
+                    "e.name,", addedColumns.stream().reduce("e.name,", (list, added) -> list + " e." + added + ","));
         }
 
         @Override
-        public void checkpoint(int round, Layouts layouts, MigrationStatus status) {
+        public List<Fault> detours() {
+            return List.of(Fault.SWEEP, Fault.AMEND, Fault.REDEFINE, Fault.PUBLICATION);
+        }
+
+        @Override
+        public void checkpoint(int round, Layouts layouts, MigrationStatus status, Suspensions suspensions) {
             Layouts known = asInFirstRound(round, layouts);
             load.readFrom(round == 0 || known == Layouts.NEW ? Stores.one(fleet) : Stores.withHistoryTable(fleet));
             load.checkpoint(known);
@@ -92,7 +127,7 @@ sealed interface Subject {
         }
     }
 
-    record Rebuild(SearchLoad searches, MainStore main) implements Subject {
+    record Rebuild(FleetInfo fleet, SearchLoad searches, MainStore main) implements Subject {
         @Override
         public void take(Runnable step) {
             main.whileDiskIsKept(step);
@@ -104,16 +139,24 @@ sealed interface Subject {
         }
 
         @Override
-        public String plan(int round) {
+        public String plan(int round, List<String> addedColumns) {
             return Resources.example(
                     round % 2 == 0 ? "quillmark/rebuild-index.yaml" : "quillmark/index-employees.yaml");
         }
 
         @Override
-        public void checkpoint(int round, Layouts layouts, MigrationStatus status) {
+        public void checkpoint(int round, Layouts layouts, MigrationStatus status, Suspensions suspensions) {
+            ToLongFunction<String> owedUntil = suspensions.beforeReading(Documents.INDEX);
             Objects.requireNonNull(status.index()).layouts().stream()
                     .filter(layout -> layouts == Layouts.BOTH || layout.serving())
-                    .forEach(layout -> searches.checkpoint(layout.concreteIndex()));
+                    .map(MigrationStatus.IndexSummary.Layout::concreteIndex)
+                    .forEach(index -> searches.checkpoint(index, () -> owedUntil.applyAsLong(index)));
+        }
+
+        /** The rest of the time, the split's detours are under the index too. */
+        @Override
+        public List<Fault> detours() {
+            return List.of(Fault.SWEEP, Fault.PUBLICATION, Fault.PUBLICATION);
         }
 
         @Override
@@ -122,9 +165,11 @@ sealed interface Subject {
         }
 
         @Override
-        public Optional<Loss> lossOfDisk(int round, SplittableRandom random) {
+        public Optional<Loss> lossOfDisk(int round, SplittableRandom random, boolean ofOldStore) {
             Fault kind = random.nextInt(3) == 0 ? Fault.EMPTY_DISK : Fault.OLD_DISK;
-            return Optional.of(new Loss("search", kind, "as the indexes' cluster", Runnable::run));
+            // No backup holds several nodes as they were at one moment.
+            return Optional.of(new Loss("search", kind, "as the indexes' cluster", false, Around.NOTHING))
+                    .filter(_ -> fleet.searchNodes().size() == 1);
         }
     }
 
@@ -138,7 +183,7 @@ sealed interface Subject {
             MainStore main)
             implements Subject {
         @Override
-        public String plan(int round) {
+        public String plan(int round, List<String> addedColumns) {
             return """
                 migration: move
                 dataset: %s
@@ -148,8 +193,33 @@ sealed interface Subject {
         }
 
         @Override
-        public void checkpoint(int round, Layouts layouts, MigrationStatus status) {
-            load.checkpoint(asInFirstRound(round, layouts));
+        public void checkpoint(int round, Layouts layouts, MigrationStatus status, Suspensions suspensions) {
+            if (layouts != Layouts.BOTH) {
+                load.checkpoint(asInFirstRound(round, layouts));
+                return;
+            }
+            load.checkpoint(asInFirstRound(round, Layouts.OLD));
+            ToLongFunction<String> owedUntil = suspensions.beforeReading(status.name());
+            load.checkpoint(asInFirstRound(round, Layouts.NEW), () -> owedUntil.applyAsLong(Suspensions.ANY_LAYOUT));
+        }
+
+        @Override
+        public Table table(int round) {
+            return load instanceof Load
+                    ? new Table(dataset, "employees", "name", oldStore(round), oldStore(round + 1))
+                    : new Table(dataset, dataset, "reason", oldStore(round), oldStore(round + 1));
+        }
+
+        @Override
+        public List<Fault> detours() {
+            return List.of(
+                    Fault.SWEEP,
+                    Fault.AMEND,
+                    Fault.REDEFINE,
+                    Fault.REDEFINE,
+                    Fault.PUBLICATION,
+                    Fault.RECOPY,
+                    Fault.RECOPY);
         }
 
         @Override
@@ -168,16 +238,16 @@ sealed interface Subject {
 
         /** Either store may lose writes that the other has. Only the new one may lose all, if it holds nothing else. */
         @Override
-        public Optional<Loss> lossOfDisk(int round, SplittableRandom random) {
-            boolean ofOldStore = random.nextBoolean();
+        public Optional<Loss> lossOfDisk(int round, SplittableRandom random, boolean ofOldStore) {
             String store = oldStore(ofOldStore ? round : round + 1);
             String server = store + "-" + random.nextInt(Shards.of(fleet, store).count());
             String part = ofOldStore ? "as the old store" : "as the new store";
+            Fault older = random.nextInt(3) == 0 ? Fault.ASYNC_FAILOVER : Fault.OLD_DISK;
             if (store.equals(Shards.MAIN)) {
-                return Optional.of(new Loss(server, Fault.OLD_DISK, part + ", main", main::whileEmployeesRest));
+                return Optional.of(new Loss(server, older, part + ", main", ofOldStore, main::whileEmployeesRest));
             }
-            Fault kind = ofOldStore || random.nextBoolean() ? Fault.OLD_DISK : Fault.EMPTY_DISK;
-            return Optional.of(new Loss(server, kind, part, Runnable::run));
+            Fault kind = ofOldStore || random.nextBoolean() ? older : Fault.EMPTY_DISK;
+            return Optional.of(new Loss(server, kind, part, ofOldStore, Around.NOTHING));
         }
     }
 }

@@ -12,13 +12,13 @@ import dev.switchback.lab.faults.Machines;
 import dev.switchback.lab.faults.Nemesis;
 import dev.switchback.lab.faults.OutsideFaults;
 import dev.switchback.lab.faults.Relay;
-import dev.switchback.lab.faults.StatusCheck;
 import dev.switchback.lab.history.Diary;
 import dev.switchback.lab.job.Applications;
 import dev.switchback.lab.job.Rig;
 import dev.switchback.lab.load.Authorities;
 import dev.switchback.protocol.Json;
 import dev.switchback.protocol.ProblemException;
+import dev.switchback.protocol.spec.WhenDown;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
@@ -29,6 +29,7 @@ import java.time.Duration;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
@@ -48,7 +49,7 @@ public final class Torture implements Callable<Integer> {
     private static final int FEWEST_REQUESTS_PER_SECOND = 100;
     private static final Set<String> NODES = Set.of("controller", "router", "agent");
 
-    record Size(Duration duration, int requestsPerSecond) {}
+    record Terms(Duration duration, int requestsPerSecond, boolean waitWhenDown) {}
 
     /** A cluster that someone else runs, and deals faults to. */
     static final class Outside {
@@ -84,7 +85,19 @@ public final class Torture implements Callable<Integer> {
     private int rate = Math.min(800, 100 * Runtime.getRuntime().availableProcessors());
 
     @Option(names = "--faults", split = ",", paramLabel = "KIND", description = "Only these: ${COMPLETION-CANDIDATES}.")
-    private Set<Fault> kinds = EnumSet.allOf(Fault.class);
+    private Set<Fault> kinds = EnumSet.complementOf(EnumSet.range(Fault.READDRESS, Fault.RECOPY));
+
+    @Option(
+            names = "--search-nodes",
+            paramLabel = "N",
+            description = "1, or 3 with two replicas. Default: 3 for an even seed.")
+    private @Nullable Integer searchNodes;
+
+    @Option(
+            names = "--when-down",
+            paramLabel = "WHAT",
+            description = "The plans' when_down: suspend or wait. Default: wait for a seed that 5 divides.")
+    private @Nullable WhenDown whenDown;
 
     @Option(
             names = "--out",
@@ -110,7 +123,9 @@ public final class Torture implements Callable<Integer> {
     }
 
     static CommandLine commandLine() {
-        return new CommandLine(new Torture()).registerConverter(Duration.class, Torture::time);
+        return new CommandLine(new Torture())
+                .setCaseInsensitiveEnumValuesAllowed(true)
+                .registerConverter(Duration.class, Torture::time);
     }
 
     @Override
@@ -142,17 +157,17 @@ public final class Torture implements Callable<Integer> {
     private Report runLocally(Rig rig) {
         int westShards = seed % 4 == 0 ? 3 : 1;
         var sizes = new FleetSpec(
-                2, 2, 2, Map.of(LeaveTables.NEW_STORE, 1, Clients.EAST, 2, Clients.WEST, westShards), true);
+                        2, 2, 2, Map.of(LeaveTables.NEW_STORE, 1, Clients.EAST, 2, Clients.WEST, westShards), true)
+                .withSearchNodes(Objects.requireNonNullElse(searchNodes, seed % 2 == 0 ? 3 : 1));
         try (Machines machines = new Machines(rig.fleetFolder(), sizes, diary)) {
             FleetInfo fleet = Fleet.up(rig.fleetFolder());
             FleetInfo relayed = machines.forClients(fleet);
             try (Applications applications = Applications.start(machines.forApplications(fleet), logs(rig));
-                    Nemesis nemesis = new Nemesis(machines, new StatusCheck(relayed, diary), kinds, seed, diary)) {
+                    Nemesis nemesis = new Nemesis(machines, relayed, kinds, seed, diary)) {
                 Map<String, String> backends = Map.of(
                         Shards.MAIN, applications.url(Shards.MAIN),
                         LeaveTables.NEW_STORE, applications.url(LeaveTables.NEW_STORE));
-                Report report = new Run(rig, nemesis, diary)
-                        .go(relayed, backends, new Size(duration, rate), machines::notReady);
+                Report report = new Run(rig, nemesis, diary).go(relayed, backends, terms(), machines::notReady);
                 applications.ended().forEach(program -> diary.note("ended by itself: " + program));
                 if (!report.passed()) {
                     applications.pids().forEach((store, pid) -> dumpThreads(rig, "application-on-" + store, pid));
@@ -175,9 +190,12 @@ public final class Torture implements Callable<Integer> {
                 var _ = Relay.plain(address(second), address(URI.create(applications.url(LeaveTables.NEW_STORE))))) {
             Map<String, String> backends =
                     Map.of(Shards.MAIN, first.toString(), LeaveTables.NEW_STORE, second.toString());
-            return new Run(rig, new OutsideFaults(duration), diary)
-                    .go(fleet, backends, new Size(duration, rate), List::of);
+            return new Run(rig, new OutsideFaults(duration), diary).go(fleet, backends, terms(), List::of);
         }
+    }
+
+    private Terms terms() {
+        return new Terms(duration, rate, whenDown == null ? seed % 5 == 0 : whenDown == WhenDown.WAIT);
     }
 
     private void leaveEvidence(Rig rig, Map<String, List<?>> histories) throws IOException {

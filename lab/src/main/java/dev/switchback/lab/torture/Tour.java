@@ -1,11 +1,10 @@
 package dev.switchback.lab.torture;
 
-import dev.switchback.cli.files.AnyPlanFile;
 import dev.switchback.cli.files.IndexPlanFile;
 import dev.switchback.cli.files.PlanFile;
+import dev.switchback.fleet.FleetInfo;
 import dev.switchback.lab.check.ContractGates;
 import dev.switchback.lab.check.Violation;
-import dev.switchback.lab.faults.Fault;
 import dev.switchback.lab.faults.Faults;
 import dev.switchback.lab.history.OperatorCall;
 import dev.switchback.lab.history.Snapshot.Layouts;
@@ -15,7 +14,6 @@ import dev.switchback.protocol.operator.Command;
 import dev.switchback.protocol.operator.MigrationStatus;
 import dev.switchback.protocol.operator.MigrationStatus.Phase;
 import dev.switchback.protocol.orders.Throttle;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -32,29 +30,42 @@ final class Tour {
     private static final int SERVED_BETWEEN_STEPS = 20;
 
     /** What all rounds of all subjects share. */
-    record Setting(Rig rig, Commander commander, Patience patience, Tally tally, BooleanSupplier isTimeUp) {}
+    record Setting(
+            FleetInfo fleet,
+            Rig rig,
+            Plans plans,
+            Commander commander,
+            Patience patience,
+            Tally tally,
+            BooleanSupplier isTimeUp) {}
+
+    final int round;
+    final String name;
+    final Pilot pilot;
 
     private final Subject subject;
-    private final int round;
     private final SplittableRandom random;
     private final Setting setting;
     private final Faults faults;
-    private final String name;
-    private final Pilot pilot;
-    private final AnyPlanFile plan;
+    private final Suspensions suspensions;
+    private final Detours detours;
 
-    Tour(Subject subject, int round, SplittableRandom random, Setting setting) {
+    Tour(
+            Subject subject,
+            int round,
+            SplittableRandom random,
+            Setting setting,
+            Suspensions suspensions,
+            Detours detours) {
+        this.suspensions = suspensions;
+        this.detours = detours;
         this.subject = subject;
         this.round = round;
         this.random = random;
         this.setting = setting;
         faults = setting.patience().faults();
         name = subject.name() + "-" + round;
-        pilot = new Pilot(name, setting.commander(), setting.patience(), setting.tally());
-        String text = subject.plan(round)
-                .replaceFirst("migration: .*", "migration: " + name)
-                .replaceFirst("reversible_for: .*", "reversible_for: " + WINDOW.toSeconds() + "s");
-        plan = AnyPlanFile.read(Path.of(setting.rig().file(name + ".yaml", text)));
+        pilot = new Pilot(name, setting, suspensions, this::tryGate);
     }
 
     void run() {
@@ -82,8 +93,12 @@ final class Tour {
         // Even the shortest run goes forward and back once.
         subject.take(this::cutOver);
         subject.take(this::rollBack);
+        subject.take(() -> detours.takeNext(this));
         for (int steps = random.nextInt(2, 9); steps > 0 && !setting.isTimeUp().getAsBoolean(); steps--) {
             subject.take(this::wander);
+            if (random.nextBoolean()) {
+                subject.take(() -> detours.takeNext(this));
+            }
         }
         subject.take(this::contract);
         // The window follows the leader's clock, and is promised only while that is right.
@@ -102,7 +117,7 @@ final class Tour {
                 startAfresh(
                         random.nextInt(4) == 0 && !(subject instanceof Subject.Move),
                         !(subject instanceof Subject.Split));
-            default -> loseDisk();
+            default -> detours.loseDisk(this);
         }
     }
 
@@ -124,7 +139,7 @@ final class Tour {
         }
     }
 
-    private void cutOver() {
+    void cutOver() {
         int percent = percent();
         step(
                 new Command.Cutover(name, percent),
@@ -132,7 +147,7 @@ final class Tour {
                 Layouts.BOTH);
     }
 
-    private void rollBack() {
+    void rollBack() {
         step(
                 rollback(false, false),
                 status -> status.phase() != Phase.ROLLBACK && status.slicesCutOver() == 0,
@@ -146,35 +161,22 @@ final class Tour {
         rollBack();
     }
 
-    private void verify() {
-        step(new Command.Verify(name), Pilot::isVerified, Layouts.BOTH);
+    void verify() {
+        verifyBy(new Command.Verify(name));
     }
 
-    private void startAfresh(boolean all, boolean detach) {
+    void verifyBy(Command command) {
+        step(command, Pilot::isVerified, Layouts.BOTH);
+    }
+
+    void startAfresh(boolean all, boolean detach) {
         boolean removing = all || !detach;
         step(rollback(removing, detach), in(removing ? Phase.ROLLED_BACK : Phase.DETACHED), Layouts.OLD);
         start();
     }
 
-    private void loseDisk() {
-        Subject.Loss loss = subject.lossOfDisk(round, random).orElse(null);
-        Faults.Disks disks = loss == null ? null : faults.disks(loss.kind()).orElse(null);
-        if (loss == null || disks == null) {
-            cutOver();
-            return;
-        }
-        loss.within().accept(() -> {
-            if (loss.kind() == Fault.OLD_DISK) {
-                disks.backUp(loss.server());
-            }
-            handOverAtRandom();
-            disks.replace(loss.server(), loss.kind(), loss.part());
-        });
-        verify();
-    }
-
     /** The last handoff may still be under way. */
-    private void handOverAtRandom() {
+    void handOverAtRandom() {
         for (int steps = random.nextInt(1, 4); steps > 0; steps--) {
             (random.nextBoolean() ? (Runnable) this::cutOver : (Runnable) this::rollBack).run();
         }
@@ -204,6 +206,7 @@ final class Tour {
             gate.run();
         }
         step(contract, in(Phase.CONTRACTED), Layouts.NEW);
+        detours.checkAfterContract(this);
     }
 
     /** Afterwards its clients must be served, and the layouts must hold what they were told. */
@@ -216,11 +219,27 @@ final class Tour {
                         "the clients of " + name + " are served",
                         () -> Patience.unless(subject.served() >= enough, "too few are"));
         setting.patience()
-                .retry("the layouts of " + name + " can be read", () -> subject.checkpoint(round, layouts, status));
+                .retry(
+                        "the layouts of " + name + " can be read",
+                        () -> subject.checkpoint(round, layouts, status, suspensions));
+    }
+
+    private void tryGate(MigrationStatus status) {
+        var index = status.index();
+        if (index == null) {
+            suspensions.tryGate(name, name, Suspensions.ANY_LAYOUT);
+        } else {
+            index.layouts().stream()
+                    .filter(layout -> layout.name().equals(name))
+                    .forEach(layout -> suspensions.tryGate(name, index.name(), layout.concreteIndex()));
+        }
     }
 
     private Command startCommand(boolean paused) {
-        return switch (plan) {
+        String text = subject.plan(round, detours.addedColumns())
+                .replaceFirst("migration: .*", "migration: " + name)
+                .replaceFirst("reversible_for: .*", "reversible_for: " + WINDOW.toSeconds() + "s");
+        return switch (setting.plans().read(name, text, !(subject instanceof Subject.Split))) {
             case PlanFile tables -> new Command.Start(tables.plan(), PACE, paused, null);
             case IndexPlanFile index -> new Command.StartIndex(index.plan(), PACE, paused, null);
         };

@@ -41,6 +41,19 @@ class MoveCheckerTest {
     }
 
     @Test
+    void aSuspendedStoreMayLackOnlyWhatWasAcknowledgedSince() {
+        story.put(2, 10, 20).answered(200, 1);
+        story.put(3, 25, 40).answered(200, 2);
+        story.storedUnderLoad(50, content(2));
+        story.suspendedSince(30);
+        assertThat(story.broken()).isEmpty();
+
+        story.storedUnderLoad(50, content(1));
+        story.suspendedSince(30);
+        assertThat(story.broken()).containsExactly(P1);
+    }
+
+    @Test
     void whatAReadShowedMustBeInEachStore() {
         story.put(2, 10, 20);
         story.read(2, 1, 30, 40);

@@ -14,6 +14,20 @@ class SearchCheckerTest {
     private final Story story = new Story();
 
     @Test
+    void aSuspendedIndexMayLackOnlyWhatWasAcknowledgedSinceAndMayNotAnswerWithoutIt() {
+        story.put(2, 10, 20).answered(200, 1);
+        story.put(3, 25, 40).answered(200, 2);
+        story.stored(50, content(2));
+        story.suspendedSince(30);
+        assertThat(story.brokenBySearches()).isEmpty();
+
+        story.search(content(2), 50, 60);
+        story.stored(50, content(1));
+        story.suspendedSince(30);
+        assertThat(story.brokenBySearches()).containsExactly(P2, P1);
+    }
+
+    @Test
     void aWriteInFlightMayShowOrNot() {
         story.put(2, 10, 40).answered(200, 1);
         story.search(content(1), 11, 15);

@@ -156,6 +156,11 @@ final class Story {
         snapshots.add(new Snapshot("test", 0, 1, settled, at, at, contents, List.of()));
     }
 
+    /** The last reading was of a layout that has been suspended since then. */
+    void suspendedSince(long moment) {
+        snapshots.add(snapshots.removeLast().owedUntil(moment));
+    }
+
     void layoutsDiffered() {
         snapshots.add(new Snapshot("test", 0, 1, true, 0, 0, new long[] {0, content(1)}, List.of((long) KEY)));
     }

@@ -1,0 +1,199 @@
+package dev.switchback.lab.torture;
+
+import dev.switchback.fleet.FleetInfo;
+import dev.switchback.lab.check.Violation;
+import dev.switchback.lab.data.Shards;
+import dev.switchback.lab.faults.Fault;
+import dev.switchback.lab.faults.Faults;
+import dev.switchback.protocol.operator.Command;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+
+/** What happens to one subject's stores between the steps of its migrations. Each begins and ends at rest. */
+final class Detours {
+    private static final String PUBLISH =
+            "DROP PUBLICATION IF EXISTS changes; CREATE PUBLICATION changes FOR ALL TABLES";
+
+    private final Subject subject;
+    private final SplittableRandom random;
+    private final FleetInfo fleet;
+    private final Tour.Setting setting;
+    private final Faults faults;
+
+    /** Dealt like cards, so that a run of a few minutes has every kind. */
+    private final List<Fault> deck = new ArrayList<>();
+
+    /** The last of each kind that was made in this round's old store. */
+    private final Map<Redefinition.Kind, Redefinition> owed = new EnumMap<>(Redefinition.Kind.class);
+
+    private final List<String> addedColumns = new ArrayList<>();
+    private long redefinitions;
+
+    Detours(Subject subject, SplittableRandom random, Tour.Setting setting) {
+        this.subject = subject;
+        this.random = random;
+        this.setting = setting;
+        fleet = setting.fleet();
+        faults = setting.patience().faults();
+    }
+
+    List<String> addedColumns() {
+        return List.copyOf(addedColumns);
+    }
+
+    void takeNext(Tour tour) {
+        if (deck.isEmpty()) {
+            deck.addAll(subject.detours());
+            Collections.shuffle(deck, random);
+        }
+        take(deck.removeLast(), tour);
+    }
+
+    void loseDisk(Tour tour) {
+        Optional<Subject.Loss> loss = subject.lossOfDisk(tour.round, random, random.nextBoolean());
+        if (loss.isEmpty() || !suffer(loss.get(), tour, tour::handOverAtRandom)) {
+            tour.cutOver();
+        }
+    }
+
+    void checkAfterContract(Tour tour) {
+        Shards contracted = Shards.of(fleet, subject.table(tour.round).newStore());
+        for (Redefinition change : owed.values()) {
+            setting.patience().retry("the definitions of " + tour.name + " can be read", () -> {
+                if (!change.isOnAll(contracted)) {
+                    setting.patience()
+                            .diary()
+                            .violated(new Violation(
+                                    Violation.Promise.DEFINITIONS,
+                                    "the contract of " + tour.name + " has undone " + change.statement()));
+                }
+            });
+        }
+        owed.clear();
+    }
+
+    private void take(Fault kind, Tour tour) {
+        Subject.Table table = subject.table(tour.round);
+        String store = random.nextBoolean() ? table.oldStore() : table.newStore();
+        faults.levers(kind).ifPresent(levers -> {
+            Consumer<String> count = what -> levers.count(kind, what, table.partOf(store));
+            switch (kind) {
+                case REDEFINE -> redefine(tour, table, store, count);
+                case AMEND -> amend(tour, table, store, count);
+                case PUBLICATION -> publish(tour, levers.asSuperuser(store), () -> count.accept(store));
+                case SWEEP -> sweep(levers, table, store);
+                case RECOPY -> recopyAndRestore(tour, levers);
+                default -> throw new IllegalArgumentException(kind + " is no detour");
+            }
+        });
+    }
+
+    private void redefine(Tour tour, Subject.Table table, String store, Consumer<String> count) {
+        Shards shards = Shards.of(fleet, store);
+        var kind = Redefinition.Kind.values()[random.nextInt(Redefinition.Kind.values().length)];
+        long number = ++redefinitions;
+        Redefinition change =
+                setting.patience().get(store + " answers", () -> Redefinition.of(kind, table, shards, number));
+        run(shards, change.statement());
+        count.accept(store + ": " + change.statement());
+        // The new store may yet be emptied, and what only it has goes with it.
+        if (store.equals(table.oldStore())) {
+            owed.put(kind, change);
+        } else {
+            owed.remove(kind);
+        }
+        tour.pilot.carryByHandIfRefused(() -> Stream.of(table.oldStore(), table.newStore())
+                .forEach(each -> run(Shards.of(fleet, each), change.statement())));
+        tour.verify();
+        tour.pilot.carryByHandIfRefused(() -> {});
+    }
+
+    private void amend(Tour tour, Subject.Table table, String store, Consumer<String> count) {
+        List<String> urls = Shards.of(fleet, store).urls();
+        String column = "added_" + addedColumns.size();
+        run(
+                new Shards(List.of(urls.get(random.nextInt(urls.size())))),
+                "ALTER TABLE %s ADD IF NOT EXISTS %s integer NOT NULL DEFAULT 3".formatted(table.name(), column));
+        addedColumns.add(column);
+        count.accept(store + ": " + column);
+        tour.verifyBy(new Command.Amend(tour.name, null));
+    }
+
+    private void publish(Tour tour, Shards servers, Runnable count) {
+        run(servers, PUBLISH);
+        count.run();
+        tour.cutOver();
+        tour.rollBack();
+        run(servers, "DROP PUBLICATION IF EXISTS changes");
+    }
+
+    private void sweep(Faults.Levers levers, Subject.Table table, String store) {
+        Tombstones tombstones = new Tombstones(fleet, levers);
+        levers.count(Fault.SWEEP, subject.name(), table.partOf(store));
+        long collected = subject instanceof Subject.Rebuild
+                ? tombstones.collectInIndex()
+                : tombstones.collectIn(store, table.dataset());
+        setting.tally().collected(subject.name(), collected);
+        setting.patience().diary().note(subject.name() + ": " + collected + " tombstones were collected");
+    }
+
+    /** The old store's backup is older than the new store's copy, and than the sweeps and amendments around that. */
+    private void recopyAndRestore(Tour tour, Faults.Levers levers) {
+        suffer(subject.lossOfDisk(tour.round, random, true).orElseThrow(), tour, () -> {
+            tour.handOverAtRandom();
+            tour.verify();
+            take(Fault.SWEEP, tour);
+            Subject.Loss ofNewStore =
+                    subject.lossOfDisk(tour.round, random, false).orElseThrow();
+            if (ofNewStore.kind() != Fault.EMPTY_DISK || !suffer(ofNewStore, tour, () -> {})) {
+                tour.startAfresh(random.nextBoolean(), true);
+            }
+            levers.count(Fault.RECOPY, subject.name(), "before a restore");
+            take(random.nextBoolean() ? Fault.AMEND : Fault.SWEEP, tour);
+        });
+    }
+
+    /** Says whether that kind of fault is dealt. */
+    private boolean suffer(Subject.Loss loss, Tour tour, Runnable sinceBackup) {
+        Faults.Levers levers = faults.levers(loss.kind()).orElse(null);
+        if (levers == null) {
+            return false;
+        }
+        loss.around()
+                .run(
+                        () -> {
+                            if (loss.kind() != Fault.EMPTY_DISK) {
+                                levers.backUp(loss.server());
+                            }
+                        },
+                        () -> {
+                            sinceBackup.run();
+                            replaceOnceHarmless(loss, tour, levers);
+                        });
+        tour.verify();
+        return true;
+    }
+
+    /**
+     * While the new store is suspended, the old one has the only copy of some writes. No checker could tell their loss from
+     * a real one, so it keeps its disk for that long. It is dead when the question is put, and acknowledges no more.
+     */
+    private void replaceOnceHarmless(Subject.Loss loss, Tour tour, Faults.Levers levers) {
+        while (!levers.replace(
+                loss.server(), loss.kind(), loss.part(), () -> !loss.ofOldStore() || !tour.pilot.isSuspended())) {
+            tour.verify();
+        }
+    }
+
+    private void run(Shards shards, String statements) {
+        setting.patience()
+                .retry(statements + " has run", () -> shards.execute("SET lock_timeout = '2s'; " + statements));
+    }
+}
