@@ -4,7 +4,7 @@ import java.util.List;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 
-/** Fills in move_fences.sql, move_journal.sql, move_landing.sql, move_outbox.sql, move_ranges.sql, move_tombstones.sql and move_warming.sql. */
+/** Fills in move_fences.sql, move_journal.sql, move_landing.sql, move_outbox.sql, move_ranges.sql, move_sequences.sql, move_tombstones.sql and move_warming.sql. */
 record MoveCode(Blueprint blueprint, Move move, LayoutCode layouts) {
 
     private static final String IN_LINK = " AND link = _link";
@@ -45,12 +45,17 @@ record MoveCode(Blueprint blueprint, Move move, LayoutCode layouts) {
         Keys keys = blueprint.keys();
         int column = keys.slicing().column();
         return blueprint
-                .scope()
-                .with(
-                        "placementAsKey",
-                        "_placement::" + Keys.typeOf(keys.columns().get(column)) + " AS k" + (column + 1))
-                .with("placementPart", keys.parts().get(column))
-                .render("move_fences#functions");
+                        .scope()
+                        .with(
+                                "placementAsKey",
+                                "_placement::" + Keys.typeOf(keys.columns().get(column)) + " AS k" + (column + 1))
+                        .with("placementPart", keys.parts().get(column))
+                        .render("move_fences#functions")
+                + "\n"
+                + blueprint
+                        .scope()
+                        .with("advance", new Scope().render("skips#advance"))
+                        .render("move_sequences#functions");
     }
 
     String functions() {

@@ -101,7 +101,7 @@ record Origin(
                 doomed,
                 cargo,
                 TriggerGuard.of(definitions, moved, attachments),
-                sequences(session, cargo, moved, remarks),
+                sequences(session, real, cargo, old, remarks),
                 old.tables().stream()
                         .flatMap(table -> sortedKeys(session, table))
                         .toList(),
@@ -151,7 +151,9 @@ record Origin(
                 .toList();
     }
 
-    private static List<SequenceState> sequences(Session session, Cargo cargo, List<String> moved, Remarks remarks) {
+    private static List<SequenceState> sequences(
+            Session session, Names real, Cargo cargo, Mapping old, Remarks remarks) {
+        List<String> moved = old.tableNames();
         Map<Boolean, List<SequenceState.Draw>> draws = SequenceState.Draw.all(session).stream()
                 .collect(Collectors.partitioningBy(draw -> moved.contains(draw.table())));
         List<String> names = cargo.objects().stream()
@@ -166,7 +168,7 @@ record Origin(
                                 + ", which stays. Each store gets its own copy, and after contract the old one may in time reach the new one's values",
                         "give " + draw.table() + " a sequence of its own before contract"));
         return names.stream()
-                .map(name -> SequenceState.read(session, name, draws.getOrDefault(true, List.of())))
+                .map(name -> SequenceState.read(session, real, name, draws.getOrDefault(true, List.of()), old))
                 .toList();
     }
 

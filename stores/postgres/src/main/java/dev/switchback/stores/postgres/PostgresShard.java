@@ -34,6 +34,9 @@ record PostgresShard(Site site) implements Shard {
         if (look.isEmpty() && orders.stage() == DatasetOrders.Stage.RELEASING) {
             Adoptions.requireNone(site);
         }
+        if (look.isPresent()) {
+            new Skips(site.names()).stepOverIfDue(site.server());
+        }
         return look;
     }
 

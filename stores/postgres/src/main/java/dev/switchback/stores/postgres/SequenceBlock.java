@@ -1,5 +1,6 @@
 package dev.switchback.stores.postgres;
 
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 
@@ -44,19 +45,28 @@ record SequenceBlock(
         long top = states.stream().mapToLong(state -> state.span().top()).max().orElseThrow();
         long max = all.stream().mapToLong(SequenceState.Options::max).max().orElseThrow();
         long min = all.stream().mapToLong(SequenceState.Options::min).min().orElseThrow();
-        long limit = Math.max(0, Math.min(max, states.getFirst().columnsHold()));
+        long taken = states.stream().mapToLong(SequenceState::taken).max().orElseThrow();
+        Optional<SequenceState.Width> narrowest = states.stream()
+                .flatMap(state -> state.widths().stream())
+                .filter(width -> width.fed() || width.holds() > Math.max(top, taken))
+                .filter(width -> width.holds() < max)
+                .min(Comparator.comparingLong(SequenceState.Width::holds));
+        long limit = Math.max(0, narrowest.map(SequenceState.Width::holds).orElse(max));
         long gap = Math.min((limit - top) / 4, Math.max(USUAL_GAP, top));
         boolean interleaved = first.increment() == states.size();
         long step = interleaved ? 1 : first.increment();
-        if (gap / first.increment() / newShards < FEWEST_VALUES) {
+        if (Math.min(gap, (limit - taken) / 4) / first.increment() / newShards < FEWEST_VALUES) {
             refusals.add(
                     "unsupported_sequence",
-                    "the sequence " + name + " is at " + top + " of " + limit
+                    "the sequence " + name + " is at " + Math.max(top, taken) + " of " + limit
+                            + narrowest
+                                    .map(width -> ", the most that " + width.label() + " holds")
+                                    .orElse("")
                             + ", which leaves too little room for a block of values in each store",
                     "widen it and its columns to bigint first");
             return Optional.empty();
         }
-        long start = Math.ceilDiv(top + gap, step * newShards) * step * newShards;
+        long start = Math.ceilDiv(Math.max(top + gap, taken + 1), step * newShards) * step * newShards;
         // One statement lifts the cap on every shard, so those that get a cap must agree on what it replaces.
         if (all.stream()
                 .anyMatch(each ->

@@ -81,6 +81,9 @@ BEGIN
   END IF;
   UPDATE ${code}.valid_fences SET epoch = _epochs[bucket + 1], authority = false
   WHERE link = _link AND epoch < _epochs[bucket + 1] AND NOT alone;
+  IF FOUND THEN
+    PERFORM ${code}.note_blocks_opened(_link);
+  END IF;
 END $switchback$;
 
 CREATE FUNCTION ${code}.holds_every_record(_link integer) RETURNS boolean LANGUAGE plpgsql STABLE AS $switchback$
@@ -131,7 +134,7 @@ CREATE FUNCTION ${code}.detach(_wait_ms integer, _link integer, _epoch bigint, _
 BEGIN
   PERFORM ${code}.lock_fences(_wait_ms);
   IF ${code}.record_run(_link, _epoch, _boot) THEN
-    PERFORM ${code}.serve_alone(_link, _epoch);
+    PERFORM ${code}.note_new_store_lost(_link), ${code}.serve_alone(_link, _epoch);
   END IF;
 END $switchback$;
 
@@ -222,33 +225,6 @@ BEGIN
   RETURN true;
 END $switchback$;
 GRANT EXECUTE ON FUNCTION ${sql}.reads_stand TO PUBLIC;
-
-CREATE FUNCTION ${code}.sequences() RETURNS bigint[] LANGUAGE plpgsql AS $switchback$
-BEGIN
-  RETURN ARRAY(SELECT pg_sequence_last_value(name::regclass) FROM unnest(${sequences}) name);
-END $switchback$;
-
-CREATE FUNCTION ${code}.note_sequences(_link integer, _peer bigint[]) RETURNS void LANGUAGE plpgsql AS $switchback$
-BEGIN
-  UPDATE ${move}.links SET peer_sequences = ARRAY(SELECT greatest(known, told) FROM unnest(peer_sequences, _peer) s(known, told))
-  WHERE link = _link AND peer_sequences IS DISTINCT FROM _peer;
-END $switchback$;
-
--- In whole steps, so that a shard keeps to its own share of the values.
-CREATE FUNCTION ${code}.advance_sequences(_past bigint[]) RETURNS void LANGUAGE plpgsql AS $switchback$
-DECLARE
-  _name text;
-  _value bigint;
-  _step bigint;
-BEGIN
-  FOR _name, _value IN SELECT * FROM unnest(${sequences}, _past) s(name, value) WHERE value IS NOT NULL LOOP
-    _step := (SELECT seqincrement FROM pg_sequence WHERE seqrelid = _name::regclass);
-    -- This changes nothing, but keeps nextval out between our read and our write.
-    EXECUTE format('ALTER SEQUENCE %s INCREMENT %s', _name, _step);
-    EXECUTE format('SELECT setval(%L, last_value + (%s - last_value + %3$s - 1) / %3$s * %3$s) FROM %1$s WHERE (last_value, is_called) < (%2$s, true)',
-                   _name, _value, _step);
-  END LOOP;
-END $switchback$;
 
 -- name: standing
 SELECT l.readmit, l.reconciling,

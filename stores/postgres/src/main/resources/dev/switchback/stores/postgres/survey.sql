@@ -27,10 +27,7 @@ FROM pg_sequence s JOIN pg_class c ON c.oid = s.seqrelid WHERE c.oid = ?::regcla
 -- The columns that own a sequence or have a default that draws from one. 'holds' is the most that such a column can take,
 -- and null unless it takes the sequence's values as they are.
 SELECT DISTINCT s.oid::regclass::text AS sequence, coalesce(pg_partition_root(a.attrelid), a.attrelid)::text AS table, a.attname AS column,
-       CASE WHEN uses.plain THEN CASE coalesce(nullif(t.typbasetype, 0), t.oid)
-         WHEN 'smallint'::regtype THEN 32767 WHEN 'integer'::regtype THEN 2147483647 WHEN 'bigint'::regtype THEN 9223372036854775807
-         WHEN 'numeric'::regtype THEN least(9223372036854775807, 10::numeric ^ (
-           SELECT (m >> 16) - (m & 65535) FROM (SELECT nullif(greatest(a.atttypmod, t.typtypmod), -1) - 4) given(m)) - 1)::bigint END END AS holds
+       CASE WHEN uses.plain THEN ${holds} END AS holds
 FROM (SELECT objid, refobjid, refobjsubid, true FROM pg_depend WHERE classid = 'pg_class'::regclass AND refclassid = 'pg_class'::regclass AND refobjsubid > 0
       UNION ALL
       SELECT d.refobjid, f.adrelid, f.adnum, CASE WHEN c.relkind = 'S' THEN pg_get_expr(f.adbin, 0) ~ '^\(?nextval\([^(]*\)(\)::[a-z ]+)?$' END
@@ -40,6 +37,23 @@ JOIN pg_class s ON s.oid = uses.sequence AND s.relkind = 'S'
 JOIN pg_attribute a ON (a.attrelid, a.attnum) = (uses.relation, uses.attnum)
 JOIN pg_type t ON t.oid = a.atttypid
 ORDER BY 1, 2, 3, 4
+
+-- name: holds
+CASE coalesce(nullif(t.typbasetype, 0), t.oid)
+  WHEN 'smallint'::regtype THEN 32767 WHEN 'integer'::regtype THEN 2147483647 WHEN 'bigint'::regtype THEN 9223372036854775807
+  WHEN 'numeric'::regtype THEN least(9223372036854775807, 10::numeric ^ (
+    SELECT (m >> 16) - (m & 65535) FROM (SELECT nullif(greatest(a.atttypmod, t.typtypmod), -1) - 4) given(m)) - 1)::bigint END
+
+-- name: widths
+-- Of these columns, and of all that refer to them through any number of foreign keys.
+WITH RECURSIVE holder(relation, place, fed) AS (
+  SELECT attrelid, attnum, fed FROM json_to_recordset(?::json) given(relation regclass, name name, fed boolean)
+  JOIN pg_attribute ON (attrelid, attname) = (relation, name)
+  UNION
+  SELECT conrelid, conkey[array_position(confkey, place)], false FROM holder JOIN pg_constraint ON confrelid = relation AND place = ANY (confkey))
+SELECT format('%s.%I', relation::regclass, attname) AS label, holds, fed
+FROM holder JOIN pg_attribute a ON (attrelid, attnum) = (relation, place) JOIN pg_type t ON t.oid = atttypid, LATERAL (SELECT ${holds} AS holds) h
+WHERE holds IS NOT NULL ORDER BY 1
 
 -- name: span
 SELECT (SELECT last_value FROM ${name}), least(greatest(max(high), 0), 9223372036854775807)::bigint

@@ -47,6 +47,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -141,6 +142,34 @@ final class MoveRig implements AutoCloseable {
         raise();
         readmit = false;
         return awaitRoutes();
+    }
+
+    /** As rollback --all does. Returns once the new store is empty again. */
+    MoveRig remove() {
+        detach();
+        leftovers = new Leftovers(move.store(), move.design(), added.id(), false);
+        slicing = slicing.towards(null);
+        stage = null;
+        boots = null;
+        paused = true;
+        shapedAt = epoch.next();
+        raise().awaitFacts(facts -> facts.move() == null);
+        awaitUntil(() -> next.stream().allMatch(MoveRig::isEmpty));
+        leftovers = null;
+        return this;
+    }
+
+    private static boolean isEmpty(Database shard) {
+        try {
+            return shard.tables().isEmpty();
+        } catch (SQLException e) {
+            throw new IllegalStateException(e);
+        }
+    }
+
+    /** Asks after each of the agent's reports. */
+    void awaitUntil(BooleanSupplier holds) {
+        await(_ -> holds.getAsBoolean());
     }
 
     MoveRig attachAgain() {

@@ -27,6 +27,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 
@@ -158,6 +159,19 @@ final class PlanningRig implements AutoCloseable {
                             + "}'");
             driver.open(ended, index).apply(ended, Rig.PATIENT);
         }
+    }
+
+    /** What an agent's looks at the old shards do. */
+    void look() {
+        DatasetOrders orders = orders(DatasetOrders.Stage.ACTIVE, 3, slicing, null);
+        IntStream.range(0, old.size())
+                .forEach(index -> driver.open(orders, index).look(orders));
+    }
+
+    void release() {
+        DatasetOrders orders = orders(DatasetOrders.Stage.RELEASING, 4, slicing, null);
+        IntStream.range(0, old.size())
+                .forEach(index -> driver.open(orders, index).apply(orders, Rig.PATIENT));
     }
 
     private DatasetOrders orders(DatasetOrders.Stage stage, long at, Slicing routed, MigrationOrders migration) {

@@ -1,0 +1,56 @@
+-- What each store of a move knows of how far the other's sequences have come.
+
+-- name: functions
+-- A design of format 1 gives no start.
+CREATE FUNCTION ${code}.blocks() RETURNS TABLE (name text, start bigint, most bigint, n bigint) LANGUAGE plpgsql AS $switchback$
+BEGIN
+  RETURN QUERY SELECT s.* FROM ${move}.move m,
+    ROWS FROM (json_to_recordset(m.structures::json -> 'sequences') AS (name text, start bigint, "limit" bigint)) WITH ORDINALITY s;
+END $switchback$;
+
+CREATE FUNCTION ${code}.sequences() RETURNS bigint[] LANGUAGE plpgsql AS $switchback$
+BEGIN
+  RETURN ARRAY(SELECT pg_sequence_last_value(name::regclass) FROM unnest(${sequences}) name);
+END $switchback$;
+
+CREATE FUNCTION ${code}.note_sequences(_link integer, _peer bigint[]) RETURNS void LANGUAGE plpgsql AS $switchback$
+BEGIN
+  UPDATE ${move}.links SET peer_sequences = ARRAY(SELECT greatest(known, told) FROM unnest(peer_sequences, _peer) s(known, told))
+  WHERE link = _link AND EXISTS (SELECT FROM unnest(peer_sequences, _peer) s(known, told) WHERE greatest(known, told) IS DISTINCT FROM known);
+END $switchback$;
+
+-- The new store may serve from now on, so its block counts as used even if no record tells of it.
+CREATE FUNCTION ${code}.note_blocks_opened(_link integer) RETURNS void LANGUAGE plpgsql AS $switchback$
+BEGIN
+  PERFORM ${code}.note_sequences(_link, ARRAY(SELECT start FROM ${code}.blocks() ORDER BY n)) WHERE ${isOld} AND ${hasSequences};
+END $switchback$;
+
+-- A new store that is lost may have given out more values since the last that it reported.
+CREATE FUNCTION ${code}.with_unreported(_known bigint[]) RETURNS bigint[] LANGUAGE plpgsql AS $switchback$
+BEGIN
+  RETURN ARRAY(SELECT known + least(10000000::numeric * seqincrement, greatest(most - known, 0) / 256)
+               FROM ${code}.blocks() JOIN pg_sequence ON seqrelid = name::regclass, LATERAL (SELECT _known[n] AS known) k ORDER BY n);
+END $switchback$;
+
+CREATE FUNCTION ${code}.note_new_store_lost(_link integer) RETURNS void LANGUAGE plpgsql AS $switchback$
+BEGIN
+  PERFORM ${code}.note_sequences(_link, ${code}.with_unreported(peer_sequences)) FROM ${move}.links WHERE link = _link;
+END $switchback$;
+
+-- For a store that may have been restored or made afresh.
+CREATE FUNCTION ${code}.advance_sequences(_past bigint[]) RETURNS void LANGUAGE plpgsql AS $switchback$
+DECLARE
+  _name text;
+  _value bigint;
+  _step bigint;
+BEGIN
+  FOR _name, _value IN
+    SELECT name, CASE WHEN ${isOld} THEN known ELSE further END FROM unnest(${sequences}, _past, ${code}.with_unreported(_past)) s(name, known, further)
+    WHERE known IS NOT NULL AND (pg_sequence_last_value(name::regclass) >= known) IS NOT TRUE
+  LOOP
+    _step := (SELECT seqincrement FROM pg_sequence WHERE seqrelid = _name::regclass);
+    -- This changes nothing, but keeps nextval out between our read and our write.
+    EXECUTE format('ALTER SEQUENCE %s INCREMENT %s', _name, _step);
+    EXECUTE format(${advance}, _name, _value, _step);
+  END LOOP;
+END $switchback$;
