@@ -190,5 +190,6 @@ record Blueprint(
         parts.add(new TriggerCode(this).functions(session, layouts));
         session.execute(
                 "CREATE SCHEMA " + keys.names().code() + ";\n" + new Rewrites(this).guarding(String.join("\n", parts)));
+        new Neighbours(session, keys.names()).afterCreatingFunctions(old.tableNames());
     }
 }

@@ -129,6 +129,7 @@ record FeedInstaller(Site site) {
                     .render("feed#schema"));
         }
         FeedFormat.upgrade(session, site);
+        new Neighbours(session, site.names()).afterCreatingOurs();
         return scope;
     }
 

@@ -114,6 +114,7 @@ record Looker(Site site) {
             return OptionalLong.empty();
         }
         Installed.requireKnownFormat(session, names);
+        new Neighbours(session, names).follow();
         Partitions.follow(session, names);
         Facts.note(session, names);
         return OptionalLong.of(session.number(names.scope()

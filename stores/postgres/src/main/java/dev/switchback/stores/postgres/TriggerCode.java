@@ -24,7 +24,7 @@ final class TriggerCode {
     }
 
     String functions(Session session, LayoutCode layouts) {
-        List<String> parts = new ArrayList<>();
+        List<String> parts = new ArrayList<>(List.of(scope.render("subscriptions#functions")));
         for (MappedTable table : blueprint.old().tables()) {
             String body = migration != null
                     ? oldTableWritten(table)
@@ -97,7 +97,7 @@ final class TriggerCode {
                         table, "switchback_statement", ANY_WRITE, STATEMENT, NOT_STORING, "before_new_table()"));
             } else {
                 all.add(trigger(table, "switchback_statement", ANY_WRITE, STATEMENT, NOT_STORING, "closed()"));
-                all.add(inLaterPartitions(table, "closed()"));
+                all.add(byRow(table, "closed()"));
             }
         }
         return String.join("\n", all)
@@ -142,7 +142,21 @@ final class TriggerCode {
                         "REFERENCING OLD TABLE AS old_rows " + STATEMENT,
                         NOT_STORING,
                         function)
-                + inLaterPartitions(table, "row_" + function);
+                + byRow(table, "row_" + function);
+    }
+
+    /** For the writes that fire none of the table's statement triggers. */
+    private String byRow(MappedTable table, String function) {
+        String unseen =
+                scope.with("tableName", Sql.literal(table.name())).render("subscriptions#passes_statement_triggers");
+        return trigger(
+                        table,
+                        "switchback_unseen",
+                        "AFTER INSERT OR UPDATE OR DELETE",
+                        ROW,
+                        "(" + unseen + ") AND " + NOT_STORING,
+                        function)
+                + inLaterPartitions(table, function);
     }
 
     /** The one kind of trigger that a partition has from its first moment. partitions.sql takes over from it. */
@@ -196,16 +210,13 @@ final class TriggerCode {
                 .render("triggers#written")
                 .replace("FROM new_rows t", "FROM " + blueprint.pins().rows(table, "new_rows") + " t")
                 .replace("FROM old_rows t", "FROM " + blueprint.pins().rows(table, "old_rows") + " t");
-        if (!table.table().partitioned()) {
-            return forStatements;
-        }
         // A row trigger has no transition tables, so its one row stands in for them.
         return forStatements + "\n"
                 + filled.with("level", "row_")
                         .with("body", bodyForOneRow)
                         .render("triggers#written")
-                        .replace("FROM new_rows t", "FROM (SELECT NEW.*) t")
-                        .replace("FROM old_rows t", "FROM (SELECT OLD.*) t");
+                        .replace("FROM new_rows t", "FROM " + blueprint.pins().rows(table, "(SELECT NEW.*)") + " t")
+                        .replace("FROM old_rows t", "FROM " + blueprint.pins().rows(table, "(SELECT OLD.*)") + " t");
     }
 
     /** The three conditions say whether the statement wrote something that only the old layout has. */

@@ -5,6 +5,7 @@
 CREATE SCHEMA ${feed};
 
 CREATE TABLE ${feed}.format AS SELECT ${format} AS format;
+ALTER TABLE ${feed}.format REPLICA IDENTITY FULL;
 
 -- A row outlives its index, so that late orders cannot attach it again.
 CREATE TABLE ${feed}.indexes (

@@ -1,0 +1,77 @@
+package dev.switchback.stores.postgres;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.switchback.fleet.LoneDump;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Our role is seldom the one that owns the database, or that backs it up. */
+class BackupTest {
+    private static final String CASE = "partitioned-split";
+
+    @Test
+    void whoeverCouldDumpTheDatabaseStillCanAndTheDumpRestores() throws Throwable {
+        OwnServers.run(() -> {
+            try (Rig rig = Rig.ofCase(CASE)) {
+                Database database = rig.database;
+                String us = database.texts("SELECT current_user").getFirst();
+                String password = database.url().replaceFirst(".*password=", "");
+                database.alterAsSuperuser("""
+                        CREATE ROLE keeper LOGIN PASSWORD '%2$s'; CREATE ROLE backup LOGIN PASSWORD '%2$s';
+                        GRANT keeper TO %1$s; GRANT SELECT ON ALL TABLES IN SCHEMA public TO backup;
+                        ALTER DEFAULT PRIVILEGES FOR ROLE %1$s IN SCHEMA public REVOKE ALL ON TABLES FROM application;
+                        ALTER DATABASE %3$s OWNER TO keeper;""".formatted(us, password, nameOf(database))
+                        + Sql.lines(database.tables(), table -> "ALTER TABLE " + table + " OWNER TO keeper;"));
+
+                Indexed.feed(rig.adopt());
+                assertRestores(database, "keeper", "adopted");
+                rig.migrate(Fixtures.plan(
+                        Fixtures.yaml("cases/" + CASE + "/plan.yaml").get("to")));
+                assertRestores(database, "keeper", "migrating");
+                assertRestores(database, "backup", "by_another");
+
+                try (Connection keeper = connect(database, "keeper")) {
+                    Database.execute(keeper, "CREATE TABLE entries_2030 PARTITION OF entries FOR VALUES IN (2030)");
+                }
+                try (Connection backup = connect(database, "backup")) {
+                    assertThatThrownBy(() -> Database.execute(backup, """
+                            CREATE TEMP TABLE mine (id integer);
+                            CREATE TRIGGER borrowed AFTER INSERT ON mine FOR EACH ROW EXECUTE FUNCTION switchbackfn_things.row_written_0()"""))
+                            .hasMessageContaining("permission denied for function");
+                }
+                assertThatThrownBy(() -> database.write("TABLE switchback_things.misfits"))
+                        .hasMessageContaining("permission denied");
+            }
+        });
+    }
+
+    private static void assertRestores(Database database, String role, String copy) throws Exception {
+        database.alterAsSuperuser("CREATE DATABASE " + copy + " OWNER keeper");
+        String to = urlFor(database, "keeper").replace("/" + nameOf(database) + "?", "/" + copy + "?");
+        LoneDump.copy(urlFor(database, role), to);
+        try (Server restored = new Server(to);
+                Session session = restored.brief()) {
+            session.execute("UPDATE accounts SET name = 'restored' WHERE id = 1");
+            assertThat(session.texts("SELECT k1 FROM switchback_things.versions WHERE counter > 0"))
+                    .isEqualTo(List.of("1"));
+        }
+    }
+
+    private static String nameOf(Database database) throws SQLException {
+        return database.texts("SELECT current_database()").getFirst();
+    }
+
+    private static String urlFor(Database database, String role) {
+        return database.url().replaceFirst("//.*?@", "//" + role + "@");
+    }
+
+    private static Connection connect(Database database, String role) throws SQLException {
+        return DriverManager.getConnection(
+                database.url().replaceFirst("^.*?@", "jdbc:postgresql://") + "&user=" + role);
+    }
+}
