@@ -43,9 +43,13 @@ DECLARE
   _name text;
   _value bigint;
   _step bigint;
+  _targets bigint[] := _past;
 BEGIN
+  IF NOT ${isOld} THEN
+    _targets := ${code}.with_unreported(_past);
+  END IF;
   FOR _name, _value IN
-    SELECT name, CASE WHEN ${isOld} THEN known ELSE further END FROM unnest(${sequences}, _past, ${code}.with_unreported(_past)) s(name, known, further)
+    SELECT name, target FROM unnest(${sequences}, _past, _targets) s(name, known, target)
     WHERE known IS NOT NULL AND (pg_sequence_last_value(name::regclass) >= known) IS NOT TRUE
   LOOP
     _step := (SELECT seqincrement FROM pg_sequence WHERE seqrelid = _name::regclass);
