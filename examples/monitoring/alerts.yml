@@ -33,6 +33,13 @@ groups:
         annotations:
           summary: "A shard's writes wait ({{ $labels.code }}). Run: switchback status"
 
+      - alert: SwitchbackSuspended
+        expr: max(switchback_trouble{code="suspended"})
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "A new store or an index is suspended, so each write has one copy, and that index answers no search. Run: switchback status"
+
       - alert: SwitchbackLayoutsInDoubt
         expr: max by (subject, code) (switchback_blocker{code=~"differences|schema_lost|log_behind|contract_stranded"})
         for: 1m
@@ -41,14 +48,14 @@ groups:
           summary: "{{ $labels.subject }}: {{ $labels.code }}. Run: switchback status --why {{ $labels.subject }}"
 
       - alert: SwitchbackBlocked
-        expr: max by (subject, code) (switchback_blocker{code!~"differences|schema_lost|log_behind|contract_stranded|frozen"})
+        expr: max by (subject, code) (switchback_blocker{code!~"differences|schema_lost|log_behind|contract_stranded|frozen|suspended"})
         for: 10m
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.subject }} is blocked by {{ $labels.code }}. Run: switchback status --why {{ $labels.subject }}"
 
       - alert: SwitchbackTrouble
-        expr: max by (code) (switchback_trouble{code!~"store_unreachable|store_refuses_writes|old_store_refuses|mirror_unavailable"})
+        expr: max by (code) (switchback_trouble{code!~"store_unreachable|store_refuses_writes|old_store_refuses|mirror_unavailable|suspended"})
         for: 5m
         labels: {severity: warning}
         annotations:

@@ -36,6 +36,8 @@ tests:
       - {series: 'switchback_blocker{instance="b", subject="split", code="misfits"}', values: 1+0x40}
       - {series: 'switchback_blocker{subject="split", code="differences"}', values: 1+0x40}
       - {series: 'switchback_trouble{code="store_unreachable"}', values: 1+0x40}
+      - {series: 'switchback_trouble{code="suspended"}', values: 1+0x40}
+      - {series: 'switchback_blocker{subject="move", code="suspended"}', values: 1+0x40}
       - {series: 'switchback_trouble{code="router_silent"}', values: 1+0x40}
       - {series: 'switchback_migration_busy{migration="split"}', values: 1+0x40}
       - {series: 'switchback_migration_records_per_second{migration="split"}', values: 0+0x40}
@@ -53,6 +55,7 @@ tests:
           - {labels: '{alertname="SwitchbackRequestsFailing"}', value: 1}
           - {labels: '{alertname="SwitchbackNoAgent"}', value: 1}
           - {labels: '{alertname="SwitchbackStoreDown"}', value: 1}
+          - {labels: '{alertname="SwitchbackSuspended"}', value: 1}
           - {labels: '{alertname="SwitchbackLayoutsInDoubt"}', value: 1}
           - {labels: '{alertname="SwitchbackBlocked"}', value: 1}
           - {labels: '{alertname="SwitchbackTrouble"}', value: 1}

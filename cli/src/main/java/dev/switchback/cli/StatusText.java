@@ -10,6 +10,7 @@ import dev.switchback.protocol.operator.MigrationStatus;
 import dev.switchback.protocol.orders.ShadowFigures;
 import dev.switchback.protocol.orders.Throttle;
 import dev.switchback.protocol.spec.ServiceSpec;
+import dev.switchback.protocol.spec.WhenDown;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
@@ -29,6 +30,9 @@ final class StatusText {
     /** The one line that tells all. */
     static String line(MigrationStatus status) {
         List<String> parts = new ArrayList<>(List.of(status.name(), phase(status)));
+        if (status.blockers().stream().anyMatch(blocker -> blocker.code().equals(WhenDown.SUSPENDED))) {
+            parts.add("suspended");
+        }
         if (status.paused()) {
             parts.add("paused");
         } else if (status.busy()) {

@@ -10,7 +10,8 @@ export function headline(status) {
     verify: status.busy || status.paused ? ` ${percentSoFar(status.verified_records, status.total_records)}%` : ' stopped',
     canary: ` ${status.slices_cut_over}/${status.slices}`,
   };
-  return words(status.phase) + (progress[status.phase] ?? '') + (status.paused ? ', paused' : '');
+  const suspended = status.blockers.some((blocker) => blocker.code === 'suspended');
+  return words(status.phase) + (progress[status.phase] ?? '') + (suspended ? ', suspended' : '') + (status.paused ? ', paused' : '');
 }
 
 export function tone(status, attention) {
