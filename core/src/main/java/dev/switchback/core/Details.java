@@ -10,7 +10,6 @@ import dev.switchback.protocol.Problem;
 import dev.switchback.protocol.Route;
 import dev.switchback.protocol.operator.Command;
 import dev.switchback.protocol.operator.CommandReply;
-import dev.switchback.protocol.operator.CommandRequest;
 import dev.switchback.protocol.operator.MigrationDetail;
 import dev.switchback.protocol.operator.MigrationDetail.Authority;
 import dev.switchback.protocol.operator.MigrationDetail.Gate;
@@ -68,14 +67,14 @@ public final class Details {
                 subject.map(each -> new Work(each, progress).delays()).orElse(List.of());
         return new MigrationDetail(
                 status,
-                attention(Stream.concat(status.blockers().stream(), delays.stream())),
+                attention(Stream.concat(delays.stream(), status.blockers().stream())),
                 migration.isPresent() ? gates(name) : List.of(),
                 subject.map(each -> shards(each, status.phase(), migration.isPresent()))
                         .orElse(List.of()),
                 subject.map(each -> lagging(each.dataset())).orElse(List.of()));
     }
 
-    /** One for each code. */
+    /** One for each code. What holds a shard up comes first, because the gates' blockers follow from it. */
     private static List<Blocker> attention(Stream<Blocker> blockers) {
         Map<String, Blocker> byCode = new LinkedHashMap<>();
         blockers.filter(blocker -> !ORDINARY.contains(blocker.code()))
@@ -91,11 +90,8 @@ public final class Details {
                 gate("contract", new Command.Contract(name)));
     }
 
-    /** A dry run, so that what is shown cannot differ from what the command does. */
     private Gate gate(String verb, Command command) {
-        CommandRequest request = new CommandRequest(verb, Draft.CONTROLLER, true, command);
-        return switch (Rules.decide(state, new Input.Operate(request, null), now)
-                .outcome()) {
+        return switch (new Advice(state, now).dryRun(command)) {
             case Outcome.Accepted(CommandReply reply) ->
                 new Gate(verb, reply.changed() ? Verdict.OPEN : Verdict.ALREADY_SO, reply.message(), List.of());
             case Outcome.Refused(Problem problem) ->
@@ -164,7 +160,7 @@ public final class Details {
 
     private List<MigrationDetail.LaggingRouter> lagging(Dataset dataset) {
         return state.routers().entrySet().stream()
-                .filter(router -> !Roll.isCurrent(router.getValue(), dataset))
+                .filter(router -> Roll.isBehind(router.getValue(), dataset))
                 .map(router -> new MigrationDetail.LaggingRouter(
                         router.getKey(), router.getValue().confirmedOf(dataset.name())))
                 .toList();

@@ -5,7 +5,6 @@ import dev.switchback.core.state.Reversible;
 import dev.switchback.core.state.Shard;
 import dev.switchback.core.state.State;
 import dev.switchback.protocol.Blocker;
-import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.Problem;
 import dev.switchback.protocol.ProblemException;
 import dev.switchback.protocol.orders.MirrorFacts;
@@ -17,7 +16,7 @@ import java.util.function.Predicate;
 
 /** What refuses each step. Commands and {@code status} ask the same gates, and each gate lists all that it finds. */
 final class Gates {
-    private static final String WAIT = "wait for it; switchback status shows what holds it up";
+    static final String WAIT = "wait for it; switchback status shows what holds it up";
 
     private Gates() {}
 
@@ -128,15 +127,7 @@ final class Gates {
     static List<Blocker> contract(State state, Subject subject, Instant now) {
         Reversible migration = subject.migration();
         List<Blocker> blockers = approve(subject);
-        state.routers().forEach((name, router) -> {
-            Epoch confirmed = router.confirmedOf(subject.dataset().name());
-            if (subject.toConfirm().isAfter(confirmed)) {
-                blockers.add(Blocker.of(
-                        "router_unconfirmed",
-                        name + " confirmed epoch " + confirmed + ", contract needs " + subject.toConfirm(),
-                        "restart it or retire it"));
-            }
-        });
+        addOtherCodes(blockers, Roll.unconfirmed(state, subject, now));
         Instant windowEnd = migration.windowEnd();
         if (windowEnd == null || now.isBefore(windowEnd)) {
             blockers.add(Blocker.of(

@@ -4,12 +4,19 @@ import dev.switchback.core.state.Dataset;
 import dev.switchback.core.state.Event;
 import dev.switchback.core.state.RollEntry;
 import dev.switchback.core.state.State;
+import dev.switchback.protocol.Blocker;
 import dev.switchback.protocol.Epoch;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 
 /** The roll of routers. Only a router's own word or an operator's takes one off it. */
 final class Roll {
+    /** A router that is calling in confirms within milliseconds, so one that has not after this long is silent. */
+    static final Duration CONFIRM_WAIT = Duration.ofSeconds(3);
+
     private Roll() {}
 
     /** Its confirmations stand across a restart, because a join answers with a table at least that new. */
@@ -69,6 +76,32 @@ final class Roll {
 
     static boolean isCurrent(RollEntry router, Dataset dataset) {
         return !dataset.epoch().isAfter(router.confirmedOf(dataset.name()));
+    }
+
+    /** Routers are told of an epoch only once the stores have reported it, so until then none is at fault. */
+    static boolean isBehind(RollEntry router, Dataset dataset) {
+        return dataset.reported().epoch().isAfter(router.confirmedOf(dataset.name()));
+    }
+
+    /** What keeps contract from knowing that every router has the subject's epoch. */
+    static List<Blocker> unconfirmed(State state, Subject subject, Instant now) {
+        Dataset dataset = subject.dataset();
+        Epoch needed = subject.toConfirm();
+        boolean fresh = now.isBefore(dataset.reported().at().plus(CONFIRM_WAIT));
+        return state.routers().entrySet().stream()
+                .filter(router -> needed.isAfter(router.getValue().confirmedOf(dataset.name())))
+                .map(router -> isBehind(router.getValue(), dataset)
+                        ? Blocker.of(
+                                "router_unconfirmed",
+                                router.getKey() + " confirmed epoch "
+                                        + router.getValue().confirmedOf(dataset.name()) + ", contract needs " + needed,
+                                fresh ? "wait; a running router confirms in a moment" : "restart it or retire it")
+                        : Blocker.of(
+                                "intent_unreported",
+                                "routers hear of epoch " + needed + " once the stores have reported it",
+                                Gates.WAIT))
+                .distinct()
+                .toList();
     }
 
     /** A confirmation never goes back, and one of an epoch that was never published counts for nothing. */

@@ -32,9 +32,6 @@ import org.jspecify.annotations.Nullable;
 
 /** What operators are told, from a state, the agents' latest figures and the time. */
 public final class Statuses {
-    /** A router that is calling in confirms within milliseconds, so one that has not after this long is silent. */
-    private static final Duration CONFIRM_WAIT = Duration.ofSeconds(3);
-
     /** Longer than a server takes to restart, so that a short outage does not end a wait. */
     static final Duration OUTAGE_WAIT = Duration.ofSeconds(15);
 
@@ -138,7 +135,7 @@ public final class Statuses {
                 dataset.slicesIntendedFor(migration.layoutId()) == 0 ? null : migration.windowEnd(),
                 List.copyOf(blockers),
                 Freezes.waiting(state, held, work.waiting()),
-                next,
+                new Advice(state, now).vet(migration.name(), next, work.delays()),
                 standing.unwrappedWriters(),
                 standing.notes(),
                 null,
@@ -271,7 +268,7 @@ public final class Statuses {
                 position.windowEnd(),
                 List.copyOf(blockers),
                 Freezes.waiting(state, held, work.waiting()),
-                next,
+                new Advice(state, now).vet(name, next, work.delays()),
                 List.of(),
                 facts.notes(),
                 facts.summary(),
@@ -296,7 +293,7 @@ public final class Statuses {
 
     private boolean awaitsRouters(Dataset dataset) {
         return Roll.confirming(state, dataset) < state.routers().size()
-                && now.isBefore(dataset.reported().at().plus(CONFIRM_WAIT));
+                && now.isBefore(dataset.reported().at().plus(Roll.CONFIRM_WAIT));
     }
 
     private ClusterStatus.RouterStatus router(String name, RollEntry router) {
@@ -304,7 +301,7 @@ public final class Statuses {
                 name,
                 router.url(),
                 router.confirmed(),
-                Views.routed(state).allMatch(dataset -> Roll.isCurrent(router, dataset)));
+                Views.routed(state).noneMatch(dataset -> Roll.isBehind(router, dataset)));
     }
 
     private List<ClusterStatus.AgentStatus> agents() {

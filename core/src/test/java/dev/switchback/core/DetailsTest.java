@@ -61,7 +61,7 @@ class DetailsTest {
         scenario.heard.remove(2);
         MigrationDetail detail = detail(scenario, SPLIT);
 
-        assertThat(codes(detail.attention())).containsExactly("router_unconfirmed", "silent");
+        assertThat(codes(detail.attention())).containsExactly("silent", "router_unconfirmed");
         assertThat(detail.laggingRouters())
                 .singleElement()
                 .matches(router -> router.name().equals("asleep"));

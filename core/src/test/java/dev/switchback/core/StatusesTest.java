@@ -118,6 +118,40 @@ class StatusesTest {
                 .containsExactly("main-1: p99 24 ms", "main-2: no agent is reporting; check that an agent is running");
     }
 
+    @Test
+    void noRouterIsBlamedForACutoverThatAShardHoldsUp() {
+        Scenario scenario = Scenario.verified().join("healthy").confirm("healthy");
+        scenario.run(CUTOVER).pass(Duration.ofSeconds(20));
+        MigrationStatus status = scenario.status();
+
+        assertThat(codes(status.blockers())).contains("intent_unreported").doesNotContain("router_unconfirmed");
+        assertThat(status.toString()).doesNotContain("retire");
+        assertThat(new Details(scenario.state, scenario.progress(), scenario.now)
+                        .of(status)
+                        .laggingRouters())
+                .isEmpty();
+        assertThat(scenario.statuses().cluster(null).routers()).allMatch(router -> router.current());
+
+        assertThat(scenario.settle().status().toString())
+                .contains("healthy confirmed")
+                .doesNotContain("retire");
+        assertThat(scenario.pass(Duration.ofSeconds(3)).status().toString()).contains("restart it or retire it");
+    }
+
+    @Test
+    void noStepIsAdvisedWhileAShardIsDownOrItsGateIsShut() {
+        Scenario scenario = Scenario.verified();
+        assertThat(scenario.status().next()).isEqualTo("switchback cutover split");
+        ShardProgress down = new ShardProgress(0, 0, 0, 0, 0, null, Blocker.of("store_unreachable", "no answer", ""));
+        scenario.heard.put(1, new Progress.Heard(new Epoch(2), down, true, Progress.Reach.NONE, Duration.ZERO));
+        assertThat(scenario.status().next()).isNull();
+
+        Scenario approved = Scenario.approved();
+        assertThat(approved.status().next()).isEqualTo("switchback contract split");
+        assertThat(approved.join("late").pass(Duration.ofSeconds(3)).status().next())
+                .isNull();
+    }
+
     private static String line(Scenario scenario) {
         MigrationStatus status = scenario.status();
         return status.phase() + " " + (status.busy() ? "busy" : status.next());

@@ -51,18 +51,19 @@ function stepStates(detail, secondsLeft) {
   return now === undefined || isIndexItself(detail.status) ? [] : STEPS.map((_, at) => (at < now ? 'done' : at === now ? 'now' : ''));
 }
 
-function goOn({ status, attention: fresh, gates: all }, attention, secondsLeft) {
+function goOn({ status, attention: fresh }, attention, secondsLeft) {
   const reply = (colour, text, more) => ({ question: 'Safe to go on?', colour, text, ...more });
-  if (attention.length > 0) return reply('bad', 'No. This needs you:', { blockers: attention, command: status.next });
+  // A step forward is no answer to a "No", even where its gate is open.
+  const remedy = /^switchback (cutover|approve|contract) [^-]/.test(status.next ?? '') ? null : status.next;
+  if (attention.length > 0) return reply('bad', 'No. This needs you:', { blockers: attention, command: remedy });
   if (hasEnded(status)) return reply('idle', 'It has ended.');
   if (status.busy) return reply('busy', 'Work is under way, and needs no command.', { notes: status.waiting });
   if (fresh.length > 0) return reply('warn', 'Not now.', { blockers: fresh });
-  if (!status.next) return reply('good', 'There is nothing to do.');
-  const gate = all.find((each) => status.next.startsWith(`switchback ${each.command} `));
-  if (gate?.verdict !== 'blocked') return reply('good', 'Yes. It is waiting for you.', { command: status.next });
+  if (status.next) return reply('good', 'Yes. It is waiting for you.', { command: status.next });
+  if (status.blockers.length === 0) return reply('good', 'There is nothing to do.');
   return secondsLeft > 0
     ? reply('busy', 'Contract waits for the end of the window.')
-    : reply('warn', 'Not yet.', { blockers: gate.blockers });
+    : reply('warn', 'Not yet.', { blockers: status.blockers });
 }
 
 function goBack(detail) {
