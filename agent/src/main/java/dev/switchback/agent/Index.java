@@ -30,6 +30,7 @@ final class Index {
     private final Map<Integer, Feed> feeds = new ConcurrentHashMap<>();
     private final Map<CourierId, IndexCourier> couriers = new ConcurrentHashMap<>();
     private final Map<LayoutId, IndexPulse> pulses = new ConcurrentHashMap<>();
+    private final IndexSources sources;
     private final Searches searches;
     private volatile IndexOrders orders;
 
@@ -39,6 +40,7 @@ final class Index {
         this.store = store;
         this.openFeed = openFeed;
         this.threads = threads;
+        this.sources = new IndexSources(this, threads);
         this.searches = new Searches(this, threads);
     }
 
@@ -55,6 +57,11 @@ final class Index {
         pulses.keySet().removeIf(id -> layout(id).isEmpty());
     }
 
+    /** Its couriers go on only for those who are waiting. */
+    void retire() {
+        couriers.values().forEach(IndexCourier::retire);
+    }
+
     IndexOrders orders() {
         return orders;
     }
@@ -65,6 +72,10 @@ final class Index {
 
     Searches searches() {
         return searches;
+    }
+
+    IndexSources sources() {
+        return sources;
     }
 
     Slicing slicing() {

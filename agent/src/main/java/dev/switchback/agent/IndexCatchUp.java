@@ -20,11 +20,20 @@ import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** Sends a layout what its disks may have lost, with one stream for each shard, while writes go on. */
-record IndexCatchUp(Index index, IndexLayout layout) {
+/** Makes a layout match the records of some shards, with one stream for each, while writes go on. */
+record IndexCatchUp(Index index, IndexLayout layout, List<Integer> shards) {
 
     private static final int CHUNK = 1_000;
     private static final Duration PATIENCE = Duration.ofSeconds(30);
+
+    IndexCatchUp(Index index, IndexLayout layout) {
+        this(index, layout, IntStream.range(0, index.slicing().shards()).boxed().toList());
+    }
+
+    /** For shards that have every write up to the mark, and may have lost later ones. */
+    void documentsSince(SearchStore.Mark mark) throws InterruptedException {
+        onEachShard(shard -> mendSlice(shard, mark));
+    }
 
     /** For disks that have the last checkpoint's witness. */
     void recentWrites() throws InterruptedException {
@@ -34,7 +43,7 @@ record IndexCatchUp(Index index, IndexLayout layout) {
     /** For a layout that has all of its copy so far, and may lack any write since. */
     void allWrites() throws InterruptedException {
         onEachShard(shard -> sendWrites(shard, false));
-        onEachShard(this::mendSlice);
+        onEachShard(shard -> mendSlice(shard, null));
     }
 
     /** For disks of any age. Only the scan finds a document whose record, and that record's tombstone, have gone. */
@@ -46,7 +55,7 @@ record IndexCatchUp(Index index, IndexLayout layout) {
                     after -> index.feed(shard)
                             .versions(layout.id(), new Ranges.Range(0, after, null, 0, 0, Epoch.NONE), CHUNK, false));
         });
-        onEachShard(this::mendSlice);
+        onEachShard(shard -> mendSlice(shard, null));
     }
 
     private void sendWrites(int shard, boolean recent) {
@@ -67,24 +76,28 @@ record IndexCatchUp(Index index, IndexLayout layout) {
         }
     }
 
-    private void mendSlice(int slice) {
+    /** The slices of the index only divide the work: each holds documents of every shard. */
+    private void mendSlice(int shard, SearchStore.@Nullable Mark since) {
         IndexComparison comparison =
-                new IndexComparison(index, layout, new IndexSuspects(index, index.feed(slice), layout, true));
+                new IndexComparison(index, layout, new IndexSuspects(index, index.feed(shard), layout, true));
         // Until an adopted index has served, only an operator's repair may remove documents that it came with.
         long lowest = index.orders().serving() == null ? layout.design().versionBase() : 0;
-        try (SearchStore.Scan scan =
-                index.store().scan(layout, slice, index.slicing().shards(), null)) {
+        try (SearchStore.Scan scan = index.store().scan(layout, shards.indexOf(shard), shards.size(), since)) {
             while (!scan.ended()) {
                 comparison.compare(scan.next().stream()
                         .filter(document -> document.version() >= lowest)
+                        .filter(document -> comparison
+                                .ownerOf(document)
+                                .map(shards::contains)
+                                .orElse(true))
                         .toList());
             }
         }
     }
 
     private void onEachShard(IntConsumer work) throws InterruptedException {
-        List<Callable<Object>> tasks = IntStream.range(0, index.slicing().shards())
-                .mapToObj(shard -> Executors.callable(() -> work.accept(shard)))
+        List<Callable<Object>> tasks = shards.stream()
+                .map(shard -> Executors.callable(() -> work.accept(shard)))
                 .toList();
         try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
             for (Future<Object> task : threads.invokeAll(tasks)) {

@@ -75,6 +75,12 @@ record IndexComparison(Index index, IndexLayout layout, IndexSuspects suspects) 
         }
     }
 
+    /** Absent for an id that can be no record's. */
+    Optional<Integer> ownerOf(Document document) {
+        return Documents.keyOf(document.id(), index.slicing().keyColumns().size())
+                .flatMap(this::ownerOf);
+    }
+
     private Optional<Integer> ownerOf(List<String> key) {
         try {
             return Optional.of(index.slicing().sliceOf(key).shard());

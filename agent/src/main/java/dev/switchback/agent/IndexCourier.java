@@ -121,6 +121,10 @@ final class IndexCourier {
     /** The layout is no longer attached, so those who wait for it need not. */
     void detach() {
         detached = true;
+        retire();
+    }
+
+    void retire() {
         rounds.retire();
     }
 

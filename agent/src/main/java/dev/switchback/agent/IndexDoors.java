@@ -54,15 +54,24 @@ record IndexDoors(SearchStore store, IndexLayout layout, List<Checkpoints> shard
         if (given.contains(Optional.<Long>empty()) || mark.sequences().isEmpty()) {
             return;
         }
-        Set<Long> old = doors().open();
-        long door = addAbove(old, given.stream().flatMap(Optional::stream).toList());
-        shards.forEach(shard -> shard.useDoor(door));
-        Thread.sleep(GRACE);
-        doors().close(old);
+        change(given.stream().flatMap(Optional::stream).toList());
         // After a recovery the mark's numbers may have been given out again.
         if (store.mark(layout).history().equals(mark.history())) {
             doors().deleteTombstones(mark);
         }
+    }
+
+    /** Afterwards no document that was read before it can land. It needs every shard, and the rights that a collection needs. */
+    void change() throws InterruptedException {
+        change(shards.stream().map(Checkpoints::door).flatMap(Optional::stream).toList());
+    }
+
+    private void change(List<Long> given) throws InterruptedException {
+        Set<Long> old = doors().open();
+        long door = addAbove(old, given);
+        shards.forEach(shard -> shard.useDoor(door));
+        Thread.sleep(GRACE);
+        doors().close(old);
     }
 
     private long addAbove(Collection<Long> open, Collection<Long> given) {

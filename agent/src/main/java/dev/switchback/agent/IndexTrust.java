@@ -22,6 +22,7 @@ import java.util.concurrent.Executor;
 final class IndexTrust {
 
     private static final Duration POLL = Duration.ofMillis(50);
+    private static final Duration LAST_TRY = Duration.ofSeconds(1);
 
     /** What is running, and whether that is trusted. */
     private record Sight(Runs runs, boolean trusted) {}
@@ -58,12 +59,14 @@ final class IndexTrust {
         if (sight.trusted()) {
             return Optional.of(sight.runs());
         }
-        // Early enough for this reason to be the one that the client hears.
-        if (deadlineNanos - System.nanoTime() < Duration.ofSeconds(1).toNanos()) {
-            throw new ProblemException(
-                    503,
-                    IndexReport.BEHIND,
-                    "the index " + layout.concreteIndex() + " has restarted or failed over, and has yet to catch up");
+        return awaitCatchUp(layout, "has restarted or failed over, and has yet to catch up", deadlineNanos);
+    }
+
+    /** Pauses before another try, or fails early enough for this reason to be the one that the client hears. */
+    static <T> Optional<T> awaitCatchUp(IndexLayout layout, String why, long deadlineNanos)
+            throws InterruptedException {
+        if (deadlineNanos - System.nanoTime() < LAST_TRY.toNanos()) {
+            throw new ProblemException(503, IndexReport.BEHIND, "the index " + layout.concreteIndex() + " " + why);
         }
         Thread.sleep(POLL);
         return Optional.empty();

@@ -40,6 +40,7 @@ final class IndexWatch implements AutoCloseable {
     private final IndexLayout layout;
     private final List<Checkpoints> shards;
     private final IndexDoors doors;
+    private final IndexSourceWatch sources;
     private final Loops loops = new Loops();
     private long checkpointDueNanos = System.nanoTime();
     private @Nullable Runs lastRuns;
@@ -54,6 +55,7 @@ final class IndexWatch implements AutoCloseable {
                 .mapToObj(shard -> index.feed(shard).checkpoints(layout.id()))
                 .toList();
         this.doors = new IndexDoors(index.store(), layout, shards);
+        this.sources = new IndexSourceWatch(index, layout, doors);
     }
 
     IndexWatch start() {
@@ -82,6 +84,7 @@ final class IndexWatch implements AutoCloseable {
                 failure = e.getMessage();
             }
         });
+        loops.start(layout.concreteIndex() + " sources", new Signal(), IndexSourceWatch.LOOK_INTERVAL, sources::look);
         return this;
     }
 
@@ -93,7 +96,8 @@ final class IndexWatch implements AutoCloseable {
                         IndexReport.BEHIND,
                         layout.concreteIndex() + " " + why + ", and answers no search until it has caught up"
                                 + (obstacle == null ? "" : ", which is held up: " + obstacle),
-                        "wait for it; it needs every shard, and the search cluster"));
+                        "wait for it; it needs every shard, and the search cluster"))
+                .or(sources::blocker);
     }
 
     private void look() throws InterruptedException {

@@ -206,6 +206,9 @@ final class IndexWorker implements AutoCloseable {
                     wanted);
         } else if (IndexTrust.isRecorded(index, due.layout(), index.store().runs(due.layout()))) {
             patiently(filling, wanted, feed::armTriggers);
+            if (!index.sources().changed(layout).join().isEmpty()) {
+                return;
+            }
             feed.beginRound(layout, due.verifyRound());
             try (IndexCheck check = IndexCheck.begin(index, shard, due).orElse(null)) {
                 if (check == null) {

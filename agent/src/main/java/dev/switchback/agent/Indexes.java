@@ -26,11 +26,17 @@ final class Indexes implements AutoCloseable {
         boolean fits(IndexOrders orders, DatasetOrders now) {
             return index.orders().store().equals(orders.store())
                     && dataset.name().equals(now.name())
+                    && dataset.store().equals(now.store())
                     && dataset.shapedAt().equals(now.shapedAt());
         }
 
-        void close() {
+        /** Writers who wait for an index that has only changed its address must not be told that it has their writes. */
+        void close(boolean succeeded) {
             workers.values().forEach(IndexWorker::close);
+            if (succeeded) {
+                index.retire();
+                return;
+            }
             IndexOrders last = index.orders();
             index.obey(new IndexOrders(
                     last.name(),
@@ -86,7 +92,8 @@ final class Indexes implements AutoCloseable {
         before.values().stream()
                 .filter(held ->
                         next.values().stream().noneMatch(kept -> kept.index().equals(held.index())))
-                .forEach(Held::close);
+                .forEach(held ->
+                        held.close(next.containsKey(held.index().orders().name())));
     }
 
     /** {@code latency} gives that of a dataset's writes on one shard. */

@@ -10,6 +10,7 @@ import dev.switchback.protocol.spec.WhenDown;
 import dev.switchback.stores.api.Feed;
 import dev.switchback.stores.api.StoreException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
@@ -143,9 +144,14 @@ final class Searches {
                         .findFirst()
                         .orElseThrow(() -> new ProblemException(
                                 404, "no_such_layout", "the index has no attached layout " + request.layout()));
+        CompletableFuture<List<Integer>> changed = index.sources().changed(layout.id());
         Refreshes shared = refreshes(layout);
         if (!request.eventual() && !shared.cover(arrived) && !awaitRefresh(shared, fence, deadline)) {
             return Optional.empty();
+        }
+        if (!changed.join().isEmpty()) {
+            return IndexTrust.awaitCatchUp(
+                    layout, "has yet to catch up with records that changed with no write", deadline);
         }
         if (!turns.tryAcquire(deadline - System.nanoTime(), TimeUnit.NANOSECONDS)) {
             throw unavailable("search_unavailable", "too many searches are running");

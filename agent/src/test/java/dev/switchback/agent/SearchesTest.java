@@ -14,6 +14,7 @@ import dev.switchback.protocol.spec.WhenDown;
 import dev.switchback.stores.api.Checkpoints;
 import dev.switchback.stores.api.Feed;
 import dev.switchback.stores.api.SearchStore;
+import dev.switchback.stores.api.Source;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -82,7 +83,15 @@ class SearchesTest {
                 Map.of("refresh", this::refresh, "runs", _ -> runs, "search", _ -> new SearchStore.Result(200, "")));
         Checkpoints trusted =
                 fake(Checkpoints.class, Map.of("trust", _ -> Optional.of(new Checkpoints.Trust(1, runs))));
-        Feed feed = fake(Feed.class, Map.of("fence", _ -> fence.get(), "checkpoints", _ -> trusted));
+        Feed feed = fake(
+                Feed.class,
+                Map.of(
+                        "fence",
+                        _ -> fence.get(),
+                        "checkpoints",
+                        _ -> trusted,
+                        "source",
+                        _ -> fake(Source.class, Map.of("unchanged", _ -> true))));
         return IndexOutageTest.index(feed, store, OLD, NEW);
     }
 

@@ -35,14 +35,10 @@ class FailoverIT extends OperationsScenario {
     @ValueSource(booleans = {false, true})
     void thePromotedStandbyIsFollowedAndReadmitted(boolean move) {
         moves = move;
-        String programs;
-        try (SqlSession superuser = new SqlSession(cluster.asSuperuser("main"), 0)) {
-            programs = superuser.text("SELECT setting FROM pg_config WHERE name = 'BINDIR'");
-        }
         String own = address("main");
         String spare = address("spare");
         cluster.kill(SPARE);
-        Standby standby = Standby.of(cluster, SPARE, SHARD, programs);
+        Standby standby = Standby.of(cluster, SPARE, SHARD);
         assertThat(blockersOf(Operator.REFUSED, "readdress", SHARD, url(spare)).codes())
                 .containsExactly("old_server_answers");
         // The standby first, so that an agent which took any host that answers would fail.
@@ -65,7 +61,7 @@ class FailoverIT extends OperationsScenario {
         run("cutover");
 
         operator.run("readdress", SHARD, url(spare));
-        standby = Standby.of(cluster, SHARD, SPARE, programs);
+        standby = Standby.of(cluster, SHARD, SPARE);
         putUntilAcknowledged(ANN, 5);
         cluster.kill(SPARE);
         standby.promote();

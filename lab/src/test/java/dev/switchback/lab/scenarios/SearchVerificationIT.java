@@ -89,7 +89,8 @@ class SearchVerificationIT extends SearchScenario {
         sql.run("""
                 BEGIN; ALTER TABLE employees DISABLE TRIGGER USER; DELETE FROM employees WHERE id = 4;
                 UPDATE employees SET name = 'Unseen' WHERE id = 6; ALTER TABLE employees ENABLE TRIGGER USER; COMMIT""");
-        expectFoundTwiceAndRepaired(4L, 6L);
+        assertThat(Searches.names(searches.firstAnswer("", Searches.byId(4)))).isEmpty();
+        assertThat(nameFound(6)).containsExactly("Unseen");
         expectRecordsIn(first);
     }
 

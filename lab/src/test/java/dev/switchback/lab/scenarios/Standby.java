@@ -3,11 +3,41 @@ package dev.switchback.lab.scenarios;
 import dev.switchback.lab.data.Shards;
 import java.util.List;
 
-/** Makes one of a fleet's servers a synchronous streaming standby of another, and promotes it. */
+/** Makes one of a fleet's servers a streaming standby of another, and promotes it. */
 record Standby(Cluster cluster, String name, String primary) {
     /** Whatever the server held is lost. */
-    static Standby of(Cluster cluster, String name, String primary, String programs) {
+    static Standby of(Cluster cluster, String name, String primary) {
+        Standby standby = copied(cluster, name, primary);
+        try (SqlSession session = new SqlSession(standby.superuser(primary), 0)) {
+            session.run("ALTER SYSTEM SET synchronous_standby_names = '*'");
+            session.run("SELECT pg_reload_conf()");
+            Scenario.await(
+                    name + " is synchronous",
+                    () -> session.texts("SELECT sync_state FROM pg_stat_replication")
+                            .contains("sync"));
+        }
+        return standby;
+    }
+
+    /** An asynchronous one that gets nothing more from now on. */
+    static Standby cutOffFrom(Cluster cluster, String name, String primary) {
+        Standby standby = copied(cluster, name, primary);
+        try (SqlSession session = new SqlSession(standby.superuser(name), 0)) {
+            session.run("ALTER SYSTEM SET primary_conninfo = ''");
+            session.run("SELECT pg_reload_conf()");
+            Scenario.await(
+                    name + " is cut off",
+                    () -> session.texts("SELECT pid FROM pg_stat_wal_receiver").isEmpty());
+        }
+        return standby;
+    }
+
+    private static Standby copied(Cluster cluster, String name, String primary) {
         Standby standby = new Standby(cluster, name, primary);
+        String programs;
+        try (SqlSession session = new SqlSession(standby.superuser(primary), 0)) {
+            programs = session.text("SELECT setting FROM pg_config WHERE name = 'BINDIR'");
+        }
         String disk = cluster.disk(name);
         Cluster.output(List.of("rm", "-r", disk));
         Cluster.output(List.of(
@@ -19,14 +49,6 @@ record Standby(Cluster cluster, String name, String primary) {
                 "--no-sync"));
         Cluster.output(List.of("chown", "-R", "--reference=" + cluster.disk(primary), disk));
         cluster.restartWhatIsDown();
-        try (SqlSession session = new SqlSession(standby.superuser(primary), 0)) {
-            session.run("ALTER SYSTEM SET synchronous_standby_names = '*'");
-            session.run("SELECT pg_reload_conf()");
-            Scenario.await(
-                    name + " is synchronous",
-                    () -> session.texts("SELECT sync_state FROM pg_stat_replication")
-                            .contains("sync"));
-        }
         return standby;
     }
 

@@ -76,6 +76,8 @@ public interface Feed {
 
     Checkpoints checkpoints(LayoutId layout);
 
+    Source source(LayoutId layout);
+
     Suspensions suspensions(LayoutId layout);
 
     Seen look();

@@ -26,7 +26,8 @@ final class FeedFormat {
             // Each step does nothing to a schema of another format.
             session.execute(scope.render("feed_rounds#to_format_2"));
             session.execute(scope.render("feed_checkpoints#to_format_3"));
-            session.execute(scope.render("feed_suspensions#to_format_4"));
+            session.execute(scope.with("sources", Partitions.installed(scope).render("feed_sources#to_format_4"))
+                    .render("feed_suspensions#to_format_4"));
         }
         Installed.requireFormat(session, names.feed(), "format", CURRENT);
     }

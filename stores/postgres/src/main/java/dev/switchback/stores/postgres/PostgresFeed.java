@@ -14,6 +14,7 @@ import dev.switchback.stores.api.LockAttempt;
 import dev.switchback.stores.api.Ranges;
 import dev.switchback.stores.api.SearchStore.Mark;
 import dev.switchback.stores.api.Sessions;
+import dev.switchback.stores.api.Source;
 import dev.switchback.stores.api.StoreException;
 import dev.switchback.stores.api.Suspensions;
 import java.sql.ResultSet;
@@ -390,6 +391,11 @@ final class PostgresFeed implements Feed {
     @Override
     public Suspensions suspensions(LayoutId layout) {
         return new PostgresSuspensions(this, site, layout);
+    }
+
+    @Override
+    public Source source(LayoutId layout) {
+        return new PostgresSource(site, layout);
     }
 
     @Override

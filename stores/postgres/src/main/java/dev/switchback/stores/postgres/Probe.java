@@ -31,6 +31,24 @@ record Probe(Session session, Names names, String what, String query) {
                         .formatted(Sql.list(fields, Column::definition), query));
     }
 
+    /** The fields of {@code record} that the query reads, by name or through a star. The planner drops the others. */
+    static List<Column> fieldsRead(Session session, List<Column> fields, String query) {
+        Function<Column, String> marker = field -> "'switchback.field_" + fields.indexOf(field) + "'";
+        String record = Sql.list(
+                fields,
+                field -> "current_setting(%s, true)::%s AS %s"
+                        .formatted(marker.apply(field), field.baseType(), Sql.identifier(field.name())));
+        String plan = String.join(
+                "\n",
+                session.plainQuery(
+                        "EXPLAIN (VERBOSE) WITH record AS NOT MATERIALIZED (SELECT %s) SELECT to_json(q.*) FROM (\n%s\n) q"
+                                .formatted(record, query),
+                        row -> row.getString(1)));
+        return fields.stream()
+                .filter(field -> plan.contains(marker.apply(field)))
+                .toList();
+    }
+
     List<Column> columns() {
         return throughView(view -> Table.require(session, view).columns());
     }

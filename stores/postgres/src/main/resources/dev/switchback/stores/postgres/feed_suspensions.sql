@@ -18,6 +18,8 @@ ALTER TABLE ${feed}.layouts
 
 -- Part of the search fence, so each change raises the turn.
 ALTER TABLE ${feed}.indexes ADD barred bigint[] NOT NULL DEFAULT '{}', ADD CHECK (NOT (open AND serving = ANY (barred)));
+
+${sources}
 END $upgrade$
 
 -- name: standing

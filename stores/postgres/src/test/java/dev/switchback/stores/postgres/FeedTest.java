@@ -232,6 +232,8 @@ class FeedTest {
         rig.database.alter(rig.site().names().scope().fill("""
                 ALTER TABLE ${feed}.layouts DROP suspension_epoch, DROP suspended, DROP overflows, DROP overflows_mended;
                 ALTER TABLE ${feed}.indexes DROP barred;
+                ALTER TABLE ${feed}.layouts DROP source, DROP source_fields, DROP source_mark;
+                DROP FUNCTION ${feed}.source, ${feed}.source_changes;
                 UPDATE ${feed}.format SET format = 3"""));
         if (format == 3) {
             return;

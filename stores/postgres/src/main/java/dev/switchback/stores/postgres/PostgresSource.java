@@ -1,0 +1,114 @@
+package dev.switchback.stores.postgres;
+
+import dev.switchback.protocol.Json;
+import dev.switchback.protocol.LayoutId;
+import dev.switchback.protocol.search.IndexPlan;
+import dev.switchback.stores.api.SearchStore.Mark;
+import dev.switchback.stores.api.Source;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** Runs the statements of feed_sources.sql. */
+record PostgresSource(Site site, LayoutId layout) implements Source {
+
+    private static final Duration REPLY_LIMIT = Duration.ofSeconds(10);
+
+    private record Difference(String kind, @Nullable String subject) {}
+
+    private record Seen(
+            String source,
+            boolean known,
+            @Nullable String fields,
+            @Nullable String mark,
+            List<Difference> changes) {
+        boolean has(String kind) {
+            return changes.stream().anyMatch(change -> change.kind().equals(kind));
+        }
+    }
+
+    @Override
+    public boolean unchanged() {
+        try (Session session = site.server().foreground()) {
+            return session.hasRelation(site.names().feed() + ".layouts")
+                    && session.isTrue(statement("unchanged"), layout.value());
+        }
+    }
+
+    @Override
+    public Optional<State> look(IndexPlan plan) {
+        try (Session session = site.server().background()) {
+            session.awaitRepliesFor(REPLY_LIMIT);
+            return FeedInstaller.exists(session, site.names())
+                    ? session.records(statement("look"), Seen.class, layout.value()).stream()
+                            .findFirst()
+                            .map(seen -> judge(session, seen, plan))
+                    : Optional.empty();
+        }
+    }
+
+    private State judge(Session session, Seen seen, IndexPlan plan) {
+        String fields = seen.fields() == null || seen.has("fields") ? fieldsRead(session, plan) : seen.fields();
+        Optional<String> all = seen.changes().stream()
+                .flatMap(change ->
+                        inWords(session, change, seen.fields() != null && !fields.equals(seen.fields())).stream())
+                .findFirst();
+        Change change = !seen.known()
+                ? Change.UNKNOWN
+                : all.isPresent() ? Change.ALL : seen.has("run") ? Change.LATEST : Change.NONE;
+        return new State(
+                change,
+                all.orElse("the server has restarted, and may have lost writes"),
+                change == Change.NONE ? null : obstacle(session, seen),
+                seen.mark() == null ? null : Json.read(seen.mark(), Mark.class),
+                mark -> keep(seen.source(), fields, mark));
+    }
+
+    /** Empty if it cannot have changed a document. */
+    private static Optional<String> inWords(Session session, Difference change, boolean readsOtherFields) {
+        return switch (change.kind()) {
+            case "storage" -> Optional.of(change.subject() + " has been rewritten");
+            case "shape" -> Optional.of("the columns of " + change.subject() + " have changed");
+            case "code" -> Optional.of("a function that the document calls has been replaced");
+            case "label" -> Optional.of("a value of an enum has been renamed");
+            case "partition" -> Optional.of("a partition has been detached or dropped");
+            case "trigger", "disabled" -> Optional.of("one of our triggers has been disabled");
+            case "fields" ->
+                Optional.of("a column that the document reads has changed").filter(_ -> readsOtherFields);
+            case "new partition" ->
+                Optional.of("the partition " + change.subject() + " has come with rows")
+                        .filter(_ -> session.isTrue("SELECT EXISTS (SELECT FROM " + change.subject() + ")"));
+            default -> Optional.empty();
+        };
+    }
+
+    private @Nullable String obstacle(Session session, Seen seen) {
+        if (seen.has("disabled")) {
+            return "it is still disabled; enable it, or run verify";
+        }
+        return session.isTrue(statement("ready")) ? null : "the shard waits for its readmit, or for its new functions";
+    }
+
+    private String fieldsRead(Session session, IndexPlan plan) {
+        // The functions of the release before show records as they hold them.
+        String shown = site.names().code() + ".shown";
+        List<Table.Column> fields = Table.require(
+                        session,
+                        session.hasRelation(shown) ? shown : site.names().code() + ".record")
+                .columns();
+        return Sql.list(Probe.fieldsRead(session, fields, plan.document()), Table.Column::definition);
+    }
+
+    private void keep(String source, String fields, Mark mark) {
+        try (Session session = site.server().background()) {
+            session.awaitRepliesFor(REPLY_LIMIT);
+            session.query(statement("keep"), _ -> true, source, fields, Json.text(mark), layout.value());
+        }
+    }
+
+    private String statement(String name) {
+        Scope scope = site.names().scope();
+        return scope.with("outdated", scope.render("shard#outdated")).render("feed_sources#" + name);
+    }
+}

@@ -1,0 +1,95 @@
+-- What a layout's documents were made from, and so whether records can have changed with no write.
+
+-- name: to_format_4
+ALTER TABLE ${feed}.layouts
+  ADD source jsonb,       -- source() as it was when the layout was last known to match
+  ADD source_fields text, -- the fields that its document read then
+  -- How far the index had been written. It was read before this row was, so any disk with the row has all writes up to it.
+  ADD source_mark text;
+
+-- A verdict is voided by whatever might have changed a record. Searches are refused for less: not for a VACUUM FULL, a new
+-- enum value, an empty partition or a contract. They wait for this, so it reads only the catalog.
+CREATE FUNCTION ${feed}.source(_layout bigint) RETURNS jsonb LANGUAGE plpgsql STABLE SET jit = off SET plan_cache_mode = force_generic_plan SET enable_seqscan = off AS $source$
+DECLARE
+  _code jsonb;
+BEGIN
+  -- The functions of the release before know no facts.
+  IF to_regclass(${codeName} || '.agreed') IS NOT NULL THEN
+    _code := (SELECT jsonb_object_agg(concat_ws(' ', 'code', kind, holder), mark) FROM ${code}.facts()
+              WHERE purpose IN ('record', _layout::text) AND kind IN ('function', 'aggregate', 'operator', 'cast'));
+  END IF;
+  RETURN coalesce(_code, '{}') || (
+  WITH RECURSIVE listed AS (SELECT to_regclass(name)::oid AS oid, n FROM ${state}.state s, unnest(s.tables) WITH ORDINALITY t(name, n)),
+  partitions AS (SELECT root, oid FROM (${members}) m),
+  types(oid) AS (
+    SELECT atttypid FROM pg_attribute WHERE attrelid = ANY (ARRAY(SELECT oid FROM listed)) AND attnum > 0 AND atttypid >= 16384
+    UNION
+    SELECT part.oid FROM types t, LATERAL (SELECT * FROM pg_type WHERE oid = t.oid OFFSET 0) y, LATERAL (
+      VALUES (y.typelem), (y.typbasetype)
+      UNION ALL SELECT atttypid FROM pg_attribute WHERE attrelid = y.typrelid AND attnum > 0
+      UNION ALL SELECT rngsubtype FROM pg_range WHERE y.oid IN (rngtypid, rngmultitypid)) part(oid)
+    WHERE part.oid >= 16384),
+  shaped(name, oid) AS (
+    SELECT 'fields', to_regclass(${codeName} || '.record')::oid
+    -- A further table is one field, with all of its columns.
+    UNION ALL SELECT 'shape ' || oid, oid FROM listed WHERE n > 1
+    UNION ALL SELECT 'shape ' || typrelid, typrelid FROM pg_type WHERE oid = ANY (ARRAY(TABLE types)) AND typrelid <> 0)
+  SELECT jsonb_object_agg(name, value) FROM (
+    SELECT 'run', coalesce((SELECT token FROM ${state}.boot WHERE started_at = pg_postmaster_start_time()), '')
+    UNION ALL
+    SELECT 'table ' || oid, '' FROM listed WHERE oid IS NOT NULL
+    UNION ALL
+    SELECT name, (SELECT md5(string_agg(concat_ws(' ', attname, atttypid, atttypmod), ',' ORDER BY attnum))
+                  FROM pg_attribute WHERE attrelid = s.oid AND attnum > 0 AND NOT attisdropped) FROM shaped s WHERE name IS NOT NULL
+    UNION ALL
+    SELECT 'storage ' || c.oid, concat_ws(' ', c.relfilenode, (SELECT string_agg(concat(attnum, ':', a.xmin), ' ') FROM pg_attribute a WHERE attrelid = c.oid AND attnum > 0 AND NOT attisdropped))
+    FROM pg_class c WHERE c.oid = ANY (ARRAY(SELECT oid FROM listed UNION ALL SELECT oid FROM partitions)) AND c.relkind = 'r'
+    UNION ALL
+    SELECT 'label ' || e.oid, e.xmin::text FROM pg_enum e WHERE enumtypid = ANY (ARRAY(TABLE types))
+    UNION ALL
+    SELECT 'partition ' || p.oid, concat_ws(' ', p.root, (SELECT min(i.xmin::text) FROM pg_inherits i WHERE inhrelid = p.oid)) FROM partitions p
+    UNION ALL
+    SELECT 'trigger ' || altered, (SELECT tgenabled::text FROM pg_trigger WHERE (tgrelid, tgname) = (t.on_table, t.name)) FROM ${feed}.triggers t WHERE altered IS NOT NULL
+  ) fact(name, value));
+END $source$;
+
+-- The differences that can have changed a record. Tables that come or go are a table migration's, which changes none.
+CREATE FUNCTION ${feed}.source_changes(_was jsonb, _now jsonb) RETURNS TABLE (kind text, subject text) LANGUAGE plpgsql STABLE AS $source$
+BEGIN
+  RETURN QUERY
+    SELECT CASE WHEN now.value IN ('D', 'R') THEN 'disabled' WHEN sort = 'partition' AND was.value IS NULL THEN 'new partition' ELSE sort END,
+           CASE WHEN sort IN ('storage', 'shape', 'partition') THEN split_part(key, ' ', 2)::oid::regclass::text END
+    FROM jsonb_each_text(_was) was FULL JOIN jsonb_each_text(_now) now USING (key), split_part(key, ' ', 1) sort,
+         LATERAL (SELECT string_to_array(was.value, ' ') AS before, string_to_array(now.value, ' ') AS after) words
+    WHERE CASE sort
+      -- VACUUM FULL gives a table a new file too, but leaves its columns alone.
+      WHEN 'storage' THEN before[1] <> after[1] AND EXISTS (
+        SELECT FROM unnest(before[2:]) b JOIN unnest(after[2:]) a ON split_part(a, ':', 1) = split_part(b, ':', 1) AND a <> b)
+      WHEN 'partition' THEN was.value IS DISTINCT FROM now.value
+        AND jsonb_exists(_was, 'table ' || coalesce(before[1], after[1])) AND jsonb_exists(_now, 'table ' || coalesce(before[1], after[1]))
+      WHEN 'trigger' THEN now.value IN ('D', 'R') OR was.value IS NULL
+      ELSE was.value <> now.value END;
+END $source$;
+
+-- The release before kept none of this, so its indexes are taken as they are found.
+UPDATE ${feed}.layouts SET source = ${feed}.source(layout);
+
+-- name: unchanged
+SELECT EXISTS (SELECT FROM ${feed}.layouts WHERE layout = ? AND source IS NOT NULL AND NOT EXISTS (SELECT FROM ${feed}.source_changes(source, ${feed}.source(layout))))
+
+-- name: look
+SELECT now::text AS source, l.source IS NOT NULL AS known, l.source_fields AS fields, l.source_mark AS mark,
+       (SELECT coalesce(json_agg(c), '[]') FROM ${feed}.source_changes(coalesce(l.source, now), now) c) AS changes
+FROM ${feed}.layouts l, ${feed}.source(layout) now WHERE layout = ?
+
+-- name: ready
+-- A record that went back needs a new epoch to pass its document's version, and an altered table needs its new functions.
+SELECT EXISTS (SELECT FROM ${state}.boot WHERE admitted AND started_at = pg_postmaster_start_time())
+   AND (EXISTS (SELECT FROM ${state}.mirror) OR NOT ${outdated})
+
+-- name: keep
+-- A later run may lack writes from before the mark.
+UPDATE ${feed}.layouts l SET source = k.source, source_fields = k.fields, source_mark = k.mark
+FROM (SELECT ?::jsonb AS source, ?::text AS fields, ?::text AS mark) k, ${state}.boot b
+WHERE l.layout = ? AND b.started_at = pg_postmaster_start_time() AND b.token = k.source ->> 'run'
+RETURNING 1
