@@ -27,7 +27,7 @@ public final class ContractGates {
                     verified = false;
                     approved = false;
                 }
-                case "verify", "repair" -> verified = cutover != null;
+                case "verify", "repair", "amend" -> verified = cutover != null;
                 case "approve" -> approved = verified;
                 case "contract" -> {
                     return skippedGate(call, cutover, verified, approved, window).stream()

@@ -3,6 +3,8 @@ package dev.switchback.lab.data;
 import dev.switchback.fleet.FleetInfo;
 import dev.switchback.lab.history.Snapshot;
 import dev.switchback.protocol.Json;
+import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -27,7 +29,7 @@ public record SearchServer(Web web) {
     /** Reads every document of an index, as it is at some moment of this call, but for the ids that the load leaves free. */
     public Snapshot read(String index, Documents documents) {
         long from = System.nanoTime();
-        whole(web.call("POST", "/" + index + "/_refresh", ""));
+        refresh(index);
         int slices = Math.clamp(
                 documents.employees().count() / 50_000,
                 2,
@@ -47,10 +49,28 @@ public record SearchServer(Web web) {
     }
 
     public long tombstones(String pattern) {
-        whole(web.call("POST", "/" + pattern + "/_refresh", ""));
+        refresh(pattern);
         return whole(web.call("GET", "/" + pattern + "/_count?q=switchback_deleted:true", ""))
                 .path("count")
                 .asLong();
+    }
+
+    /** Whether the cluster has so many nodes, and every primary. Replicas may take minutes more on a busy machine. */
+    public boolean isFormed(int nodes) {
+        try {
+            String health = "/_cluster/health?timeout=0s&wait_for_status=yellow&wait_for_nodes=" + nodes;
+            return web.send("GET", health, new byte[0], Duration.ofSeconds(10)).statusCode() == 200;
+        } catch (IOException down) {
+            return false;
+        }
+    }
+
+    /** A copy that is not running is passed over. It is refreshed when it has recovered. */
+    private void refresh(String pattern) {
+        JsonNode shards = web.call("POST", "/" + pattern + "/_refresh", "").path("_shards");
+        if (shards.path("failed").asInt() > 0) {
+            throw new IllegalStateException("not every shard of the index was refreshed: " + shards);
+        }
     }
 
     /** A server that is starting answers with the shards that it has. */

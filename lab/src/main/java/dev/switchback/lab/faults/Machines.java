@@ -5,6 +5,8 @@ import dev.switchback.fleet.FleetSpec;
 import dev.switchback.fleet.Members;
 import dev.switchback.lab.check.Violation;
 import dev.switchback.lab.data.Resources;
+import dev.switchback.lab.data.SearchServer;
+import dev.switchback.lab.data.Web;
 import dev.switchback.lab.history.Diary;
 import dev.switchback.lab.load.Waiting;
 import dev.switchback.protocol.ProblemException;
@@ -75,7 +77,7 @@ public final class Machines implements AutoCloseable {
 
     public List<String> notReady() {
         return machines.values().stream()
-                .filter(machine -> !machine.isReady())
+                .filter(machine -> !isReady(machine))
                 .map(machine -> machine.name)
                 .toList();
     }
@@ -116,6 +118,16 @@ public final class Machines implements AutoCloseable {
 
     Path oldDisk(Machine machine) {
         return folder.resolve(machine.name + ".old");
+    }
+
+    private boolean isReady(Machine machine) {
+        if (!machine.role.equals(OPENSEARCH) || !hasSearchCluster()) {
+            return machine.isReady();
+        }
+        String url =
+                "http://" + Network.LOOPBACK + ":" + members.ports(machine.name).getFirst();
+        return new SearchServer(new Web(url, null))
+                .isFormed(withRole(OPENSEARCH).size());
     }
 
     private void supervise() {

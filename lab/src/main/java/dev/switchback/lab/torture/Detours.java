@@ -50,10 +50,15 @@ final class Detours {
 
     void takeNext(Tour tour) {
         if (deck.isEmpty()) {
-            deck.addAll(subject.detours());
+            subject.detours().stream()
+                    .filter(kind -> faults.levers(kind).isPresent())
+                    .forEach(deck::add);
             Collections.shuffle(deck, random);
         }
-        take(deck.removeLast(), tour);
+        // While the faults are held off, the card stays in the deck.
+        if (!deck.isEmpty() && faults.levers(deck.getLast()).isPresent()) {
+            take(deck.removeLast(), tour);
+        }
     }
 
     void loseDisk(Tour tour) {

@@ -96,9 +96,7 @@ final class Tour {
         subject.take(() -> detours.takeNext(this));
         for (int steps = random.nextInt(2, 9); steps > 0 && !setting.isTimeUp().getAsBoolean(); steps--) {
             subject.take(this::wander);
-            if (random.nextBoolean()) {
-                subject.take(() -> detours.takeNext(this));
-            }
+            subject.take(() -> detours.takeNext(this));
         }
         subject.take(this::contract);
         // The window follows the leader's clock, and is promised only while that is right.
