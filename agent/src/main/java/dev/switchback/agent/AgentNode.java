@@ -8,6 +8,7 @@ import dev.switchback.protocol.data.ListRequest;
 import dev.switchback.protocol.data.Operation;
 import dev.switchback.protocol.data.SettleRequest;
 import dev.switchback.protocol.doctor.Checkup;
+import dev.switchback.protocol.operator.CommandRequest;
 import dev.switchback.protocol.operator.Misfits;
 import dev.switchback.protocol.operator.PlanDraft;
 import dev.switchback.protocol.orders.Inspection;
@@ -30,6 +31,7 @@ public final class AgentNode implements AutoCloseable {
     private final Shards shards;
     private final ControllerLink link;
     private final Payloads payloads;
+    private final Inspections inspections = new Inspections();
 
     private AgentNode(NodeConfig config, List<String> near, StoreDriver driver, SearchDriver search) {
         this.server = new NodeServer(config, Math.clamp(Runtime.getRuntime().availableProcessors() / 8, 1, 4));
@@ -86,7 +88,11 @@ public final class AgentNode implements AutoCloseable {
 
     /** For a controller's question about the stores, which may take long. */
     private <T> void answer(Router router, String path, Class<T> question, Function<T, Object> work) {
-        router.post(path).handler(server.blocking(context -> work.apply(NodeServer.body(context, question))));
+        router.post(path).handler(server.blocking(context -> {
+            T asked = NodeServer.body(context, question);
+            String command = context.request().getParam(CommandRequest.INSPECTED_FOR);
+            return command == null ? work.apply(asked) : inspections.answer(command, asked, () -> work.apply(asked));
+        }));
     }
 
     @Override

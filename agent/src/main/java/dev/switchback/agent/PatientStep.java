@@ -35,6 +35,7 @@ record PatientStep(
     /** Returns when the step is done or no longer wanted. */
     void run(Step step) throws InterruptedException {
         Duration patience = FIRST_PATIENCE;
+        Duration lastOutlasted = Duration.ZERO;
         long began = System.nanoTime();
         for (int number = 0; wanted.getAsBoolean(); number++) {
             try {
@@ -47,8 +48,13 @@ record PatientStep(
                 // Holders that end as soon as we let go were waiting for us, and more patience would only hurt them.
                 Duration outlasted = outlast(e.holders(), began);
                 if (outlasted.compareTo(patience.dividedBy(2)) > 0 || number % 8 == 7) {
-                    patience = Collections.min(List.of(patience.multipliedBy(2), LONGEST_PATIENCE));
+                    // One slow transaction says nothing of the next. Two in a row do, and where all are slow, so is a
+                    // try.
+                    Duration usual = Collections.min(List.of(outlasted, lastOutlasted));
+                    Duration next = Collections.max(List.of(patience, usual)).multipliedBy(2);
+                    patience = Collections.min(List.of(next, LONGEST_PATIENCE));
                 }
+                lastOutlasted = outlasted;
                 Thread.sleep(patience);
             }
         }

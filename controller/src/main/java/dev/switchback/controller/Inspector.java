@@ -6,6 +6,7 @@ import dev.switchback.core.state.Agent;
 import dev.switchback.node.NodeConfig;
 import dev.switchback.protocol.ApiClient;
 import dev.switchback.protocol.ProblemException;
+import dev.switchback.protocol.operator.CommandRequest;
 import dev.switchback.protocol.operator.Misfits;
 import dev.switchback.protocol.operator.PlanDraft;
 import dev.switchback.protocol.operator.PlanPreview;
@@ -13,9 +14,11 @@ import dev.switchback.protocol.orders.Inspection;
 import dev.switchback.protocol.search.IndexInspection;
 import dev.switchback.protocol.spec.Slicing;
 import java.net.URI;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
+import java.util.UUID;
 import java.util.function.BooleanSupplier;
 
 /** Puts questions about the stores to a live agent. */
@@ -33,17 +36,27 @@ final class Inspector {
         this.config = config;
     }
 
-    Findings answer(Outcome.Question question) {
+    Findings answer(Outcome.Question question, CommandRequest request) {
+        // Of a fixed length and alphabet, whatever the client chose.
+        String query = "?" + CommandRequest.INSPECTED_FOR + "="
+                + UUID.nameUUIDFromBytes(request.id().getBytes(StandardCharsets.UTF_8));
         try {
             return switch (question) {
                 case Outcome.InspectDataset(Inspection.OfDataset dataset) ->
-                    Findings.ofDataset(question, ask(Inspection.OfDataset.PATH, dataset, Slicing.class));
+                    Findings.ofDataset(question, ask(Inspection.OfDataset.PATH + query, dataset, Slicing.class));
                 case Outcome.InspectPlan(Inspection.OfPlan plan) ->
-                    Findings.ofPlan(question, preview(plan).design());
+                    Findings.ofPlan(
+                            question,
+                            ask(Inspection.OfPlan.PATH + query, plan, PlanPreview.class)
+                                    .design());
                 case Outcome.InspectAmendment(Inspection.OfAmendment tables) ->
-                    Findings.ofAmendment(question, ask(Inspection.OfAmendment.PATH, tables, Inspection.Amended.class));
+                    Findings.ofAmendment(
+                            question, ask(Inspection.OfAmendment.PATH + query, tables, Inspection.Amended.class));
                 case Outcome.InspectIndex(IndexInspection plan) ->
-                    Findings.ofIndex(question, inspect(plan).design());
+                    Findings.ofIndex(
+                            question,
+                            ask(IndexInspection.PATH + query, plan, IndexInspection.Answer.class)
+                                    .design());
             };
         } catch (ProblemException failure) {
             if (failure.problem().status() >= 500) {

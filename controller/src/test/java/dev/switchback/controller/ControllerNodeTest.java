@@ -34,6 +34,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
 import java.util.stream.IntStream;
 import org.apache.ratis.util.MD5FileUtil;
@@ -128,6 +129,21 @@ class ControllerNodeTest {
                     gone -> gone != null && gone.status() == 410);
             run(new Command.Release("people"));
             eventually(this::cluster, cluster -> cluster.datasets().isEmpty());
+        }
+    }
+
+    @Test
+    void anAgentCanTellARepeatOfACommandFromAnotherWhicheverControllerAsks() {
+        try (ObedientAgent agent = new ObedientAgent("agent-0", trio)) {
+            adopt();
+            for (int member = 0; member < 3; member++) {
+                client = trio.only(member);
+                send(new CommandRequest("sent thrice & more?", "ann", true, START));
+            }
+            assertThat(Set.copyOf(agent.commandsRehearsed)).hasSize(1);
+
+            run(START);
+            assertThat(Set.copyOf(agent.commandsRehearsed)).hasSize(2);
         }
     }
 

@@ -7,6 +7,7 @@ import dev.switchback.protocol.Blocker;
 import dev.switchback.protocol.Done;
 import dev.switchback.protocol.Problem;
 import dev.switchback.protocol.ProblemException;
+import dev.switchback.protocol.operator.CommandRequest;
 import dev.switchback.protocol.operator.PlanPreview;
 import dev.switchback.protocol.orders.AgentCall;
 import dev.switchback.protocol.orders.AgentReport;
@@ -27,6 +28,7 @@ import dev.switchback.protocol.spec.Slicing;
 import java.net.URI;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
@@ -39,6 +41,7 @@ final class ObedientAgent implements AutoCloseable {
     static final int SHARDS = 2;
 
     final AtomicInteger inspections = new AtomicInteger();
+    final List<String> commandsRehearsed = new CopyOnWriteArrayList<>();
     volatile List<Blocker> faults = List.of();
     volatile List<Blocker> planBlockers = List.of();
 
@@ -59,6 +62,7 @@ final class ObedientAgent implements AutoCloseable {
             }));
             router.post(Inspection.OfPlan.PATH).handler(server.blocking(context -> {
                 inspections.incrementAndGet();
+                commandsRehearsed.add(context.request().getParam(CommandRequest.INSPECTED_FOR));
                 if (!planBlockers.isEmpty()) {
                     throw new ProblemException(Problem.refused(planBlockers));
                 }

@@ -9,4 +9,7 @@ package dev.switchback.protocol.operator;
  */
 public record CommandRequest(String id, String actor, boolean dryRun, Command command) {
     public static final String PATH = "/v1/commands";
+
+    /** The query parameter by which a controller tells an agent the id of the command that an inspection is for. */
+    public static final String INSPECTED_FOR = "command";
 }
