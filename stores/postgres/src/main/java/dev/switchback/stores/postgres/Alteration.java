@@ -3,6 +3,7 @@ package dev.switchback.stores.postgres;
 import dev.switchback.protocol.Json;
 import dev.switchback.protocol.spec.Amendment;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -21,10 +22,17 @@ record Alteration(
         List<Rule> rules,
         List<CarriedRule> carried,
         List<Table.Column> record,
-        List<Field> fields) {
-    static final int FORMAT = 1;
+        List<Field> fields,
+        List<Redefinition> redefinitions) {
+    static final int FORMAT = 2;
 
-    static final Alteration NONE = new Alteration(FORMAT, List.of(), List.of(), List.of(), List.of(), List.of());
+    static final Alteration NONE =
+            new Alteration(FORMAT, List.of(), List.of(), List.of(), List.of(), List.of(), List.of());
+
+    /** Format 1 has no {@code redefinitions}. */
+    Alteration {
+        redefinitions = Objects.requireNonNullElse(redefinitions, List.of());
+    }
 
     /** {@code inOldStore} is true throughout a migration within one store. */
     record AddedColumn(boolean inOldStore, String table, Table.Column column) {
@@ -62,7 +70,29 @@ record Alteration(
         return columns.stream().filter(each -> each.inOldStore() == oldStore);
     }
 
+    /** The statements that make or extend the types which a store's added columns may have. They are safe to repeat. */
+    String typesIn(boolean oldStore) {
+        return Sql.lines(
+                redefinitions.stream()
+                        .filter(each -> each.inOldStore() == oldStore
+                                && List.of("schema", "type").contains(each.key().kind()))
+                        .sorted(Redefinition.IN_ORDER)
+                        .toList(),
+                each -> Objects.toString(each.make(), ""));
+    }
+
+    boolean dropsFromNewStore(Transplant.Index index) {
+        return redefinitions.stream()
+                .anyMatch(each -> !each.inOldStore()
+                        && each.dropsRule()
+                        && SqlText.mentions(index.name())
+                                .iterator()
+                                .next()
+                                .name()
+                                .equals(each.key().name()));
+    }
+
     Alteration withRecord(Blueprint old) {
-        return new Alteration(format, columns, rules, carried, old.old().fields(), old.fields());
+        return new Alteration(format, columns, rules, carried, old.old().fields(), old.fields(), redefinitions);
     }
 }

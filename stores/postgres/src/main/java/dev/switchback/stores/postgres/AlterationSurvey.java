@@ -41,9 +41,12 @@ final class AlterationSurvey {
     /** Within one store, each replaced table and the one that replaces it, both ways round. */
     private final Map<String, String> twins = new HashMap<>();
 
+    private List<Redefinition> redefinitions = List.of();
+
     private record KeptTable(Table table, List<String> key) {}
 
-    private record OnShard(Changes.Found found, List<AddedColumn> added, List<String> words) {}
+    private record OnShard(
+            Changes.Found found, List<AddedColumn> added, List<String> words, RedefinitionSurvey.OnShard definitions) {}
 
     private AlterationSurvey(Inspector inspector, Inspection.OfAmendment request) {
         this.inspector = inspector;
@@ -60,7 +63,13 @@ final class AlterationSurvey {
 
     Alteration alteration() {
         return new Alteration(
-                Alteration.FORMAT, List.copyOf(columns), List.copyOf(rules), carried, List.of(), List.of());
+                Alteration.FORMAT,
+                List.copyOf(columns),
+                List.copyOf(rules),
+                carried,
+                List.of(),
+                List.of(),
+                redefinitions);
     }
 
     /** In words. */
@@ -69,7 +78,9 @@ final class AlterationSurvey {
     }
 
     private void run() {
-        inspector.onShard(request.store(), 0, (session, _) -> findTables(session));
+        Expansion expansion = inspector
+                .onShard(request.store(), 0, (session, _) -> findTables(session))
+                .expansion();
         Alteration earlier = Alteration.of(request.earlier());
         rules.addAll(earlier.rules());
         List<OnShard> shards =
@@ -94,10 +105,43 @@ final class AlterationSurvey {
                 .filter(each -> fresh.stream().noneMatch(other -> isSamePlace(each, other)))
                 .forEach(columns::add);
         columns.addAll(fresh);
+        RedefinitionSurvey redefined = new RedefinitionSurvey(
+                request,
+                kept.keySet(),
+                expansion == null ? List.of() : expansion.replacements(),
+                shards.stream().map(OnShard::definitions).toList(),
+                refusals);
+        redefinitions = redefined.all();
+        rules.removeIf(redefined::drops);
+        rules.addAll(redefined.rebuilt());
         for (Rule rule : List.copyOf(rules)) {
             take(rule, earlier.rules().contains(rule));
         }
         refusals.throwIfAny();
+        if (!redefinitions.equals(earlier.redefinitions())) {
+            inspector.onEveryShard(request.store(), (session, _) -> tryRedefinitions(session, true));
+            if (move != null) {
+                inspector.onEveryShard(move.store(), (session, _) -> tryRedefinitions(session, false));
+            }
+        }
+    }
+
+    /** In a transaction that is rolled back. */
+    private Redefiner tryRedefinitions(Session session, boolean oldStore) {
+        Alteration alteration = alteration();
+        Redefiner redefiner = Redefiner.of(names, alteration, oldStore);
+        redefiner.giveObjects(session.begin(""));
+        session.execute("SET LOCAL lock_timeout = '500ms';"
+                + Sql.lines(
+                        alteration
+                                .columnsIn(oldStore)
+                                .filter(each -> Table.require(session, each.table())
+                                        .exactColumn(each.column().name())
+                                        .isEmpty())
+                                .toList(),
+                        AddedColumn::statement));
+        redefiner.giveTheRest(session);
+        return redefiner;
     }
 
     private Installed findTables(Session session) {
@@ -142,7 +186,9 @@ final class AlterationSurvey {
                                 each.relation(),
                                 Table.require(session, each.relation()).column(Objects.requireNonNull(each.now()))))
                         .toList(),
-                seen.inWords());
+                seen.inWords(),
+                new RedefinitionSurvey.OnShard(
+                        oldStore, !found.columns().isEmpty(), seen.definitions(), Facts.agreedKeys(session, names)));
     }
 
     private void refuseUnlessAdded(Changes.Column changed) {

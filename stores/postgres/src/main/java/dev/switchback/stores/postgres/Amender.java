@@ -54,7 +54,8 @@ record Amender(Inspector inspector, Inspection.OfAmendment request) {
             session.beginSnapshot("", Installed.require(session, names()).tables())
                     .execute("SET LOCAL lock_timeout = '500ms'");
             try {
-                session.execute(Sql.lines(refit.missingColumns(session), AddedColumn::statement));
+                session.execute(
+                        alteration.typesIn(isOld) + Sql.lines(refit.missingColumns(session), AddedColumn::statement));
                 Blueprint blueprint = refit.blueprint(session, Installed.require(session, names()));
                 return check.apply(session, blueprint);
             } catch (StoreException e) {

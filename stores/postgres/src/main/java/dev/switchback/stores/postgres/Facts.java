@@ -6,6 +6,7 @@ import dev.switchback.protocol.spec.TableSpec;
 import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -22,7 +23,16 @@ record Facts(Blueprint blueprint) {
         private static final List<String> OF_THE_HOLDER_ITSELF =
                 List.of("function", "procedure", "type", "sequence", "table", "view", "schema", "collation");
 
-        boolean isTheHolder() {
+        boolean isRule() {
+            return kind.equals("constraint") || kind.equals("index");
+        }
+
+        boolean isOfAColumn() {
+            return List.of("default of", "NOT NULL on", "identity of", "expression of")
+                    .contains(kind);
+        }
+
+        private boolean isTheHolder() {
             return OF_THE_HOLDER_ITSELF.contains(kind);
         }
 
@@ -54,6 +64,18 @@ record Facts(Blueprint blueprint) {
         if (!keys.isEmpty()) {
             session.texts("SELECT " + names.code() + ".agree(?::json)", Json.text(keys));
         }
+    }
+
+    /** The indexes that a move's new store has built are the old store's, so it is a change if one goes. */
+    static String agreeOnBuiltIndexes(Session session, Names names) {
+        return areKept(session, names) ? names.scope().render("changes#agree_on_built") : "";
+    }
+
+    static Set<Key> agreedKeys(Session session, Names names) {
+        return areKept(session, names)
+                ? Set.copyOf(
+                        session.records(names.scope().fill("SELECT holder, kind, name FROM ${code}.agreed"), Key.class))
+                : Set.of();
     }
 
     /** For functions that replace others in the middle of a migration, so that the swap hides no change. */
@@ -121,10 +143,6 @@ record Facts(Blueprint blueprint) {
     private String matters(Scope scope) {
         Blueprint.Migration migration = blueprint.migration();
         Move move = blueprint.move();
-        if (blueprint.next() != null) {
-            return scope.with("ruled", ruledTables())
-                    .fill("was IS NULL AND kind IN (${rules}) AND holder = ANY (${ruled})");
-        }
         if (move != null) {
             return scope.with("isOld", move.isOld()).render("facts#matters_in_a_move");
         }

@@ -141,10 +141,11 @@ final class Installer {
                                 .render("move_fences#jump_sequences");
         site.step(installed.tables(), LockMode.WRITERS, session -> {
             if (site.beginFrom(installed, session) && installed.generation() == found.generation()) {
+                String ending = MoveEnding.of(session, site.names(), installed.tables(), restore);
                 Blueprint blueprint = site.blueprint(session, installed, dataset.layout(), List.of());
                 code.prepare(session, blueprint);
                 session.commit(site.lock(installed.tables(), LockMode.WRITERS, attempt)
-                        + restore
+                        + ending
                         + code.activate(blueprint)
                         + code.dropOld()
                         + scope.fill("DROP SCHEMA ${move} CASCADE;")

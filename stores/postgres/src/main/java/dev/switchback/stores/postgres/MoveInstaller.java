@@ -112,10 +112,16 @@ record MoveInstaller(Site site, Move move, LockAttempt attempt) {
                     .in(move);
             blueprint.createFunctions(session);
             CodeSwap code = new CodeSwap(site.names());
-            session.commit(
-                    code.activate(blueprint) + Stamp.of(move.amendment(), true).statements(site.names()) + code.seal()
-                            + "\n" + scope.render("shard#unlog_boot") + "\n" + scope.render("shard#unlog_writers"));
+            session.commit(code.activate(blueprint) + firstStamp().statements(site.names()) + code.seal() + "\n"
+                    + scope.render("shard#unlog_boot") + "\n" + scope.render("shard#unlog_writers"));
         }
+    }
+
+    /** The design has the amended columns but not the amended definitions, so a shard that lacks any is amended like the others. */
+    private Stamp firstStamp() {
+        return Alteration.of(move.amendment()).redefinitions().isEmpty()
+                ? Stamp.of(move.amendment(), true)
+                : new Stamp(Stamp.FORMAT, Stamp.numberOf(move.amendment()) - 1, false, false);
     }
 
     private void createState(Session session, Keys keys, List<CatalogChange.Added> objects, String strays) {

@@ -55,7 +55,8 @@ record PostgresRemnant(Site site, Predicate<Moving> isMeant) implements Remnant 
                     "an old table has rows with a null record key, so nothing was dropped",
                     "move or delete them");
         }
-        return Transplant.of(moving.structures()).unguardOld() + "\n" + Doomed.drop(session, site.names(), doomed);
+        return MoveEnding.withoutTriggers(Transplant.of(moving.structures()).unguardOld()) + "\n"
+                + Doomed.drop(session, site.names(), doomed);
     }
 
     @Override

@@ -88,7 +88,8 @@ record PostgresSide(Site site, Move move, int link) implements Side {
             List<String> tables =
                     Installed.read(session, site.names()).orElseThrow().tables();
             session.execute("ANALYZE " + String.join(", ", tables));
-            return scope.fill("UPDATE ${move}.move SET built = true WHERE layout = ${layout};");
+            return Facts.agreeOnBuiltIndexes(session, site.names())
+                    + scope.fill("UPDATE ${move}.move SET built = true WHERE layout = ${layout};");
         });
     }
 
@@ -123,6 +124,12 @@ record PostgresSide(Site site, Move move, int link) implements Side {
             Alteration.of(amendment).carried().stream()
                     .filter(rule -> !rule.isIn(session))
                     .forEach(rule -> add(session, rule, attempt));
+            Facts.agree(
+                    session,
+                    site.names(),
+                    Alteration.of(amendment).carried().stream()
+                            .map(each -> each.rule().key())
+                            .toList());
             return owing.settle(site.names());
         });
     }

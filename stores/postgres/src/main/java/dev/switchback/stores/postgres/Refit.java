@@ -55,6 +55,10 @@ record Refit(
             }
             missing = missingColumns(session);
         }
+        Redefiner redefiner = Redefiner.of(site.names(), Alteration.of(amendment), isInOldStore());
+        if (stamp.lacks(amendment)) {
+            redefiner.giveObjects(site, installed);
+        }
         if (!missing.isEmpty()) {
             // By itself, because it locks readers out too. The present functions go on as if the columns were not
             // there.
@@ -66,6 +70,7 @@ record Refit(
             });
         }
         if (stamp.lacks(amendment)) {
+            redefiner.giveTheRest(site, installed, attempt);
             Carry carry;
             try (Session session = site.server().background()) {
                 if (!site.beginFrom(installed, session)) {

@@ -85,9 +85,12 @@ record Transplant(
                 keyColumns,
                 alteration.record(),
                 alteration.fields(),
-                create + "\n;" + Sql.lines(alteration.columnsIn(false).toList(), Alteration.AddedColumn::statement),
+                create + "\n;" + alteration.typesIn(false)
+                        + Sql.lines(alteration.columnsIn(false).toList(), Alteration.AddedColumn::statement),
                 createOnShard,
-                indexes,
+                indexes.stream()
+                        .filter(index -> !alteration.dropsFromNewStore(index))
+                        .toList(),
                 atContract,
                 guardOld,
                 unguardOld,

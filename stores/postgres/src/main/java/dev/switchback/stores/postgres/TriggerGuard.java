@@ -42,7 +42,7 @@ record TriggerGuard(List<Attachment> triggers) {
         return (replacing + "\n" + trigger.after()).strip();
     }
 
-    private static String guarded(String create) {
+    static String guarded(String create) {
         String keywords = SqlText.keywordsOnly(create);
         int call = keywords.lastIndexOf(" EXECUTE FUNCTION ");
         int when = keywords.indexOf(WHEN);

@@ -20,8 +20,14 @@ CREATE VIEW ${code}.changed_columns AS
 
 -- All the other changes, but for those that go with a column.
 CREATE VIEW ${code}.changed_definitions AS
-  SELECT * FROM ${code}.redefined r
-  WHERE kind <> 'column' AND (unsettled OR with_holder AND was IS NULL)
+  WITH r AS MATERIALIZED (TABLE ${code}.redefined)
+  -- A trigger that was made again just as it was has lost its guard.
+  SELECT f.holder, f.kind, f.name, f.root, f.definition AS was, f.definition AS now, f.make, f.unmake, false AS with_holder, true AS unsettled
+  FROM r JOIN ${code}.facts() f ON (f.holder, f.kind, f.name) = (r.holder, 'trigger', r.name)
+  WHERE r.kind = 'guard on' AND r.unsettled AND (f.holder, f.kind, f.name) NOT IN (SELECT holder, kind, name FROM r)
+  UNION ALL
+  SELECT * FROM r
+  WHERE kind NOT IN ('column', 'guard on') AND (unsettled OR with_holder AND was IS NULL)
     -- Whatever names a column that was renamed reads differently, which says nothing new.
     AND NOT (holder IN (SELECT relation FROM ${code}.changed_columns WHERE was IS DISTINCT FROM now AND was IS NOT NULL))
     AND NOT (was IS NULL AND kind IN (${rules}) AND holder = ANY (${ruledTables}))
@@ -32,6 +38,29 @@ CREATE TABLE ${code}.carried (holder text, kind text, name text, amendment integ
 
 -- name: definitions
 SELECT holder, kind, name, root, was, now, make, unmake, unsettled FROM ${code}.changed_definitions ORDER BY holder, kind, name
+
+-- name: held
+SELECT holder, kind, name, f.definition, r.unsettled IS TRUE AS altered, coalesce(c.amendment, 0) AS amendment
+FROM (SELECT * FROM ${code}.facts() WHERE definition IS NOT NULL) f
+FULL JOIN ${code}.redefined r USING (holder, kind, name) FULL JOIN ${code}.carried c USING (holder, kind, name)
+
+-- name: note_carried
+INSERT INTO ${code}.carried VALUES (?, ?, ?, ?, ?)
+ON CONFLICT (holder, kind, name) DO UPDATE SET amendment = excluded.amendment, make = excluded.make RETURNING amendment
+
+-- name: agree_on_built
+SELECT ${code}.agree(json_agg(r)) FROM (SELECT holder, kind, name FROM ${code}.redefined WHERE kind = 'index' AND was IS NULL) r;
+
+-- name: dropped_rules
+SELECT holder, kind, name FROM ${code}.carried WHERE kind IN ('constraint', 'index')
+
+-- name: at_the_end
+-- The user's triggers without their guards, and the comments that came before what they are on.
+WITH fact AS MATERIALIZED (SELECT * FROM ${code}.facts())
+SELECT make FROM (
+  SELECT 1, make FROM fact WHERE kind = 'trigger' AND (holder, name) IN (SELECT holder, name FROM fact WHERE kind = 'guard on')
+  UNION ALL SELECT 2, make FROM ${code}.carried WHERE kind = 'comment on' AND make IS NOT NULL AND NOT (SELECT is_old FROM ${move}.move)
+  UNION ALL SELECT 3, make FROM fact WHERE kind = 'comment on' AND name LIKE 'trigger %') s(turn, make) ORDER BY turn
 
 -- name: hidden
 SELECT dependency FROM ${code}.hidden_dependencies WHERE purpose = ? ORDER BY 1 LIMIT 5

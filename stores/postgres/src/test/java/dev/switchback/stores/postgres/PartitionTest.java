@@ -146,7 +146,7 @@ class PartitionTest {
                     Partitions.follow(session, site.names());
                 }
             }
-            rig.verify().cutOver();
+            rig.amend().cutOver();
             Rig.served(rig.wrapped("INSERT INTO events_1 VALUES (11, 'd')"));
             assertThat(rig.old.texts("SELECT id || what FROM events_1 ORDER BY id"))
                     .containsExactly("10c", "11d");

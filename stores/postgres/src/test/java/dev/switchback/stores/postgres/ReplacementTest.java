@@ -104,7 +104,7 @@ class ReplacementTest {
                     .contains(
                             "the default of code of public.orders has changed since the migration began",
                             "the table that replaces public.orders lacks its index by_total");
-            assertThatThrownBy(rig.verify()::contract).hasMessageContaining("by_total");
+            assertThatThrownBy(rig.amend().verify()::contract).hasMessageContaining("by_total");
 
             rig.database.alter("""
                     CREATE INDEX by_total ON switchbacknew_things.orders (total);

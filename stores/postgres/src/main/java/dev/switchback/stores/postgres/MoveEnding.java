@@ -1,0 +1,42 @@
+package dev.switchback.stores.postgres;
+
+import java.util.List;
+import java.util.regex.Pattern;
+
+/** Brings the statements that a move's design holds for its end up to date, so that they undo nothing that came since. */
+final class MoveEnding {
+    private static final Pattern TRIGGER_AS_PLANNED = Pattern.compile(
+            "DO \\$switchback\\$ BEGIN\\s+IF EXISTS \\(SELECT FROM pg_trigger .*?END \\$switchback\\$;",
+            Pattern.DOTALL);
+    private static final String TO_ITS_END = " (?:[^;'\"]++|'[^']*+'|\"[^\"]*+\")*+;";
+
+    private MoveEnding() {}
+
+    /** For a transaction that goes on to lock the tables, while the move's functions are still in place. */
+    static String of(Session session, Names names, List<String> tables, String planned) {
+        if (!Facts.areKept(session, names)) {
+            return planned;
+        }
+        // It keeps out a change of the triggers, and no writer.
+        tables.stream()
+                .filter(session::hasRelation)
+                .forEach(table -> session.execute("LOCK TABLE " + table + " IN SHARE UPDATE EXCLUSIVE MODE"));
+        String statements = withoutTriggers(planned);
+        for (Facts.Key dropped : session.records(names.scope().render("changes#dropped_rules"), Facts.Key.class)) {
+            statements = statementsAbout(dropped).matcher(statements).replaceAll("");
+        }
+        return statements + "\n" + Sql.script(session.texts(names.scope().render("changes#at_the_end"))) + "\n";
+    }
+
+    static String withoutTriggers(String planned) {
+        return TRIGGER_AS_PLANNED.matcher(planned).replaceAll("");
+    }
+
+    private static Pattern statementsAbout(Facts.Key rule) {
+        String name = "\"?" + Pattern.quote(rule.name().replace("\"", "\"\"")) + "\"?";
+        String table = Pattern.quote(rule.holder());
+        return Pattern.compile(
+                "(?m)^(?:(?:ALTER TABLE %1$s ADD CONSTRAINT %2$s|COMMENT ON CONSTRAINT %2$s on %1$s|(?:COMMENT ON|ALTER) INDEX \\S+\\.%2$s)%3$s|ALTER TABLE %1$s CLUSTER ON %2$s;)"
+                        .formatted(table, name, TO_ITS_END));
+    }
+}

@@ -1,0 +1,217 @@
+package dev.switchback.stores.postgres;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.switchback.protocol.Blocker;
+import dev.switchback.protocol.Json;
+import dev.switchback.protocol.data.Operation;
+import java.sql.SQLException;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A definition that is added, changed or dropped is named, outlasts {@code verify}, and ends up in both layouts. */
+class RedefinitionTest {
+    private static final String TABLES = "{\"boxes\": [\"id\"]}";
+    private static final String BOXES = """
+            CREATE TYPE mood AS ENUM ('calm', 'wild');
+            CREATE DOMAIN grams AS integer CONSTRAINT positive CHECK (VALUE > 0);
+            CREATE TABLE boxes (
+              id integer PRIMARY KEY, label text DEFAULT 'plain' NOT NULL, size integer DEFAULT 1, weight grams, mood mood, touches integer,
+              CONSTRAINT small CHECK (size < 9));
+            CREATE INDEX by_label ON boxes (label);
+            CREATE INDEX by_size ON boxes (size);
+            COMMENT ON INDEX by_label IS 'for lists';
+            COMMENT ON INDEX by_size IS 'for reports';
+            INSERT INTO boxes SELECT i, 'l' || i, 1, i, 'calm', 0 FROM generate_series(1, 5) i;
+            ALTER TABLE boxes ADD CONSTRAINT named CHECK (label <> '') NOT VALID, ADD CONSTRAINT late CHECK (id < 999) NOT VALID;
+            CREATE FUNCTION step() RETURNS integer LANGUAGE sql AS 'SELECT 1';
+            CREATE FUNCTION touch() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN NEW.touches := coalesce(NEW.touches, 0) + step(); RETURN NEW; END';
+            CREATE TRIGGER touch BEFORE UPDATE ON boxes FOR EACH ROW EXECUTE FUNCTION touch();
+            CREATE POLICY few ON boxes USING (id < 99);
+            """;
+    private static final String ORDINARY_CHANGES = """
+            ALTER TYPE mood ADD VALUE 'sad' BEFORE 'wild';
+            ALTER TABLE boxes ALTER size SET DEFAULT 7, ALTER label DROP DEFAULT, ALTER label DROP NOT NULL;
+            ALTER TABLE boxes DROP CONSTRAINT small, SET (fillfactor = 70), ALTER label SET STATISTICS 50;
+            DROP INDEX by_size;
+            CREATE OR REPLACE FUNCTION step() RETURNS integer LANGUAGE sql AS 'SELECT 10';
+            CREATE FUNCTION shout() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN NEW.label := NEW.label || ''!''; RETURN NEW; END';
+            REVOKE ALL ON FUNCTION shout FROM PUBLIC;
+            CREATE TRIGGER shout BEFORE INSERT ON boxes FOR EACH ROW WHEN (NEW.id > 5) EXECUTE FUNCTION shout();
+            CREATE OR REPLACE TRIGGER touch BEFORE INSERT OR UPDATE ON boxes FOR EACH ROW EXECUTE FUNCTION touch();
+            REVOKE DELETE ON boxes FROM application;
+            GRANT SELECT (label) ON boxes TO PUBLIC;
+            ALTER POLICY few ON boxes USING (id < 50);
+            ALTER DOMAIN grams DROP CONSTRAINT positive;
+            COMMENT ON COLUMN boxes.label IS 'it''s what''s on the lid';
+            """;
+    private static final String DEFINITIONS = """
+            SELECT concat_ws(' ', relacl, reloptions) FROM pg_class WHERE oid = 'boxes'::regclass
+            UNION ALL SELECT concat_ws(' ', attname, attnotnull, attstattarget, attacl, pg_get_expr(adbin, adrelid), col_description(attrelid, attnum))
+                      FROM pg_attribute LEFT JOIN pg_attrdef ON (adrelid, adnum) = (attrelid, attnum) WHERE attrelid = 'boxes'::regclass AND attnum > 0
+            UNION ALL SELECT conname || pg_get_constraintdef(oid) FROM pg_constraint WHERE conrelid = 'boxes'::regclass OR contypid = 'grams'::regtype
+            UNION ALL SELECT concat(pg_get_indexdef(indexrelid), obj_description(indexrelid)) FROM pg_index WHERE indrelid = 'boxes'::regclass
+            UNION ALL SELECT pg_get_triggerdef(oid) FROM pg_trigger WHERE tgrelid = 'boxes'::regclass AND tgname !~ 'switchback'
+            UNION ALL SELECT concat(pg_get_functiondef(oid), has_function_privilege('application', oid, 'EXECUTE')) FROM pg_proc WHERE pronamespace = 'public'::regnamespace
+            UNION ALL SELECT pg_get_expr(polqual, polrelid) FROM pg_policy
+            UNION ALL SELECT enum_range(NULL::mood)::text ORDER BY 1""";
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aMoveEndsAsIfTheChangesHadComeBeforeIt(boolean inOldStore) throws SQLException {
+        String changes = ORDINARY_CHANGES + (inOldStore ? """
+                ALTER TABLE boxes VALIDATE CONSTRAINT named, DROP CONSTRAINT late;
+                COMMENT ON INDEX by_label IS 'for people'""" : "");
+        try (MoveRig rig = moving();
+                Database twin = new Database(BOXES + changes)) {
+            (inOldStore ? rig.old : rig.cutOver().next.getFirst()).alter(changes);
+            assertThat(rig.verify().faults()).extracting(Blocker::code).containsExactly("schema_changed");
+
+            assertThat(rig.amend().faults()).isEmpty();
+            Rig.served(rig.send(Operation.Kind.PUT, "6", "{\"label\": \"six\", \"mood\": \"sad\"}"));
+            assertThat(rig.newRows(List.of("boxes"))).contains("boxes(6,six!,7,,sad,10)");
+            assertThat(rig.old.rowsOf(List.of("boxes"))).contains("boxes(6,six!,7,,sad,10)");
+
+            rig.cutOver().verify().contract();
+            assertThat(rig.next.getFirst().texts(DEFINITIONS)).isEqualTo(twin.texts(DEFINITIONS));
+        }
+    }
+
+    @Test
+    void eachChangeIsNamedUntilItIsTakenBack() throws SQLException {
+        List<List<String>> changes = List.of(
+                List.of(
+                        "ALTER TABLE boxes ALTER size SET DEFAULT 2",
+                        "the default of size in public.boxes has changed",
+                        "ALTER TABLE boxes ALTER size SET DEFAULT 1"),
+                List.of(
+                        "REVOKE DELETE ON boxes FROM application",
+                        "the rights for application in public.boxes has changed",
+                        "GRANT DELETE ON boxes TO application"),
+                List.of(
+                        "CREATE OR REPLACE FUNCTION step() RETURNS integer LANGUAGE sql AS 'SELECT 2'",
+                        "the function public.step() has changed",
+                        "CREATE OR REPLACE FUNCTION step() RETURNS integer LANGUAGE sql AS 'SELECT 1'"),
+                List.of(
+                        "ALTER TABLE boxes DISABLE TRIGGER touch",
+                        "the trigger touch of public.boxes has changed",
+                        "ALTER TABLE boxes ENABLE TRIGGER touch"),
+                List.of(
+                        "DROP INDEX by_label",
+                        "public.boxes lost the index by_label",
+                        "CREATE INDEX by_label ON boxes (label); COMMENT ON INDEX by_label IS 'for lists'"));
+        try (MoveRig rig = moving()) {
+            for (List<String> change : changes) {
+                rig.old.alter(change.get(0));
+                assertThat(rig.awaitFault("schema_changed").faults().toString()).contains(change.get(1));
+                rig.old.alter(change.get(2));
+                rig.awaitNoFault();
+            }
+        }
+    }
+
+    @Test
+    void aRecordWithANewEnumValueWaitsForAmendAndARenamedOneIsCarried() throws SQLException {
+        try (MoveRig rig = moving()) {
+            rig.old.alter("ALTER TYPE mood ADD VALUE 'sad'");
+            rig.amend().awaitNoFault();
+            Rig.served(rig.wrapped("UPDATE boxes SET mood = 'sad' WHERE id = 1"));
+            rig.old.alter("ALTER TYPE mood RENAME VALUE 'calm' TO 'still'");
+            assertThat(rig.amend().faults()).isEmpty();
+            assertThat(rig.next.getFirst().texts("SELECT DISTINCT mood::text FROM boxes"))
+                    .containsExactlyInAnyOrder("sad", "still");
+        }
+    }
+
+    @Test
+    void aColumnMayComeWithATypeOfItsOwn() throws SQLException {
+        try (MoveRig rig = moving()) {
+            rig.old.alter("CREATE TYPE colour AS ENUM ('red'); ALTER TABLE boxes ADD colour colour DEFAULT 'red'");
+            assertThat(rig.amend().faults()).isEmpty();
+            assertThat(rig.cutOver().records().get(List.of("1"))).contains("red");
+        }
+    }
+
+    @Test
+    void aChangeAfterTheInspectionIsNeitherWrittenOverNorTakenAsAgreed() throws SQLException {
+        try (MoveRig rig = moving()) {
+            rig.old.alter("ALTER TABLE boxes ALTER size SET DEFAULT 2");
+            rig.inspectAmendment().old.alter("REVOKE DELETE ON boxes FROM application");
+            assertThat(rig.verify().faults())
+                    .extracting(Blocker::message)
+                    .containsExactly("the rights for application in public.boxes has changed");
+
+            rig.next.getFirst().alter("REVOKE UPDATE ON boxes FROM application");
+            assertThatThrownBy(rig::amend).hasMessageContaining("has been changed in different ways");
+        }
+    }
+
+    @Test
+    void aTriggerThatReadsATableWhichStaysWaitsForThatTable() throws SQLException {
+        String log = "CREATE TABLE log (id integer);";
+        try (MoveRig rig = moving()) {
+            rig.old.alter(
+                    log
+                            + "CREATE OR REPLACE FUNCTION step() RETURNS integer LANGUAGE sql AS 'SELECT count(*)::integer FROM log'");
+            assertThatThrownBy(rig::amend).hasMessageContaining("the table public.log cannot be carried");
+            rig.next.getFirst().alter(log);
+            assertThat(rig.amend().faults()).isEmpty();
+        }
+    }
+
+    @Test
+    void withNoMigrationARoutedWriteGetsThePresentDefault() throws SQLException {
+        try (Rig rig = new Rig(BOXES, Json.MAPPER.readTree(TABLES)).adopt()) {
+            rig.database.alter("ALTER TABLE boxes ALTER size SET DEFAULT 7");
+            rig.follow();
+            rig.put("6", "{}");
+            rig.database.alter("ALTER TABLE boxes ALTER size DROP DEFAULT");
+            rig.follow();
+            rig.put("7", "{}");
+            assertThat(rig.database.texts("SELECT size FROM boxes WHERE id > 5 ORDER BY id"))
+                    .containsExactly("7", null);
+        }
+    }
+
+    @Test
+    void aReplacementDoesNotBringBackWhatWasDropped() throws SQLException {
+        String changes = """
+                ALTER TABLE boxes DROP CONSTRAINT small, ALTER label DROP DEFAULT, ALTER label DROP NOT NULL, ALTER size SET DEFAULT 70;
+                DROP INDEX by_size;""";
+        String schema = BOXES + "ALTER TABLE boxes DROP CONSTRAINT named, DROP CONSTRAINT late;";
+        try (Rig rig = new Rig(schema, Json.MAPPER.readTree(TABLES)).adopt();
+                Database twin = new Database(schema + changes)) {
+            rig.migrate(rig.draft("ALTER TABLE boxes ALTER touches TYPE bigint"))
+                    .database
+                    .alter(changes);
+            assertThat(rig.verify().mirror().faults().toString()).contains("public.boxes lost the constraint small");
+
+            assertThat(rig.amend().verify().put("6", "{}").record()).contains("70");
+            assertThat(rig.contract().database.texts(DEFINITIONS)).isEqualTo(twin.texts(DEFINITIONS));
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            REVOKE DELETE ON orders FROM application        | the rights for application in public.orders has changed
+            ALTER TABLE orders ALTER note SET DEFAULT 'new' | default of note
+            """)
+    void aChangeToATableThatContractDropsNeedsTheOperatorsWord(String change, String words) throws SQLException {
+        try (Rig rig = Rig.ofCase("serial-to-bigint").adopt()) {
+            rig.migrate(Fixtures.plan(
+                            Fixtures.yaml("cases/serial-to-bigint/plan.yaml").get("to")))
+                    .database
+                    .alter(change);
+            assertThat(rig.verify().mirror().faults().toString()).contains(words);
+            assertThatThrownBy(rig::amend).hasMessageContaining("only you can say");
+        }
+    }
+
+    private static MoveRig moving() throws SQLException {
+        return new MoveRig(BOXES, Json.MAPPER.readTree(TABLES)).start().fill();
+    }
+}
