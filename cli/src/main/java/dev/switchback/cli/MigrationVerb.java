@@ -3,6 +3,7 @@ package dev.switchback.cli;
 import dev.switchback.protocol.Blocker;
 import dev.switchback.protocol.operator.MigrationStatus;
 import dev.switchback.protocol.operator.MigrationStatus.Phase;
+import dev.switchback.protocol.search.AliasCodes;
 import java.util.List;
 import java.util.Set;
 import picocli.CommandLine.Parameters;
@@ -45,8 +46,14 @@ abstract class MigrationVerb extends ChangingVerb {
 
     /** These end a wait at once, whether or not the work was done. */
     static boolean isHalted(MigrationStatus status) {
-        return isBlockedBy(
-                status, "step_failed", "schema_lost", "log_behind", "mirror_unavailable", "old_store_restarted");
+        return isBlockedBy(status, AliasCodes.ALL.toArray(String[]::new))
+                || isBlockedBy(
+                        status,
+                        "step_failed",
+                        "schema_lost",
+                        "log_behind",
+                        "mirror_unavailable",
+                        "old_store_restarted");
     }
 
     static ExitCode doneIf(boolean done) {

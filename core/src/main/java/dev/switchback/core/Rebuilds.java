@@ -53,8 +53,10 @@ final class Rebuilds {
         return beforeContract(draft.state(), name, index -> {
             Gates.requireContract(draft, Subject.of(draft.state(), index), unseen);
             Leaving old = leaving(Objects.requireNonNull(index.own()).layout(), name, true);
-            String stays =
-                    old.kept() ? ". " + old.layout().concreteIndex() + " was adopted, so it stays in the store" : "";
+            String stays = old.kept()
+                    ? ". " + old.layout().concreteIndex() + " was adopted, so it stays in the store, "
+                            + (old.layout().wasAdoptedByName() ? "closed" : "and is no longer written")
+                    : "";
             return Commands.changed(
                     "contracting " + name + "; it can no longer be rolled back" + stays,
                     endWithout(draft, index, old, true));

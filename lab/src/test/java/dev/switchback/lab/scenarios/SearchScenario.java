@@ -47,7 +47,7 @@ abstract class SearchScenario extends QuillmarkScenario {
     }
 
     @Override
-    final FleetSpec fleetSpec() {
+    FleetSpec fleetSpec() {
         return Cluster.WITH_SEARCH;
     }
 

@@ -151,7 +151,7 @@ final class Indexes {
         }
         apply(actions);
         // Clients that know it by this name, as its plan did, would otherwise go on reading what no longer changes.
-        if (superseded && name.equals(layout.plan().existing())) {
+        if (superseded && layout.wasAdoptedByName()) {
             change("POST", Call.path(name, "/_close"), "").requireAcknowledged();
         }
     }

@@ -159,7 +159,7 @@ final class OpenSearchStore implements SearchStore {
 
     @Override
     public void drop(IndexLayout layout) {
-        aliases(layout).handOver(layout);
+        aliases(layout).rescue(layout);
         indexes.drop(layout);
         creation.dropUnfinished(layout.plan().index(), layout.id()::equals);
     }

@@ -7,10 +7,12 @@ import dev.switchback.protocol.search.AliasCodes;
 import dev.switchback.protocol.search.IndexLayout;
 import dev.switchback.protocol.search.IndexPlan;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -70,11 +72,26 @@ record UserAliases(Cluster cluster, Indexes indexes, IndexPlan plan) {
         }
     }
 
-    /** For a layout that is about to go. False if no other is serving. */
+    /** For a layout that is about to be left. False if no other has the stable alias. */
     boolean handOver(IndexLayout leaving) {
+        return handOver(leaving, this::serving);
+    }
+
+    /** For one that is about to be dropped. It has the stable alias still, if the one that serves was down at the switch. */
+    void rescue(IndexLayout doomed) {
+        handOver(
+                doomed,
+                others -> serving(others)
+                        .or(() -> others.stream()
+                                .filter(other -> other.id() < doomed.id().value())
+                                .max(Comparator.comparingLong(Held::id))));
+    }
+
+    private boolean handOver(IndexLayout leaving, Function<List<Held>, Optional<Held>> choice) {
         List<Held> layouts = layouts();
-        Optional<Held> successor =
-                serving(layouts).filter(serving -> !serving.name().equals(leaving.concreteIndex()));
+        Optional<Held> successor = choice.apply(layouts.stream()
+                .filter(other -> !other.name().equals(leaving.concreteIndex()))
+                .toList());
         ArrayNode actions = Reply.JSON.createArrayNode();
         successor.ifPresent(to -> find(layouts, leaving).ifPresent(from -> move(actions, from, to, true)));
         indexes.apply(actions);

@@ -57,6 +57,7 @@ class AliasesTest extends OnAServer {
         behind.call("PUT", "/gang-2/_alias/gang_trial", "");
         store.pointAlias(old);
         assertThat(behind.indexes("gang_trial")).containsExactly("gang-2");
+        store.pointAlias(abandoned);
         store.drop(abandoned);
 
         IndexLayout rebuilt = filled(layout("gang", 3));

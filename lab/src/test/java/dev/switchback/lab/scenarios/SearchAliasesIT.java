@@ -1,0 +1,58 @@
+package dev.switchback.lab.scenarios;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.switchback.lab.job.Operator;
+import dev.switchback.protocol.operator.MigrationStatus.Phase;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Clients that search OpenSearch by names of their own. */
+class SearchAliasesIT extends SearchScenario {
+    @Test
+    void anAdoptedIndexsOtherAliasesShowADeleteAfterContract() {
+        openSearch.call("PUT", "/staff_v7", """
+                {"settings": {"number_of_replicas": 0}, "aliases": {"employees": {}, "staff": {}},
+                 "mappings": {"properties": {"grade": {"type": "keyword"}, "recent_pay": {"enabled": false}}}}""");
+        String adoption = firstPlan().replaceFirst("(?s)settings:.*document:", "existing: employees\n  document:");
+        operator.run("start", cluster.file("adopt.yaml", adoption), "--wait");
+        start("--wait");
+        openSearch.call("PUT", "/staff_v7/_alias/late", "");
+        openSearch.call("PUT", "/staff_v7/_alias/senior", "{\"filter\": {\"term\": {\"grade\": \"senior\"}}}");
+        await("the late alias hides the witnesses", () -> count("late") == count(INDEX));
+
+        assertThat(blockersOf(Operator.REFUSED, "cutover", migration, "--wait")
+                        .get("alias_does_not_fit")
+                        .message())
+                .contains("senior", "grade");
+        openSearch.call("DELETE", "/staff_v7/_alias/senior", "");
+        awaitRestAt(Phase.WINDOW);
+        finish();
+        records.delete(1).expect(204);
+
+        for (String alias : List.of("staff", "late")) {
+            assertThat(indexes(alias)).containsExactly(concreteIndex(migration));
+            assertThat(count(alias)).isEqualTo(EMPLOYEES.count() - 1);
+        }
+    }
+
+    @Test
+    void aClientThatMakesAnIndexUnderTheStableAliasIsNamed() {
+        operator.run("start", firstPlanFile(), "--paused");
+        openSearch.call("POST", "/" + INDEX + "/_doc", "{}");
+
+        assertThat(blockersOf(Operator.REFUSED, "resume", first, "--wait")
+                        .get("alias_is_index")
+                        .message())
+                .contains(INDEX);
+
+        openSearch.call("DELETE", "/" + INDEX, "");
+        await("the first layout serves", () -> operator.status(first).phase() == Phase.CONTRACTED);
+        assertThat(count(INDEX)).isEqualTo(EMPLOYEES.count());
+    }
+
+    private long count(String alias) {
+        openSearch.call("POST", "/" + alias + "/_refresh", "");
+        return openSearch.call("GET", "/" + alias + "/_count", "").path("count").asLong();
+    }
+}
