@@ -11,6 +11,7 @@ import dev.switchback.protocol.data.RecordResult;
 import dev.switchback.protocol.routing.DatasetRoutes;
 import dev.switchback.protocol.search.SearchReply;
 import dev.switchback.protocol.search.SearchRequest;
+import dev.switchback.protocol.spec.WhenDown;
 import dev.switchback.router.AgentLink.Outcome;
 import io.micrometer.core.instrument.Counter;
 import io.vertx.core.Future;
@@ -213,8 +214,9 @@ final class Forwarder {
         }
 
         private void failed(Problem problem) {
-            if (problem.code().equals(OVERLOADED)) {
-                // Sending it again and again would multiply the load that the agent is shedding.
+            if (problem.code().equals(OVERLOADED) || problem.code().equals(WhenDown.SUSPENDED)) {
+                // Sending it again and again would multiply the load that the agent is shedding, or hold room through
+                // an outage.
                 result.fail(new ProblemException(problem));
             } else if (problem.status() == 503) {
                 if (problem.code().equals(MIRROR_UNAVAILABLE)) {

@@ -67,6 +67,15 @@ class SearchTest extends RouterFixture {
     }
 
     @Test
+    void aSuspensionIsToldAtOnceAndByItsOwnCode() throws IOException {
+        start(patient());
+        agent.willAnswer(Problem.of(503, "suspended", "it has yet to catch up"));
+        agent.searched = HITS;
+
+        assertProblem(get(SEARCH), 503, "suspended");
+    }
+
+    @Test
     void whatIsNoSearchReachesNoAgent() throws IOException {
         start(patient());
 
