@@ -30,6 +30,7 @@ final class Searches {
     /** Just less than a router waits. A search may have to sit out the refresh under way, and then its own. */
     private static final Duration PATIENCE = Duration.ofSeconds(7);
 
+    private static final Duration SAT_OUT = Duration.ofSeconds(5);
     private static final int AT_ONCE = 64;
     private static final Duration CLOSED_POLL = Duration.ofMillis(5);
     private static final Duration LULL_POLL = Duration.ofMillis(2);
@@ -45,6 +46,7 @@ final class Searches {
     private final Queue<Long> underWaySinceNanos = new ConcurrentLinkedQueue<>();
     private final Semaphore turns = new Semaphore(AT_ONCE, true);
     private volatile Feed.@Nullable Fence known;
+    private volatile long servedNanos = System.nanoTime() - SAT_OUT.toNanos();
 
     Searches(Index index, Executor threads) {
         this.index = index;
@@ -89,10 +91,9 @@ final class Searches {
         Feed.Fence fence = seen != null && seen.open() && !isSuspended(request, seen) ? seen : check(deadline);
         while (true) {
             if (isSuspended(request, fence)) {
-                throw unavailable(
-                        WhenDown.SUSPENDED,
-                        "the layout is suspended, and answers no search until it has caught up; see: switchback status "
-                                + request.index());
+                sitOutOrRefuse(request, arrived);
+                fence = check(deadline);
+                continue;
             }
             if (request.layout() == null && !fence.open()) {
                 if (fence.turn() == 0 || index.orders().serving() == null) {
@@ -113,10 +114,22 @@ final class Searches {
             }
             Feed.Fence after = check(deadline);
             if (reply.isPresent() && after.equals(fence)) {
+                servedNanos = request.layout() == null ? System.nanoTime() : servedNanos;
                 return reply.get();
             }
             fence = after;
         }
+    }
+
+    /** A short suspension only delays searches. A long one refuses them at once, so that they do not pile up. */
+    private void sitOutOrRefuse(SearchRequest request, long arrived) throws InterruptedException {
+        if (request.layout() != null || System.nanoTime() - Math.min(arrived, servedNanos) > SAT_OUT.toNanos()) {
+            throw unavailable(
+                    WhenDown.SUSPENDED,
+                    "the layout is suspended, and answers no search until it has caught up; see: switchback status "
+                            + request.index());
+        }
+        Thread.sleep(FENCE_POLL);
     }
 
     /** The fence decides. The orders are asked too, since a restore of its shard may have taken it back. */

@@ -2,6 +2,7 @@ package dev.switchback.agent;
 
 import static dev.switchback.agent.IndexOutageTest.fake;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.LayoutId;
@@ -26,7 +27,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
-/** Which refresh a search uses when a switch overtakes it. The old layout's never ends. */
+/** A switch or a suspension overtakes a search. The old layout's refresh never ends. */
 class SearchesTest {
     private static final IndexLayout OLD = layout("old", 2);
     private static final IndexLayout NEW = layout("new", 5);
@@ -36,6 +37,7 @@ class SearchesTest {
     private final CompletableFuture<Boolean> testEnded = new CompletableFuture<>();
     private final AtomicInteger newRefreshes = new AtomicInteger();
     private final Searches searches = index().searches();
+    private volatile Runnable duringSearch = () -> {};
 
     @AfterEach
     void endTheOldRefresh() {
@@ -62,6 +64,31 @@ class SearchesTest {
         assertThat(newRefreshes).hasValue(2);
     }
 
+    @Test
+    void aSearchOfANamedLayoutThatASuspensionOvertookIsRefused() {
+        SearchRequest named = new SearchRequest("staff", Map.of(), "", true, "new");
+        duringSearch = () -> fence.set(new Feed.Fence(Epoch.NONE, Epoch.NONE, 3, true, OLD.id(), List.of(NEW.id())));
+
+        assertThatThrownBy(() -> searches.search(named)).hasMessageContaining("suspended");
+    }
+
+    @Test
+    void aSearchThatSpansAWholeSuspensionRunsAgain() throws InterruptedException {
+        AtomicInteger runs = new AtomicInteger();
+        duringSearch = () -> {
+            runs.incrementAndGet();
+            fence.set(new Feed.Fence(Epoch.NONE, Epoch.NONE, 5, true, OLD.id(), List.of()));
+        };
+
+        searches.search(new SearchRequest("staff", Map.of(), "", true, "new"));
+        assertThat(runs).hasValue(2);
+    }
+
+    private Object search(Object[] values) {
+        duringSearch.run();
+        return new SearchStore.Result(200, "");
+    }
+
     private FutureTask<SearchReply> waitingSearch() {
         FutureTask<SearchReply> search =
                 new FutureTask<>(() -> searches.search(new SearchRequest("staff", Map.of(), "", false, null)));
@@ -80,7 +107,15 @@ class SearchesTest {
         SearchStore.Runs runs = new SearchStore.Runs(Map.of());
         SearchStore store = fake(
                 SearchStore.class,
-                Map.of("refresh", this::refresh, "runs", _ -> runs, "search", _ -> new SearchStore.Result(200, "")));
+                Map.of(
+                        "refresh",
+                        this::refresh,
+                        "runs",
+                        _ -> runs,
+                        "search",
+                        this::search,
+                        "searchAnyCopy",
+                        this::search));
         Checkpoints trusted =
                 fake(Checkpoints.class, Map.of("trust", _ -> Optional.of(new Checkpoints.Trust(1, runs))));
         Feed feed = fake(
