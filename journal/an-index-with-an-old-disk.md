@@ -40,5 +40,5 @@ A **run** is one copy of an index shard between two recoveries, and loses nothin
 
 ## What is left
 A restart costs one pass over the version rows, since nothing indexes them by transaction; it has not been timed at full size. The rule that one
-surviving copy vouches for the others rests on OpenSearch's own replication, and has been tested only with one node. A run is named by its node and
+surviving copy vouches for the others was tested only with one node, and [proved wrong](a-cluster-of-several-nodes.md). A run is named by its node and
 the millisecond of its start, as a PostgreSQL server is by its start time. `spec/search.pml` has no restores.

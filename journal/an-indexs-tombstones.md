@@ -34,7 +34,7 @@ watch, and its late call would reopen the door for that write. So a door's numbe
 replaced, never restored.
 
 ## What it assumes
-A node that has been dropped from the cluster does not deliver, afterwards, a write that it had routed. And an old disk brings back the doors of
+Every node that our writes enter by is one of the store's URLs, each of which must have heard of the closing. And an old disk brings back the doors of
 its time, until the next collection: a write delayed for that long, of a record that was created after that disk and has been deleted and collected, would land.
 Verification finds the result of either. `spec/search.pml` has no deletes, so this argument and the tests in `DoorsTest` and `SearchRestoreIT` are all the evidence.
 
