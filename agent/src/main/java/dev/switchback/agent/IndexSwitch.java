@@ -5,6 +5,7 @@ import dev.switchback.protocol.Route;
 import dev.switchback.protocol.search.IndexLayout;
 import dev.switchback.protocol.search.IndexOrders;
 import dev.switchback.stores.api.Feed;
+import dev.switchback.stores.api.StoreException;
 import java.time.Duration;
 import java.util.List;
 import java.util.OptionalLong;
@@ -18,10 +19,13 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The part of an index's orders that concerns no one shard: which layout searches use, and which are dropped. */
 final class IndexSwitch {
 
+    private static final Logger LOG = LoggerFactory.getLogger(IndexSwitch.class);
     private static final Duration PATIENCE = Duration.ofSeconds(10);
     private static final Duration FIRST_HOLD = Duration.ofMillis(300);
     private static final Duration LONGEST_HOLD = Duration.ofMillis(2_400);
@@ -32,12 +36,15 @@ final class IndexSwitch {
     /** A slow agent's late move of the alias, or making of an index, is no fence's concern, so it is put right now and then. */
     private static final Duration ALIAS_INTERVAL = Duration.ofSeconds(10);
 
+    private static final Duration SHUT_INTERVAL = Duration.ofSeconds(2);
+
     private final Index index;
     private final Feed fence;
     private final Set<LayoutId> removed = ConcurrentHashMap.newKeySet();
     private volatile @Nullable Route serving;
     private Duration hold = FIRST_HOLD;
     private long aliasDueNanos;
+    private long shutDueNanos = System.nanoTime();
 
     IndexSwitch(Index index) {
         this.index = index;
@@ -70,6 +77,9 @@ final class IndexSwitch {
                 // Searches are off the other layout, and will be back on this one with no further switch.
                 serving = isAt(found, wanted) ? wanted : serving;
                 aliasDueNanos = System.nanoTime();
+                index.layout(found.serving())
+                        .filter(layout -> found.barred().contains(layout.id()))
+                        .ifPresent(this::shutAliases);
                 return;
             }
             if (!isOpenAt(fence.fence(), wanted)) {
@@ -82,6 +92,18 @@ final class IndexSwitch {
             aliasDueNanos = System.nanoTime() + ALIAS_INTERVAL.toNanos();
             hold = FIRST_HOLD;
             dropUnfinished();
+        }
+    }
+
+    /** No promise rests on it, so it is not tried on a cluster that may hang, and its failure stops nothing. */
+    private void shutAliases(IndexLayout layout) {
+        if (index.pulse(layout).answers() && System.nanoTime() - shutDueNanos >= 0) {
+            shutDueNanos = System.nanoTime() + SHUT_INTERVAL.toNanos();
+            try {
+                index.store().shutAliases(layout);
+            } catch (StoreException e) {
+                LOG.debug("the aliases of {} still answer", layout.concreteIndex(), e);
+            }
         }
     }
 

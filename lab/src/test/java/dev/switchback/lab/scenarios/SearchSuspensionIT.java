@@ -68,7 +68,9 @@ class SearchSuspensionIT extends SearchScenario {
         records.put(ANN, named("Anne")).expect(200);
         expectSuspended(migration);
         searches.begin("", "{}").join().expect(503);
+        await("the stable alias is shut", () -> indexes(INDEX).size() == 2);
         run("rollback");
+        assertThat(indexes(INDEX)).containsExactly(concreteIndex(first));
         assertThat(nameFound(ANN)).containsExactly("Anne");
 
         blockWrites(migration, false);

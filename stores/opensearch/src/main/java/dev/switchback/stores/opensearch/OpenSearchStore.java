@@ -149,6 +149,7 @@ final class OpenSearchStore implements SearchStore {
 
     @Override
     public void pointAlias(IndexLayout layout) {
+        shutter(layout).open();
         aliases(layout).pointAt(layout);
     }
 
@@ -158,7 +159,13 @@ final class OpenSearchStore implements SearchStore {
     }
 
     @Override
+    public void shutAliases(IndexLayout layout) {
+        shutter(layout).shut(layout);
+    }
+
+    @Override
     public void drop(IndexLayout layout) {
+        shutter(layout).open();
         aliases(layout).rescue(layout);
         indexes.drop(layout);
         creation.dropUnfinished(layout.plan().index(), layout.id()::equals);
@@ -166,10 +173,15 @@ final class OpenSearchStore implements SearchStore {
 
     @Override
     public void leave(IndexLayout layout) {
+        shutter(layout).open();
         indexes.leave(
                 layout,
                 aliases(layout).handOver(layout),
                 () -> deleteAll(cluster, layout.concreteIndex(), Tombstones.query(), ""));
+    }
+
+    private AliasShutter shutter(IndexLayout layout) {
+        return new AliasShutter(cluster, indexes, layout.plan().index());
     }
 
     private UserAliases aliases(IndexLayout layout) {

@@ -1,0 +1,51 @@
+package dev.switchback.stores.opensearch;
+
+import static dev.switchback.stores.opensearch.Fixtures.document;
+import static dev.switchback.stores.opensearch.Fixtures.layout;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.switchback.protocol.search.IndexLayout;
+import dev.switchback.stores.api.Doors;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class AliasShutterTest extends OnAServer {
+    @Test
+    void shutAliasesFailWhileTheLayoutCatchesUpAndOtherSearchesGoOn() {
+        IndexLayout layout = created("shop");
+        store.pointAlias(layout);
+        behind.call("PUT", "/shop-1/_alias/shop_quiet", "{'is_hidden':true}");
+        store.shutAliases(layout);
+        store.shutAliases(layout);
+
+        for (String alias : List.of("shop", "shop_quiet")) {
+            Reply refusal = behind.attempt("GET", "/" + alias + "/_search", "");
+            assertThat(refusal.status()).isEqualTo(403);
+            assertThat(refusal.text()).contains("switchback-shop-is-suspended");
+        }
+        assertThat(behind.attempt("GET", "/_search", "").text()).doesNotContain("is-suspended");
+        assertThat(store.write(layout, Doors.FIRST, List.of(document("a", 1, "{}"))))
+                .isEmpty();
+        assertThat(scanned(store, layout, 1)).containsExactly("a");
+
+        store.pointAlias(layout);
+        assertThat(behind.visible("shop")).containsExactly("a");
+        assertThat(behind.visible("shop_quiet")).containsExactly("a");
+    }
+
+    @Test
+    void aSwitchToAnotherLayoutOpensThemAndSoDoesARelease() {
+        IndexLayout old = created("stall");
+        IndexLayout rebuilt = layout("stall", 2);
+        store.create(rebuilt, () -> true);
+        store.pointAlias(old);
+
+        store.shutAliases(old);
+        store.pointAlias(rebuilt);
+        assertThat(behind.indexes("stall")).containsExactly("stall-2");
+
+        store.shutAliases(rebuilt);
+        store.leave(rebuilt);
+        assertThat(behind.indexes("stall")).containsExactly("stall-2");
+    }
+}
