@@ -13,7 +13,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -163,7 +162,11 @@ final class IndexCourier {
     private boolean overcome(Map<List<String>, Long> conflicts, List<Feed.Entry> misfits) {
         boolean landed = true;
         for (Feed.Entry now : feed.documents(layout.id(), List.copyOf(conflicts.keySet()))) {
-            long held = Objects.requireNonNull(conflicts.get(now.key()));
+            Long held = conflicts.get(now.key());
+            if (held == null) {
+                // The record's own spelling of a key that it had earlier.
+                continue;
+            }
             Version theirs = Documents.unpack(layout, held);
             if (Documents.pack(layout, now.version()) >= held) {
                 landed &= Documents.pack(layout, theirs) == held;
@@ -192,7 +195,7 @@ final class IndexCourier {
             }
         }
         List<Feed.Entry> taken = detached ? List.of() : read(() -> feed.take(layout.id(), DOCUMENTS_AT_ONCE));
-        backlog = taken.size() == DOCUMENTS_AT_ONCE;
+        backlog = taken.size() >= DOCUMENTS_AT_ONCE;
         boolean landed = taken.isEmpty() || deliver(round, taken);
         outage.end();
         if (landed && !backlog) {

@@ -31,8 +31,8 @@ record AddedValues(Site site, Installed installed, Carry carry) {
                     : scope.with("keys", carry.scan())
                             .with("query", Sql.literal(carry.scan()))
                             .render("amend#scan");
-            session.begin("ISOLATION LEVEL READ COMMITTED")
-                    .commit(scan + carry.sortedAmong("taken").render("amend#prune_noted") + ";");
+            Keys.useOwnOperators(session.begin(""), site.names(), List.of());
+            session.commit(scan + carry.sortedAmong("taken").render("amend#prune_noted") + ";");
         }
     }
 

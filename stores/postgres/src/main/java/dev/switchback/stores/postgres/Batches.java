@@ -143,6 +143,7 @@ sealed interface Batches {
         private Passed fetch(Session session) {
             session.beginSnapshot("READ ONLY", Installed.require(session, real).tables())
                     .execute(SampledRecords.pinFormats());
+            Keys.useOwnOperators(session, real, List.of());
             return Passed.read(session, scope, "misfits#next_records", last, SIZE);
         }
     }

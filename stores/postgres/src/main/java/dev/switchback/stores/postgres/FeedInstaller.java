@@ -117,6 +117,7 @@ record FeedInstaller(Site site) {
 
     /** Creates the schema if need be, and gives the values for its templates. */
     private Scope prepare(Session session) {
+        Keys.useOwnOperators(session, site.names(), List.of());
         Blueprint.guardSearchPath(session);
         Keys keys = Keys.installed(session, site.names(), site.slicing());
         Scope scope = keys.scope()
@@ -133,9 +134,16 @@ record FeedInstaller(Site site) {
         return scope;
     }
 
-    private static void createDocuments(Session session, Scope scope, LayoutId layout, IndexPlan plan) {
-        session.execute(scope.with("layout", layout)
-                .with("document", plan.document())
+    /** Where a key has several spellings, its document is under the record's own, and each other one is given as deleted. */
+    private void createDocuments(Session session, Scope prepared, LayoutId layout, IndexPlan plan) {
+        Keys keys = Keys.installed(session, site.names(), site.slicing());
+        Scope named = prepared.with("layout", layout)
+                .with("keyOfRecord", keys.of("(_w._record).", site.slicing().keyColumns()));
+        Scope scope = keys.haveOneSpelling()
+                ? named.with("keysGiven", named.fill("${code}.keys_of(_parts)")).with("isItsId", true)
+                : named.with("keysGiven", named.render("keys#with_other_spellings"))
+                        .with("isItsId", named.render("keys#is_its_id"));
+        session.execute(scope.with("document", plan.document())
                 .with("keysAsked", scope.render("feed#keys_asked"))
                 .render("feed#documents"));
     }

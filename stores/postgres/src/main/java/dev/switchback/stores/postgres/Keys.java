@@ -6,6 +6,7 @@ import dev.switchback.stores.postgres.Table.Column;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** The SQL for a dataset's keys. Our own tables and types call the parts k1, k2, and so on. */
 record Keys(Names names, Slicing slicing, List<Column> columns) {
@@ -79,9 +80,34 @@ record Keys(Names names, Slicing slicing, List<Column> columns) {
         return parts(slicing);
     }
 
+    /**
+     * Until the session's transaction ends, comparisons of the dataset's keys, and of these tables' own, mean what their indexes
+     * do. Generated functions keep the search path that they were made under.
+     */
+    static void useOwnOperators(Session session, Names names, List<String> tables) {
+        session.texts(new Scope().render("keys#put_operators_on_path"), (Object)
+                Stream.concat(tables.stream(), Stream.of(names.state() + ".versions"))
+                        .toArray(String[]::new));
+    }
+
+    /** Whether equal keys are always written alike. */
+    boolean haveOneSpelling() {
+        return columns.stream().allMatch(Column::equalsExactly);
+    }
+
     Scope scope() {
         int width = columns.size();
+        String keyOfK = "ROW(" + Sql.columns("k.", parts()) + ")::" + names.code() + ".key";
         return names.scope()
+                .with("storedKeyOfK", haveOneSpelling() ? keyOfK : names.code() + ".as_stored(" + keyOfK + ")")
+                .with(
+                        "keepSpelling",
+                        haveOneSpelling()
+                                ? ""
+                                : new Scope()
+                                        .with("keyNames", partList(slicing))
+                                        .with("keyOfExcluded", Sql.columns("excluded.", parts()))
+                                        .render("keys#keep_spelling"))
                 .with("keyWidth", width)
                 .with("keyNames", partList(slicing))
                 .with("keyOfK", Sql.columns("k.", parts()))

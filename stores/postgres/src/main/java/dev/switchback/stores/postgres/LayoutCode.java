@@ -47,6 +47,7 @@ final class LayoutCode {
                         .render("layout#row_type")));
         parts.add(scope.with("columnTypes", Sql.list(old.tables(), LayoutCode::columnTypes))
                 .render("layout#types_hold"));
+        parts.add(scope.render("keys#functions"));
         parts.add(scope.render("backfill#cut_keys"));
         parts.add(load("old", old));
         parts.add(scope.with("shown", form.shown(false)).render("record_form#load_shown"));
@@ -213,19 +214,21 @@ final class LayoutCode {
                         "updates",
                         Sql.lines(
                                 tables,
-                                table -> update(table) + "\n" + scopeOf(table).render("layout#store_insert")))
+                                table -> update(table, !name.equals("store_old")) + "\n"
+                                        + scopeOf(table).render("layout#store_insert")))
                 .render("layout#store");
     }
 
-    private String update(MappedTable table) {
-        List<Column> settable = table.stored().stream()
+    /** Unless it is mirroring, a further table's rows keep their own spelling of the record's key. */
+    private String update(MappedTable table, boolean mirroring) {
+        List<Column> assigned = table.stored().stream()
                 .filter(column -> !column.alwaysIdentity())
+                // A key can be spelled anew, as when 1.0 becomes 1.00.
+                .filter(column -> !column.equalsExactly() || !table.identity().contains(column.name()))
+                .filter(column -> mirroring
+                        || table.source() != TableSpec.Source.ARRAY
+                        || !table.key().contains(column.name()))
                 .toList();
-        List<Column> values = settable.stream()
-                .filter(column -> !table.identity().contains(column.name()))
-                .toList();
-        // Rows of nothing but a key can still differ, as 1.0 does from 1.00.
-        List<Column> assigned = values.isEmpty() ? settable : values;
         return assigned.isEmpty()
                 ? ""
                 : scopeOf(table)

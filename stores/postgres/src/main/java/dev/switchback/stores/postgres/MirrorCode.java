@@ -1,6 +1,7 @@
 package dev.switchback.stores.postgres;
 
 import dev.switchback.protocol.spec.TableSpec;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -117,13 +118,20 @@ record MirrorCode(Blueprint blueprint, LayoutCode layouts) {
 
     /** A condition, or nothing: {@code t} holds a value that its record's array shows as another, which contract would keep. */
     private String holdsBlurred(MappedTable child) {
-        return child.source() != TableSpec.Source.ARRAY || layouts.form().holds(child)
-                ? ""
-                : String.join(
-                        " OR ",
-                        blueprint.oldOnlyColumns(child).stream()
-                                .flatMap(column -> isBlurred(column).stream())
-                                .toList());
+        if (child.source() != TableSpec.Source.ARRAY) {
+            return "";
+        }
+        List<String> conditions = new ArrayList<>();
+        if (!layouts.form().holds(child)) {
+            blueprint.oldOnlyColumns(child).forEach(column -> isBlurred(column).ifPresent(conditions::add));
+        }
+        if (blueprint.isDropped(child) && !blueprint.keys().haveOneSpelling()) {
+            conditions.add(blueprint
+                    .scope()
+                    .with("key", blueprint.keys().of("t.", child.key()))
+                    .render("keys#spelled_otherwise"));
+        }
+        return String.join(" OR ", conditions);
     }
 
     /** As jsonb, JSON's null is SQL's, -0 is 0, and every array starts at 1. */

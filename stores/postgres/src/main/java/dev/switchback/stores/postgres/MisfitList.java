@@ -71,6 +71,7 @@ final class MisfitList {
                 .with("limit", most)
                 .render("misfits#keys_after");
         try (Session session = site.server().brief()) {
+            Keys.useOwnOperators(session.begin(""), site.names(), List.of());
             return after == null
                     ? session.query(query, Parcels::key)
                     : session.query(query, Parcels::key, Parcels.parameters(after));
@@ -84,7 +85,8 @@ final class MisfitList {
     static void retry(Site site, List<String> key) {
         Scope scope = inKeyOrder(site);
         try (Session session = site.server().brief()) {
-            session.begin("").texts(scope.render("misfits#refit"), Parcels.parameters(key));
+            Keys.useOwnOperators(session.begin(""), site.names(), List.of());
+            session.texts(scope.render("misfits#refit"), Parcels.parameters(key));
             if (!session.isTrue(scope.render("misfits#still_misfit"), Parcels.parameters(key))) {
                 session.commit("");
             }

@@ -111,6 +111,7 @@ record Origin(
     static Sample sample(Session session, Names names, SampledRecords standIn) {
         session.beginSnapshot("READ ONLY", Installed.require(session, names).tables())
                 .execute(SampledRecords.pinFormats());
+        Keys.useOwnOperators(session, names, List.of());
         return session.records(
                         names.scope()
                                 .with("sample", Rehearsal.SAMPLE)

@@ -90,8 +90,10 @@ final class PostgresMirror implements Mirror {
                     .with("parent", key.parent())
                     .with("parentColumns", Sql.columns("p.", key.parentColumns()))
                     .render("backfill#refit_violators");
-            while (session.query(refit, row -> row.getInt(2)).getFirst() > 0) {
-                // Each pass turns some of the records that break the key into misfits.
+            // Each pass turns some of the records that break the key into misfits.
+            for (int found = 1; found > 0; session.commit("")) {
+                Keys.useOwnOperators(session.begin(""), site.names(), List.of(key.parent()));
+                found = session.query(refit, row -> row.getInt(2)).getFirst();
             }
             session.execute(validate(key));
         }

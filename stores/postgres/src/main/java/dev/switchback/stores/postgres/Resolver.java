@@ -29,6 +29,8 @@ record Resolver(Session session, Names names, List<String> keyFields, List<Doome
     /** {@code record} gives the record's fields where they are another layout's; otherwise this layout defines them. */
     Mapping resolve(Layout layout, @Nullable List<Column> record) {
         List<Found> found = layout.tables().stream().map(this::find).toList();
+        Keys.useOwnOperators(
+                session, names, found.stream().map(each -> each.table().name()).toList());
         Found root = found.stream()
                 .filter(each -> each.spec().source() != TableSpec.Source.ARRAY
                         && each.table().isUniqueOn(each.key()))

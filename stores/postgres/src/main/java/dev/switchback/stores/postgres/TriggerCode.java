@@ -202,9 +202,13 @@ final class TriggerCode {
         // have.
         String belongs =
                 blueprint.old().has(table.name()) ? "(" + Sql.columns("t.", table.key()) + ") IS NOT NULL" : "true";
-        Scope filled = scopeOf(table)
+        Scope keyed = scopeOf(table)
                 .with("key", blueprint.keys().of("t.", table.key()))
                 .with("belongs", belongs);
+        Scope filled = keyed.with(
+                "updatedKeys",
+                keyed.render(
+                        blueprint.keys().haveOneSpelling() ? "keys#updated_keys" : "keys#updated_keys_as_they_were"));
         String forStatements = filled.with("level", "")
                 .with("body", body)
                 .render("triggers#written")

@@ -38,9 +38,12 @@ SELECT json_build_object(
   'columns', (
     SELECT coalesce(json_agg(json_build_object(
       'name', a.attname,
-      'type', format_type(a.atttypid, a.atttypmod),
+      -- A type keeps its schema's name if that is on the search path only for its operators, as keys.sql has it.
+      'type', concat((SELECT t.typnamespace::regnamespace || '.' WHERE t.typnamespace::text = ANY (for_operators) AND pg_type_is_visible(t.oid)),
+                     format_type(a.atttypid, a.atttypmod)),
       'base_type', (WITH RECURSIVE under(id, base) AS (SELECT t.oid, t.typbasetype UNION ALL SELECT oid, typbasetype FROM under JOIN pg_type ON oid = base)
-                    SELECT format_type(id, -1) FROM under WHERE base = 0),
+                    SELECT concat(CASE WHEN typnamespace::text = ANY (for_operators) AND pg_type_is_visible(id) THEN typnamespace::regnamespace || '.' END, format_type(id, -1))
+                    FROM under JOIN pg_type ON oid = id WHERE base = 0),
       'collation', (SELECT format('%s.%I', collnamespace::regnamespace, collname) FROM pg_collation WHERE oid = a.attcollation AND collname <> 'default'),
       'deterministic', NOT EXISTS (SELECT FROM pg_collation WHERE oid = a.attcollation AND NOT collisdeterministic),
       'not_null', a.attnotnull,
@@ -53,6 +56,7 @@ SELECT json_build_object(
     FROM pg_attribute a
     JOIN pg_type t ON t.oid = a.atttypid
     LEFT JOIN pg_attrdef d ON d.adrelid = a.attrelid AND d.adnum = a.attnum,
+    string_to_array(current_setting('switchback.operator_schemas', true), ' ') for_operators,
     LATERAL (SELECT pg_get_serial_sequence(c.oid::regclass::text, a.attname) AS name) s
     WHERE a.attrelid = c.oid AND a.attnum > 0 AND NOT a.attisdropped),
   'indexes', (

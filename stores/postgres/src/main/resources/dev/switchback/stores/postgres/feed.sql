@@ -176,7 +176,7 @@ BEGIN
   -- Gathered first, because rows that have been returned stay returned when a later one fails.
   _entries := ARRAY(
     SELECT ROW(ARRAY[${keyAsParts}], coalesce(_v.epoch, 0), coalesce(_v.counter, 0),
-               CASE WHEN (_w._record).${firstKeyField} IS NOT NULL THEN (WITH record AS (SELECT (_w._record).*) SELECT to_json(_d.*)::text FROM (
+               CASE WHEN (_w._record).${firstKeyField} IS NOT NULL AND ${isItsId} THEN (WITH record AS (SELECT (_w._record).*) SELECT to_json(_d.*)::text FROM (
 ${document}
 ) _d) END, NULL)::${feed}.entry
     FROM (SELECT unnest(_keys) AS _key, unnest(${code}.load_shown(_keys)) AS _record FROM (SELECT ${keysAsked} AS _keys OFFSET 0) asked OFFSET 0) _w
@@ -190,13 +190,13 @@ EXCEPTION WHEN ${dataErrors} THEN
     RETURN QUERY SELECT _parts, coalesce(v.epoch, 0), coalesce(v.counter, 0), NULL, 'the document query failed: ' || ${reasonOfError}
       FROM unnest(${code}.keys_of(_parts)) k LEFT JOIN LATERAL (SELECT epoch, counter FROM ${state}.versions t WHERE ${versionMatches} OFFSET 0) v ON true;
   ELSE
-    RETURN QUERY SELECT * FROM ${feed}.documents_${layout}(_parts[:_half], NULL, NULL, 0);
-    RETURN QUERY SELECT * FROM ${feed}.documents_${layout}(_parts[_half + 1:], NULL, NULL, 0);
+    RETURN QUERY SELECT * FROM ${feed}.documents_${layout}(_parts[:_half], NULL, NULL, -1);
+    RETURN QUERY SELECT * FROM ${feed}.documents_${layout}(_parts[_half + 1:], NULL, NULL, -1);
   END IF;
 END $switchback$;
 
 -- name: keys_asked
-CASE WHEN _parts IS NULL THEN ${code}.keys_between((${code}.keys_of(_from))[1], (${code}.keys_of(_upto))[1], _size) ELSE ${code}.keys_of(_parts) END
+CASE WHEN _parts IS NULL THEN ${code}.keys_between((${code}.keys_of(_from))[1], (${code}.keys_of(_upto))[1], _size) ELSE ${keysGiven} END
 
 -- name: attach
 -- Creating a trigger waits for the writers that are past it, so each write is either posted or there for the copy to read.

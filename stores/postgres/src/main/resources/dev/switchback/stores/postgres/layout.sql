@@ -20,8 +20,8 @@ END $switchback$;
 -- has this checked only when its caller is planned, and an ALTER TABLE has that caller planned again.
 CREATE FUNCTION ${code}.types_hold() RETURNS boolean LANGUAGE plpgsql IMMUTABLE AS $switchback$
 BEGIN
-  IF EXISTS (SELECT FROM (VALUES ${columnTypes}) c(relation, name, type), pg_attribute a
-             WHERE a.attrelid = c.relation::regclass AND a.attname = c.name AND format_type(a.atttypid, a.atttypmod) <> c.type) THEN
+  IF EXISTS (SELECT FROM (VALUES ${columnTypes}) c(relation, name, type), pg_attribute a JOIN pg_type t ON t.oid = a.atttypid, format_type(t.oid, a.atttypmod) held
+             WHERE a.attrelid = c.relation::regclass AND a.attname = c.name AND c.type NOT IN (held, t.typnamespace::regnamespace || '.' || held)) THEN
     RAISE SQLSTATE 'SB503' USING MESSAGE = 'the type of a column has changed, and the agent has yet to follow it';
   END IF;
   RETURN true;

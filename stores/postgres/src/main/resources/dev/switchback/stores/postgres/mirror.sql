@@ -131,5 +131,5 @@ GROUP BY n / ${batchSize} ORDER BY n / ${batchSize}
 
 -- name: blur_check
   IF EXISTS (SELECT FROM (${rows}) t WHERE ${holdsBlurred}) THEN
-    RAISE check_violation USING MESSAGE = format('%s holds a JSON null, a negative zero or an array that does not start at 1, which the record cannot show', ${tableName});
+    RAISE check_violation USING MESSAGE = format('%s holds a JSON null, a negative zero, an array that does not start at 1 or another spelling of the key, which the record cannot show', ${tableName});
   END IF;

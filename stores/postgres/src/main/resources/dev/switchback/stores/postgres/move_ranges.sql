@@ -181,7 +181,8 @@ END $switchback$;
 CREATE FUNCTION ${code}.pack_keys(_link integer, _parts text[]) RETURNS ${code}.parcel LANGUAGE plpgsql STABLE ${pinned} SET lock_timeout = '2s' AS $switchback$
 BEGIN
   PERFORM ${code}.require_valid(_link);
-  RETURN ${code}.pack(_link, ${code}.keys_of(_parts), NULL);
+  -- Each store may have named a record in a spelling of its own.
+  RETURN ${code}.pack(_link, ARRAY(SELECT DISTINCT unnest(${code}.keys_of(_parts)) ORDER BY 1), NULL);
 END $switchback$;
 
 -- Null if this store holds the item's record, or keeps it as a misfit. 'unfit' if it should be one.
@@ -231,7 +232,7 @@ DECLARE
   _keys ${code}.key[];
 BEGIN
   PERFORM pg_advisory_xact_lock_shared(${structureLock}), pg_advisory_xact_lock_shared(${fenceLock});
-  _keys := ARRAY(SELECT key FROM (SELECT unnest(${code}.keys_of(_parts)) AS key) k WHERE ${code}.is_served(key) ORDER BY 1);
+  _keys := ARRAY(SELECT key FROM (SELECT DISTINCT unnest(${code}.keys_of(_parts)) AS key) k WHERE ${code}.is_served(key) ORDER BY 1);
   PERFORM ${code}.bump(_keys, 1);
   PERFORM ${code}.post(_keys, false);
 END $switchback$;

@@ -39,7 +39,8 @@ BEGIN
   INSERT INTO ${state}.versions AS v
   SELECT k.*, _step * (SELECT epoch FROM ${fences} WHERE slice = ${sliceOfK}), _step * (${floor} + 1), ${mirror} FROM unnest(_keys) k
   ON CONFLICT (${keyNames}) DO UPDATE
-  SET epoch = greatest(v.epoch, excluded.epoch), counter = greatest(v.counter + _step, excluded.counter), mirrored = excluded.mirrored;
+  SET epoch = greatest(v.epoch, excluded.epoch), counter = greatest(v.counter + _step, excluded.counter), mirrored = excluded.mirrored
+${keepSpelling};
 END $switchback$;
 
 -- The round-trip law's "identical". Text decides, because = finds 1.10 and 1.1 equal; equal bytes are the short cut.

@@ -105,9 +105,9 @@ ${beforeWrite}
   FOR _round IN 1 .. _rounds LOOP
     SELECT array_agg(ROW(n, outcome, 0, 0, NULL, NULL)::${code}.result) FILTER (WHERE NOT applies),
            array_agg(ROW(n, outcome, epoch, counter + 1, NULL, NULL)::${code}.result) FILTER (WHERE applies),
-           array_agg(ROW(${keyOfK})::${code}.key) FILTER (WHERE applies),
+           array_agg(${storedKeyOfK}) FILTER (WHERE applies),
            array_agg(CASE WHEN kind <> 'DELETE' THEN ${code}.requested(
-             ROW(${keyOfK}), CASE WHEN kind = 'PATCH' THEN ${loadOld} END, body) END) FILTER (WHERE applies)
+             ${storedKeyOfK}, CASE WHEN kind = 'PATCH' THEN ${loadOld} END, body) END) FILTER (WHERE applies)
     INTO _refused, _applied, _keys, _given
     FROM (SELECT *, outcome IN ('CREATED', 'UPDATED', 'DELETED') AS applies
           FROM (SELECT k.*, greatest(v.counter, ${floor}) AS counter,
@@ -140,6 +140,7 @@ ${beforeWrite}
     INSERT INTO ${state}.versions AS v
     SELECT ${keyNames}, epoch, counter, ${mirror} FROM unnest(_keys, _applied)
     ON CONFLICT (${keyNames}) DO UPDATE SET epoch = excluded.epoch, counter = excluded.counter, mirrored = excluded.mirrored
+${keepSpelling}
     WHERE greatest(v.counter, ${floor}) = excluded.counter - 1;
     GET DIAGNOSTICS _bumped = ROW_COUNT;
     IF _bumped <> cardinality(_keys) THEN

@@ -23,7 +23,7 @@ BEGIN
   IF TG_OP = 'INSERT' THEN
     _keys := ARRAY(SELECT DISTINCT ${key} FROM new_rows t WHERE ${belongs} ORDER BY 1);
   ELSIF TG_OP = 'UPDATE' THEN
-    _keys := ARRAY(SELECT ${key} FROM new_rows t WHERE ${belongs} UNION SELECT ${key} FROM old_rows t WHERE ${belongs} ORDER BY 1);
+    _keys := ARRAY(${updatedKeys});
   ELSE
     _keys := ARRAY(SELECT DISTINCT ${key} FROM old_rows t WHERE ${belongs} ORDER BY 1);
   END IF;

@@ -47,8 +47,9 @@ END $switchback$;
 
 -- name: thin_outbox
 -- A courier sends a record as it is now, and transactions from this outbox need not land whole, so one entry says as much as many.
+-- One stays for each spelling of a key, since an index may have a document under each.
 DELETE FROM ${outbox} WHERE ctid = ANY (ARRAY(
   SELECT ctid FROM ${outbox} WHERE ctid = ANY (ARRAY(
-    SELECT place FROM (SELECT ctid AS place, row_number() OVER (PARTITION BY ${keyNames} ORDER BY epoch DESC, counter DESC) AS age
+    SELECT place FROM (SELECT ctid AS place, row_number() OVER (PARTITION BY ROW(${keyNames})::text COLLATE "C" ORDER BY epoch DESC, counter DESC) AS age
                        FROM ${outbox} WHERE ${ofReceiver}) e WHERE age > 1 LIMIT 1000000))
   FOR UPDATE SKIP LOCKED))
