@@ -127,18 +127,7 @@ final class Installer {
         raiseFences(found, "");
         Installed installed = site.installed().orElseThrow();
         Transplant transplant = Transplant.of(moving.structures());
-        String restore = !moving.isOld()
-                ? transplant.atContract()
-                : transplant.unguardOld() + "\n"
-                        + scope.with("oldCode", code.oldCode())
-                                .with(
-                                        "pastFloors",
-                                        Sql.list(
-                                                transplant.sequences(),
-                                                each -> "(SELECT last_value FROM " + each.name() + ") >= "
-                                                        + each.floor()))
-                                .with("limits", Sql.list(transplant.sequences(), each -> Long.toString(each.limit())))
-                                .render("move_fences#jump_sequences");
+        String restore = !moving.isOld() ? transplant.atContract() : new Skips(site.names()).atRemoval(transplant);
         site.step(installed.tables(), LockMode.WRITERS, session -> {
             if (site.beginFrom(installed, session) && installed.generation() == found.generation()) {
                 String ending = MoveEnding.of(session, site.names(), installed.tables(), restore);
@@ -189,6 +178,7 @@ final class Installer {
     private void release(Installed installed) {
         site.stepFrom(installed, installed.tables(), LockMode.EVERYONE, session -> {
             session.commit(site.lockExisting(session, installed.tables(), LockMode.EVERYONE, attempt)
+                    + new Skips(site.names()).atRelease()
                     + site.names().dropSchemas());
         });
     }

@@ -31,7 +31,7 @@ record PostgresRemnant(Site site, Predicate<Moving> isMeant) implements Remnant 
                 String drop =
                         moving.isOld() ? dropOldTables(session, installed, moving) : Expansion.drop(moving.objects());
                 session.commit(site.lockExisting(session, installed.tables(), LockMode.EVERYONE, attempt)
-                        + (moving.isOld() ? requireNothingNew() : "")
+                        + (moving.isOld() ? requireNothingNew() + new Skips(names).atContract() : "")
                         + names.dropSchemas()
                         + drop);
             }

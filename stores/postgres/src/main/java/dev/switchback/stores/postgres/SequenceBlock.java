@@ -85,8 +85,8 @@ record SequenceBlock(
                 newShards,
                 interleaved,
                 inRanges
-                        ? new Transplant.Sequence(name, highestPosition(states), limit, false)
-                        : new Transplant.Sequence(name, Long.MIN_VALUE, limit, !keepApart(states))));
+                        ? new Transplant.Sequence(name, highestPosition(states), limit, false, start)
+                        : new Transplant.Sequence(name, Long.MIN_VALUE, limit, !keepApart(states), start)));
     }
 
     /** Whether the old shards' values differ modulo the increment, so that they stay apart when all of them jump. */

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The structures of a move: all that the new store must be given, and the little that the old one must change. It is
@@ -58,12 +59,18 @@ record Transplant(
     /**
      * A rising sequence that both stores have under one name. The new store's values lie above all of the old one's.
      *
-     * @param floor an old shard whose sequence is past this could reach the new store's values, so it jumps over them when
-     *     the move is removed
+     * @param floor an old shard whose sequence is past this could reach the new store's values, so it {@link Skips skips} them
+     *     if the move is removed
      * @param limit the most that the sequence and its columns can hold
      * @param keepsDistance every shard jumps equally far, because nothing else keeps their values apart
+     * @param start the first of the new store's values, which a design of format 1 does not give
      */
-    record Sequence(String name, long floor, long limit, boolean keepsDistance) {}
+    record Sequence(
+            String name,
+            long floor,
+            long limit,
+            boolean keepsDistance,
+            @Nullable Long start) {}
 
     static Transplant of(String structures) {
         Installed.requireFormat(

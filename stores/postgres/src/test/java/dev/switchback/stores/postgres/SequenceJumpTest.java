@@ -10,7 +10,7 @@ import org.junit.jupiter.api.Test;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
-/** Where two old shards' sequences stand once a move has been removed. */
+/** Where two old shards' sequences stand once a move has been removed, and they have skipped its ids. */
 class SequenceJumpTest {
     private static final long GIVEN = 9_000_000_000L;
 
@@ -42,6 +42,26 @@ class SequenceJumpTest {
                 .isEqualTo(101);
     }
 
+    @Test
+    void eachShardStaysWhereItWasUntilItComesNearTheIdsToSkip() throws SQLException {
+        try (PlanningRig rig = new PlanningRig(spec("INCREMENT 2 RESTART 100", "INCREMENT 2 RESTART 201"))) {
+            rig.removeMoveAfter(GIVEN);
+            rig.look();
+            assertThat(nextValues(rig)).containsExactly(102L, 203L);
+
+            rig.old.getLast().alter("SELECT setval('things_id_seq', 900000001)");
+            rig.look();
+            List<Long> next = nextValues(rig);
+            assertThat(next.getFirst()).isEqualTo(104);
+            assertThat(next.getLast()).isGreaterThan(GIVEN).isOdd();
+            assertThat(Transplant.of(rig.plan().design().structures())
+                            .sequences()
+                            .getFirst()
+                            .start())
+                    .isGreaterThan(next.getLast());
+        }
+    }
+
     private static ObjectNode spec(String... options) {
         ObjectNode spec = Json.MAPPER
                 .createObjectNode()
@@ -58,12 +78,17 @@ class SequenceJumpTest {
     private static List<Long> nextValues(JsonNode spec) throws SQLException {
         try (PlanningRig rig = new PlanningRig(spec)) {
             rig.removeMoveAfter(GIVEN);
-            List<Long> values = new ArrayList<>();
-            for (Database shard : rig.old) {
-                values.add(Long.valueOf(
-                        shard.texts("SELECT nextval('things_id_seq')").getFirst()));
-            }
-            return values;
+            rig.release();
+            return nextValues(rig);
         }
+    }
+
+    private static List<Long> nextValues(PlanningRig rig) throws SQLException {
+        List<Long> values = new ArrayList<>();
+        for (Database shard : rig.old) {
+            values.add(
+                    Long.valueOf(shard.texts("SELECT nextval('things_id_seq')").getFirst()));
+        }
+        return values;
     }
 }
