@@ -1,6 +1,7 @@
 # Each entry takes one safety rule out of the product. bin/mutants applies it to a scratch copy; see docs/simulator.md.
 #   file   the end of one file's path; `text` occurs in it exactly once
 #   model  the same edit to the stores in memory, which find a seed quickly; PostgreSQL must then fail on that seed
+#   sequences  true if the seeds are to run sequences, and not storms
 #   test   a module and the test of it that must fail; without one, the simulator must report a broken promise
 
 # Fences and versions
@@ -102,6 +103,37 @@
   text: 'ends.settle();'
   replacement: ''
   test: simulator FoundSchedulesTest#theCopyCoversALastRecordWhoseDeleteARestoreTakesBack
+- name: copy-forgets
+  rule: What the copy did not find was deleted, though no tombstone was left
+  file: postgres/move_tombstones.sql
+  text: 'NOT ${isOld} AND _epoch < ${code}.first_mark(${linkOfK})'
+  replacement: 'false'
+  model: {file: MemoryTombstones.java, text: '(swept || beforeTheCopy)', replacement: 'swept'}
+  sequences: true
+- name: recall
+  rule: A readmit makes the tombstones again that an old disk lacks
+  file: agent/LinkSteps.java
+  text: 'reconciler.recallDeletes();'
+  replacement: ''
+  sequences: true
+- name: horizon-passed-on
+  rule: A restored store learns what the other has forgotten
+  file: agent/Reconciler.java
+  text: 'to.side().tombstones().takeHorizon(epoch, forgotten);'
+  replacement: ''
+  sequences: true
+- name: journal-break
+  rule: No mark from before a suspension counts
+  file: postgres/move_fences.sql
+  text: 'PERFORM ${code}.break_journal(_link);'
+  replacement: ''
+  model: {file: MemoryFences.java, text: 'new MemoryJournal(side).breakOff();', replacement: ''}
+- name: earlier-mark
+  rule: Journals are read from the earlier of two marks
+  file: agent/Suspects.java
+  text: 'Math.min(ofOld.inNew(), ofNew.inNew())'
+  replacement: 'Math.max(ofOld.inNew(), ofNew.inNew())'
+  sequences: true
 - name: contract-takes-all
   rule: Contract does not wait for the old store to take a write back
   file: agent/LinkSteps.java

@@ -33,7 +33,8 @@ final class CatchUp {
     boolean isBehind(Workplace.Sighting seen, ShardOrders orders) {
         String boot = Objects.requireNonNull(orders.boot());
         if (!ShardFacts.oldBootOf(boot).equals(seen.oldBoot())) {
-            return false;
+            // A disk from before the move is reported, and so readmitted, only once it has the move's structures.
+            return seen.look().isEmpty() && !seen.released() && seen.waiting() == null;
         }
         ShardFacts facts = seen.look().map(Look::facts).orElse(null);
         if (!fencedAt.equals(orders.epoch()) || facts == null) {
@@ -80,6 +81,7 @@ final class CatchUp {
                 LinkSweep.levelFloors(ends);
                 reconciler.recallDeletes();
                 reconciler.send(old);
+                reconciler.passOnHorizon(old);
                 ends.both().forEach(end -> end.side().warmCourier());
                 sentAt = epoch;
             }

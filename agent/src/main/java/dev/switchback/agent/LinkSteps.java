@@ -99,6 +99,7 @@ final class LinkSteps {
             next.fences().forgetVerdict(epoch);
         } else if (before.valid() && before.alone()) {
             // The new store has never been its mirror, so there is nothing to reconcile, and no need to close.
+            LinkSweep.levelFloors(ends);
             next.fences().endReadmit(epoch, before);
             ends.both().forEach(end -> end.side().warmCourier());
             old.fences().attach(epoch, attempt);
@@ -114,10 +115,12 @@ final class LinkSteps {
             reconciler.takeBack(next.courier()::drain);
             reconciler.recallDeletes();
             reconciler.send(old);
+            reconciler.passOnHorizon(old);
             // At contract the old store is about to go, so it need not be able to hold what the new one has taken.
             if (!contracting) {
                 reconciler.send(next);
                 reconciler.requireAllTakenBack();
+                reconciler.passOnHorizon(next);
             }
         }
         ofNew = next.fences().endReadmit(epoch, ofOld);

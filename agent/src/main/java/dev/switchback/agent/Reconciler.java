@@ -1,6 +1,7 @@
 package dev.switchback.agent;
 
 import dev.switchback.protocol.Epoch;
+import dev.switchback.protocol.Version;
 import dev.switchback.stores.api.Parcel;
 import dev.switchback.stores.api.StoreException;
 import java.util.List;
@@ -38,6 +39,15 @@ final class Reconciler {
     /** The same for all of its versions of this epoch and later ones. */
     void send(End from, Epoch since) throws InterruptedException {
         send(from, suspects.writtenAt(from, since));
+    }
+
+    /** Once the other end has all that this one has, it must also know what was forgotten, or a later restore would bring it back. */
+    void passOnHorizon(End from) {
+        End to = ends.other(from);
+        List<Version> forgotten = suspects.forgottenAt(from);
+        if (Suspects.isPast(forgotten, suspects.forgottenAt(to))) {
+            to.side().tombstones().takeHorizon(epoch, forgotten);
+        }
     }
 
     private void send(End from, Iterable<Parcel> pages) throws InterruptedException {

@@ -1,6 +1,7 @@
 package dev.switchback.agent;
 
 import dev.switchback.protocol.Epoch;
+import dev.switchback.protocol.Version;
 import dev.switchback.protocol.spec.Slicing;
 import dev.switchback.stores.api.Journal;
 import dev.switchback.stores.api.Parcel;
@@ -65,7 +66,9 @@ final class Suspects {
 
     /** This end's records, wherever the other one may have forgotten that they were deleted. */
     Iterable<Parcel> outlivingAt(End end) {
-        if (!mayHaveForgotten(ends.other(end))) {
+        // It has every delete from before its last mark.
+        Epoch reached = (end.equals(ends.old()) ? ofOld : ofNew).last();
+        if (!isPast(forgottenAt(ends.other(end)), horizonAt(end, reached))) {
             return List.of();
         }
         Journal.Mark mark = common;
@@ -77,15 +80,21 @@ final class Suspects {
                 .iterator();
     }
 
-    /** The new store knows nothing of deletes before its first mark. A store has every delete from before its last one. */
-    private boolean mayHaveForgotten(End end) {
-        boolean isOld = end.equals(ends.old());
-        Tombstones.Horizon own = end.side().tombstones().horizon();
-        Tombstones.Horizon other = ends.other(end).side().tombstones().horizon();
-        Epoch ownMark = isOld ? Epoch.NONE : ofNew.first();
-        Epoch otherMark = (isOld ? ofNew : ofOld).last();
+    /** For each slice, a version up to which this end may have no tombstones. The new store has none from before its first mark. */
+    List<Version> forgottenAt(End end) {
+        return horizonAt(end, end.equals(ends.old()) ? Epoch.NONE : ofNew.first());
+    }
+
+    static boolean isPast(List<Version> horizon, List<Version> other) {
+        return IntStream.range(0, horizon.size())
+                .anyMatch(bucket -> horizon.get(bucket).compareTo(other.get(bucket)) > 0);
+    }
+
+    private List<Version> horizonAt(End end, Epoch reached) {
+        Tombstones.Horizon horizon = end.side().tombstones().horizon();
         return IntStream.range(0, Slicing.BUCKETS)
-                .anyMatch(bucket -> own.of(bucket, ownMark).compareTo(other.of(bucket, otherMark)) > 0);
+                .mapToObj(bucket -> horizon.of(bucket, reached))
+                .toList();
     }
 
     private Stream<Parcel> changedAt(End end, Journal.Mark mark) {

@@ -4,17 +4,22 @@ import dev.switchback.protocol.data.DataReply;
 import dev.switchback.protocol.data.DataRequest;
 import dev.switchback.protocol.data.SettleRequest;
 import dev.switchback.protocol.orders.AgentReport;
+import dev.switchback.protocol.orders.DatasetOrders;
 import dev.switchback.protocol.orders.Orders;
 import dev.switchback.protocol.orders.Trial;
 import dev.switchback.simulator.Agent;
 import dev.switchback.stores.api.StoreDriver;
+import dev.switchback.stores.api.StoreException;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
 
 /** All of the production agent that lies behind its HTTP server. */
 public final class SimulatedAgent implements Agent {
     private final String name;
+    private final StoreDriver driver;
     private final Signal news = new Signal();
     private final Shards shards;
     private final Trials trials;
@@ -22,6 +27,7 @@ public final class SimulatedAgent implements Agent {
 
     public SimulatedAgent(String name, StoreDriver driver) {
         this.name = name;
+        this.driver = driver;
         // No run releases its dataset, so an adoption is never out of date.
         shards = new Shards(name, driver, null, new SimpleMeterRegistry(), news, _ -> true);
         trials = new Trials(shards::reaches);
@@ -30,6 +36,23 @@ public final class SimulatedAgent implements Agent {
     @Override
     public void obey(Orders orders) {
         shards.obey(orders);
+    }
+
+    @Override
+    public void sweep(DatasetOrders orders, int link) {
+        Ends ends = Ends.open(driver, orders, link, Thread::startVirtualThread);
+        AtomicReference<Instant> now = new AtomicReference<>(Instant.EPOCH);
+        LinkSweep sweep = new LinkSweep(ends, now::get);
+        now.set(Instant.EPOCH.plus(LinkSweep.FIRST));
+        try {
+            while (sweep.turn()) {
+                // Each turn takes a chunk.
+            }
+        } catch (StoreException tomorrow) {
+            // The next one starts afresh.
+        } finally {
+            ends.both().forEach(end -> end.courier().retire());
+        }
     }
 
     @Override

@@ -4,6 +4,7 @@ import dev.switchback.protocol.data.DataReply;
 import dev.switchback.protocol.data.DataRequest;
 import dev.switchback.protocol.data.SettleRequest;
 import dev.switchback.protocol.orders.AgentReport;
+import dev.switchback.protocol.orders.DatasetOrders;
 import dev.switchback.protocol.orders.Orders;
 import dev.switchback.protocol.orders.Trial;
 import java.util.List;
@@ -15,6 +16,9 @@ public interface Agent {
 
     /** The reply to a report. */
     void want(List<Trial> wanted);
+
+    /** One pass over a link's tombstones, such as it makes each day. */
+    void sweep(DatasetOrders orders, int link);
 
     /** Waits until one is due. */
     AgentReport nextReport() throws InterruptedException;

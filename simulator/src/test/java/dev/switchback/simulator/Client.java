@@ -47,7 +47,7 @@ final class Client {
         } else if (dice < 82) {
             put(KEYS.contains(key + SAME_SLICE) ? List.of(key, key + SAME_SLICE) : List.of(key));
         } else if (dice < 88 || !world.shape.move()) {
-            send(List.of(key), Operation.Kind.DELETE);
+            delete(key);
         } else {
             transact(key, run.chance(0.5) ? world.nextValue() : null);
         }
@@ -60,6 +60,10 @@ final class Client {
 
     boolean put(List<Integer> keys) {
         return send(keys, Operation.Kind.PUT);
+    }
+
+    void delete(int key) {
+        send(List.of(key), Operation.Kind.DELETE);
     }
 
     private boolean send(List<Integer> keys, Operation.Kind kind) {

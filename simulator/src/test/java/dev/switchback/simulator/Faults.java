@@ -23,7 +23,8 @@ final class Faults {
         RESTORE,
         POWER_LOSS,
         LEADER_CHANGE,
-        STALE_ROUTER
+        STALE_ROUTER,
+        SWEEP
     }
 
     private record Backup(Machine machine, LayoutId move, Runnable restore) {}
@@ -70,7 +71,7 @@ final class Faults {
         long until = run.nanosAfter(lasting);
         Router router = run.pick(world.routers);
         String victim = switch (kind) {
-            case PAUSE, CRASH, STALE_ORDERS, TAKEOVER -> host.name;
+            case PAUSE, CRASH, STALE_ORDERS, TAKEOVER, SWEEP -> host.name;
             case PARTITION -> host.name + " from " + machine.name;
             case RESTART, RESTORE -> machine.name;
             case STALE_ROUTER -> router.name;
@@ -97,6 +98,13 @@ final class Faults {
             case POWER_LOSS -> world.network.crashAtNextUnsyncedCommit();
             case LEADER_CHANGE -> world.control.loseLeaderUntil(run.nanosAfter(lasting.dividedBy(4)));
             case STALE_ROUTER -> router.freezeUntil(until);
+            case SWEEP -> {
+                if (world.mirroredMove() != null) {
+                    host.sweep(
+                            world.orders(),
+                            run.random.nextInt(world.orders().shards().size()));
+                }
+            }
         }
     }
 

@@ -4,6 +4,7 @@ import dev.switchback.core.Input;
 import dev.switchback.core.Views;
 import dev.switchback.protocol.data.DataReply;
 import dev.switchback.protocol.orders.AgentReport;
+import dev.switchback.protocol.orders.DatasetOrders;
 import dev.switchback.protocol.orders.Orders;
 import dev.switchback.protocol.orders.Trial;
 import dev.switchback.simulator.fibers.Node;
@@ -55,6 +56,13 @@ final class Host {
     /** It goes on working, while the controllers give its shards to another. */
     void muteUntil(long nanos) {
         muteUntilNanos = nanos;
+    }
+
+    void sweep(DatasetOrders orders, int link) {
+        Agent running = agent;
+        if (running != null) {
+            run.scheduler.start(node, () -> running.sweep(orders, link));
+        }
     }
 
     /** A request that gets no reply in time may still be on its way. */

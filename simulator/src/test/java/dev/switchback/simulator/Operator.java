@@ -182,6 +182,8 @@ final class Operator {
             case Outcome.InspectDataset dataset -> Findings.ofDataset(question, driver.inspect(dataset.inspection()));
             case Outcome.InspectPlan plan ->
                 Findings.ofPlan(question, driver.rehearse(plan.inspection()).design());
+            case Outcome.InspectAmendment amendment ->
+                Findings.ofAmendment(question, driver.inspect(amendment.inspection()));
             default -> throw new AssertionError(question);
         };
     }
@@ -200,7 +202,7 @@ final class Operator {
                     run.reached.add("operator vouches");
                 }
             }
-            case Command.Verify _, Command.Repair _ -> {
+            case Command.Verify _, Command.Repair _, Command.Amend _ -> {
                 verifiedSince = true;
                 approved = false;
             }

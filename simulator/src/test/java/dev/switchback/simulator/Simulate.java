@@ -40,6 +40,11 @@ public final class Simulate implements Callable<Integer> {
             description = "memory (the default), postgres, or twins: both, with every answer compared.")
     Kind stores = Kind.MEMORY;
 
+    @Option(
+            names = "--sequences",
+            description = "Run sequences of restores, sweeps, copies and amendments, with no storm.")
+    boolean sequences;
+
     @Option(names = "--keep-going", description = "Go on after a failure, and print only its last line.")
     boolean keepGoing;
 
@@ -66,7 +71,9 @@ public final class Simulate implements Callable<Integer> {
         long turns = 0;
         int failures = 0;
         for (; runs < seeds && (keepGoing || failures == 0); runs++) {
-            Simulation simulation = Simulation.of(first + runs, stores.open());
+            Simulation simulation = sequences
+                    ? Simulation.ofSequence(first + runs, stores.open())
+                    : Simulation.of(first + runs, stores.open());
             operations += simulation.operations();
             turns += simulation.turns();
             simulation.reached().forEach(branch -> branches.merge(branch, 1, Integer::sum));

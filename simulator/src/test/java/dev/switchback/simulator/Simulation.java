@@ -21,6 +21,7 @@ final class Simulation {
     private static final int LINES_SHOWN = 120;
 
     private final long seed;
+    private final boolean sequence;
     private final Run run;
     private final World.Shape shape;
     private World world;
@@ -29,15 +30,24 @@ final class Simulation {
     private long operations;
     private Throwable failure;
 
-    private Simulation(long seed) {
+    private Simulation(long seed, boolean sequence) {
         this.seed = seed;
+        this.sequence = sequence;
         run = new Run(seed);
-        shape = World.Shape.draw(run);
+        shape = sequence ? World.Shape.draw(run).moving() : World.Shape.draw(run);
     }
 
     /** Runs it, and closes the stores. */
     static Simulation of(long seed, Stores stores) {
-        Simulation simulation = new Simulation(seed);
+        return played(new Simulation(seed, false), stores);
+    }
+
+    /** The same with a {@link Sequence} in the place of the storm. */
+    static Simulation ofSequence(long seed, Stores stores) {
+        return played(new Simulation(seed, true), stores);
+    }
+
+    private static Simulation played(Simulation simulation, Stores stores) {
         try (stores) {
             simulation.failure =
                     simulation.run.scheduler.run(() -> simulation.play(stores)).orElse(null);
@@ -83,9 +93,13 @@ final class Simulation {
         for (String name : List.of("router-0", "router-1")) {
             world.routers.add(new Router(run, name, world.control));
         }
-        run.calm = false;
-        storm();
-        run.calm = true;
+        if (sequence) {
+            new Sequence(world, operator).play();
+        } else {
+            run.calm = false;
+            storm();
+            run.calm = true;
+        }
         run.timeline.note("the faults end");
         recover();
     }

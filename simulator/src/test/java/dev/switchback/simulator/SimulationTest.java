@@ -13,6 +13,14 @@ import org.junit.jupiter.api.Test;
 
 class SimulationTest {
     private static final int QUICK_SET = 200;
+    private static final int SEQUENCES = 60;
+    private static final List<String> IN_A_SEQUENCE = List.of(
+            "collect",
+            "recall",
+            "takeHorizon",
+            "log detached",
+            "old store restored from before the move",
+            "new store restored from before the move");
 
     /** Some run must take each, or the quick set proves little. */
     private static final List<String> RARE_BRANCHES = List.of(
@@ -69,6 +77,36 @@ class SimulationTest {
                         passing(Simulation.of(seed, new MemoryStores())).reached()));
 
         assertThat(reached).containsAll(RARE_BRANCHES);
+    }
+
+    @Test
+    void sequencesOfRestoresLoseNoWriteAndBringBackNoDelete() {
+        Set<String> reached = new TreeSet<>();
+        LongStream.rangeClosed(1, SEQUENCES)
+                .forEach(seed -> reached.addAll(
+                        passing(Simulation.ofSequence(seed, new MemoryStores())).reached()));
+
+        assertThat(reached)
+                .containsAll(IN_A_SEQUENCE)
+                .contains(
+                        "collected before the move",
+                        "old store restored from before the move from before an amendment",
+                        "new store restored from before an amendment",
+                        "log rolled_back");
+    }
+
+    @Test
+    void theStoresInMemoryAnswerAsPostgresDoesInASequence() {
+        long seed = LongStream.rangeClosed(1, SEQUENCES)
+                .filter(each -> {
+                    Set<String> reached =
+                            Simulation.ofSequence(each, new MemoryStores()).reached();
+                    return reached.containsAll(IN_A_SEQUENCE) && !reached.contains("log amend");
+                })
+                .findFirst()
+                .orElseThrow();
+
+        assertThat(passing(Simulation.ofSequence(seed, new Twins())).reached()).containsAll(IN_A_SEQUENCE);
     }
 
     @Test

@@ -64,6 +64,10 @@ final class World {
                     newShards > 0 && run.chance(0.3) ? WhenDown.WAIT : WhenDown.SUSPEND);
         }
 
+        Shape moving() {
+            return new Shape(oldShards, Math.max(1, newShards), agents, 0, null, whenDown);
+        }
+
         boolean move() {
             return newShards > 0;
         }

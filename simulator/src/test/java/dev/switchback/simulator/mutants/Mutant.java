@@ -10,7 +10,15 @@ import org.snakeyaml.engine.v2.api.Load;
 import org.snakeyaml.engine.v2.api.LoadSettings;
 
 /** One entry of mutants.yaml, which describes the fields. */
-record Mutant(String name, String rule, String file, String text, String replacement, Edit model, String test) {
+record Mutant(
+        String name,
+        String rule,
+        String file,
+        String text,
+        String replacement,
+        Edit model,
+        String test,
+        Boolean sequences) {
     record Edit(String file, String text, String replacement) {
         Path target(Checkout checkout) {
             return checkout.onlyFile(file);

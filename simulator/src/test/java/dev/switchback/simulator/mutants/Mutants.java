@@ -81,19 +81,19 @@ public final class Mutants implements Callable<Integer> {
 
     private String simulate(Mutant mutant) throws IOException, InterruptedException {
         String mutated = overlay(mutant) + ":";
-        String output = simulator(mutated, "--seeds=" + seeds);
+        String output = simulator(mutant, mutated, "--seeds=" + seeds);
         Matcher broken = BROKEN.matcher(output);
         if (!broken.find()) {
             return survived(output);
         }
         String seed = broken.group(1);
-        if (BROKEN.matcher(simulator("", "--seed=" + seed)).find()) {
+        if (BROKEN.matcher(simulator(mutant, "", "--seed=" + seed)).find()) {
             return SURVIVED + ": seed " + seed + " fails without it too";
         }
         if (mutant.model() == null) {
             return "Simulator, seed " + seed + ": " + broken.group(2);
         }
-        output = simulator(mutated, "--stores=postgres", "--seed=" + seed);
+        output = simulator(mutant, mutated, "--stores=postgres", "--seed=" + seed);
         broken = BROKEN.matcher(output);
         return broken.find() ? "Simulator on PostgreSQL, seed " + seed + ": " + broken.group(2) : survived(output);
     }
@@ -116,7 +116,8 @@ public final class Mutants implements Callable<Integer> {
         return folder;
     }
 
-    private String simulator(String overlay, String... arguments) throws IOException, InterruptedException {
+    private String simulator(Mutant mutant, String overlay, String... arguments)
+            throws IOException, InterruptedException {
         List<String> command = new ArrayList<>(List.of(
                 System.getProperty("java.home") + "/bin/java",
                 "-XX:+UseSerialGC",
@@ -124,6 +125,7 @@ public final class Mutants implements Callable<Integer> {
                 "-cp",
                 overlay + System.getProperty("java.class.path"),
                 "dev.switchback.simulator.Simulate"));
+        command.add("--sequences=" + Boolean.TRUE.equals(mutant.sequences()));
         command.addAll(List.of(arguments));
         return run(command);
     }

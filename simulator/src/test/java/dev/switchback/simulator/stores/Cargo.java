@@ -23,8 +23,11 @@ record Cargo(
         List<Item> items,
         Map<Integer, Long> units,
         Map<Integer, Long> settled,
+        int amendment,
         Epoch firstMark,
         List<Version> horizon) {
+    private static final Cargo NONE = new Cargo(Map.of(), List.of(), Map.of(), Map.of(), 0, Epoch.NONE, List.of());
+
     /** The value is null where there is no record. */
     record Item(int key, Version version, String value) {}
 
@@ -38,11 +41,17 @@ record Cargo(
                 .map(key -> new Item(key, disk.versionOf(key), disk.misfits.getOrDefault(key, disk.rows.get(key))))
                 .toList();
         return new Cargo(
-                stamps, items, new TreeMap<>(), new TreeMap<>(), side.link().firstMark(), side.link().horizon);
+                stamps,
+                items,
+                new TreeMap<>(),
+                new TreeMap<>(),
+                side.move().amendment,
+                side.link().firstMark(),
+                side.link().horizon);
     }
 
     static Cargo of(Parcel parcel) {
-        return Json.read(parcel.parts().getFirst(), Cargo.class);
+        return parcel.parts().isEmpty() ? NONE : Json.read(parcel.parts().getFirst(), Cargo.class);
     }
 
     Parcel parcel() {
@@ -67,6 +76,9 @@ record Cargo(
     /** The mirror's fence. */
     void requireMirror(MemorySide side) {
         Disk.Link link = side.validLink();
+        if (amendment != side.move().amendment) {
+            throw MemoryServer.notReady("one of the stores has yet to take in an amendment");
+        }
         stamps.forEach((bucket, stamp) -> {
             if (link.fences.get(bucket).authority
                     || !link.fences.get(bucket).epoch.equals(stamp)) {

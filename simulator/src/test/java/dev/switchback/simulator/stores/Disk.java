@@ -54,6 +54,8 @@ final class Disk {
         long layout;
         Slicing slicing;
         boolean built;
+        long installation;
+        int amendment;
         long floor;
         long places;
         Map<Integer, Link> links = new TreeMap<>();

@@ -160,6 +160,9 @@ record MemoryRanges(MemorySide side) implements Ranges {
 
     @Override
     public void beginRound(long round, String oldFingerprint) {
+        if (progress().round < round) {
+            progress().roundFingerprint = oldFingerprint;
+        }
         progress().beginRound(round, side.server().lastKey());
     }
 

@@ -56,6 +56,15 @@ final class MemoryServer implements Server {
     }
 
     @Override
+    public Runnable image() {
+        return backup();
+    }
+
+    /** Only the amendment that follows makes a difference here. */
+    @Override
+    public void addColumn(String name) {}
+
+    @Override
     public Version versionOf(int key) {
         return disk.versionOf(key);
     }

@@ -199,9 +199,17 @@ record MemoryShard(MemoryServer server, int index) implements Shard {
     @Override
     public void retryMisfit(List<String> key) {}
 
-    /** The simulated stores keep every tombstone. */
+    /** Follows upkeep.sql, for a shard with one layout. */
     @Override
     public Optional<List<String>> collectTombstones(List<String> after) {
+        Disk disk = server.disk;
+        disk.versions
+                .entrySet()
+                .removeIf(row -> !disk.rows.containsKey(row.getKey())
+                        && disk.fences
+                                .get(disk.bucketOf(row.getKey()))
+                                .epoch()
+                                .isAfter(row.getValue().epoch()));
         return Optional.empty();
     }
 

@@ -71,7 +71,8 @@ record MemorySide(MemoryServer server, int shardIndex, int number, boolean isOld
                 Disk.faults(
                         disk.move == null ? List.of() : misfits(),
                         progress.differences.keySet(),
-                        progress.verdictVoid || (progress.verifiedRound > 0 && oldFingerprint.isEmpty())),
+                        progress.verdictVoid
+                                || (progress.verifiedRound > 0 && !oldFingerprint.equals(progress.verdictFingerprint))),
                 List.of());
         long copied = progress.records(Ranges.Pass.COPY);
         return Optional.of(new SideLook(
@@ -85,7 +86,7 @@ record MemorySide(MemoryServer server, int shardIndex, int number, boolean isOld
                 copied,
                 0,
                 Duration.ZERO,
-                false));
+                disk.move != null && disk.move.amendment < amendmentOf(orders)));
     }
 
     @Override
@@ -98,6 +99,7 @@ record MemorySide(MemoryServer server, int shardIndex, int number, boolean isOld
                 disk().table = Items.NEW;
                 server.install(layout.value(), orders.slicing().target());
                 createState(orders.slicing());
+                move().amendment = amendmentOf(orders);
             }
         } else if (disk().installed && disk().move == null && disk().epoch.value() < layout.value()) {
             createState(orders.slicing());
@@ -127,23 +129,22 @@ record MemorySide(MemoryServer server, int shardIndex, int number, boolean isOld
 
     @Override
     public void refit(DatasetOrders orders, LockAttempt attempt) {
-        throw new AssertionError("no run alters its table");
+        if (isThisMove()) {
+            move().amendment = Math.max(move().amendment, amendmentOf(orders));
+        }
     }
 
     @Override
-    public void prepareRefit(DatasetOrders orders, LockAttempt attempt) {
-        refit(orders, attempt);
-    }
+    public void prepareRefit(DatasetOrders orders, LockAttempt attempt) {}
 
+    /** The added columns hold no values, and come with no rules. */
     @Override
     public boolean carryValues(DatasetOrders orders) {
-        throw new AssertionError("no run alters its table");
+        return false;
     }
 
     @Override
-    public void addRules(DatasetOrders orders, LockAttempt attempt) {
-        refit(orders, attempt);
-    }
+    public void addRules(DatasetOrders orders, LockAttempt attempt) {}
 
     @Override
     public boolean build() {
@@ -193,12 +194,19 @@ record MemorySide(MemoryServer server, int shardIndex, int number, boolean isOld
         return disk().misfits.keySet().stream().filter(this::holds).toList();
     }
 
+    private static int amendmentOf(DatasetOrders orders) {
+        return orders.migration().amendment() == null
+                ? 0
+                : orders.migration().amendment().number();
+    }
+
     private String fingerprint() {
-        return server.url();
+        return disk().move == null ? "" : server.url() + disk().move.installation;
     }
 
     private void createState(Slicing slicing) {
         Disk.Move move = new Disk.Move();
+        move.installation = server.nextTransaction();
         move.isOld = isOld;
         move.layout = layout.value();
         move.slicing = slicing;

@@ -33,7 +33,10 @@ public final class MemoryStores implements Stores {
     @Override
     public StoreDriver driver() {
         return Calls.intercept(StoreDriver.class, (method, arguments) -> switch (method.getName()) {
-            case "inspect" -> slicing(((Inspection.OfDataset) arguments[0]).store());
+            case "inspect" ->
+                arguments[0] instanceof Inspection.OfAmendment request
+                        ? new Inspection.Amended(request.next(), "", List.of("a column"))
+                        : slicing(((Inspection.OfDataset) arguments[0]).store());
             case "rehearse" -> rehearse((Inspection.OfPlan) arguments[0]);
             case "open" -> open((DatasetOrders) arguments[0], (int) arguments[1]);
             case "openSide" -> openSide((DatasetOrders) arguments[0], (int) arguments[1], (boolean) arguments[2]);

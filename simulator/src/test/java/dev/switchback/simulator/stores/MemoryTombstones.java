@@ -33,11 +33,22 @@ record MemoryTombstones(MemorySide side) implements Tombstones {
         if (!whole || !side.disk().isValid(link) || !link.readmit.equals(readmit) || link.reconciling || link.alone()) {
             return false;
         }
+        raiseHorizon(slices);
+        return true;
+    }
+
+    @Override
+    public void takeHorizon(Epoch readmit, List<Version> slices) {
+        side.requireReconciling(readmit);
+        raiseHorizon(slices);
+    }
+
+    private void raiseHorizon(List<Version> slices) {
+        Disk.Link link = side.link();
         List<Version> before = link.horizon.isEmpty() ? slices : link.horizon;
         link.horizon = IntStream.range(0, slices.size())
                 .mapToObj(bucket -> Collections.max(List.of(before.get(bucket), slices.get(bucket))))
                 .toList();
-        return true;
     }
 
     @Override
@@ -82,7 +93,9 @@ record MemoryTombstones(MemorySide side) implements Tombstones {
         Disk.Link link = side.link();
         boolean swept = !link.horizon.isEmpty()
                 && version.compareTo(link.horizon.get(side.disk().bucketOf(key))) <= 0;
-        boolean passedByCopy = link.firstMark().isAfter(version.epoch()) && link.progress.hasCopied(key);
-        return (swept || passedByCopy) && !side.disk().hasRecord(key);
+        boolean beforeTheCopy = !side.isOld() && link.firstMark().isAfter(version.epoch());
+        return (swept || beforeTheCopy)
+                && !side.disk().hasRecord(key)
+                && (side.isOld() || link.progress.hasCopied(key));
     }
 }

@@ -23,9 +23,12 @@ final class PostgresServer implements Server {
     private final String database = "run_" + COUNT.incrementAndGet();
     private final LoneServer cluster;
     private final String name;
-    private final Connection connection;
+    private final Runnable dropSessions;
+    private final List<String> images = new ArrayList<>();
+    private Connection connection;
 
-    PostgresServer(LoneServer cluster, String name, Map<Integer, String> rows) {
+    PostgresServer(LoneServer cluster, String name, Map<Integer, String> rows, Runnable dropSessions) {
+        this.dropSessions = dropSessions;
         this.cluster = cluster;
         this.name = name;
         administer("CREATE DATABASE " + database + " OWNER " + cluster.owner());
@@ -86,6 +89,35 @@ final class PostgresServer implements Server {
     }
 
     @Override
+    public Runnable image() {
+        String image = database + "_" + images.size();
+        images.add(image);
+        whileClosed("CREATE DATABASE " + image + " TEMPLATE " + database);
+        return () -> {
+            whileClosed(
+                    "DROP DATABASE " + database,
+                    "CREATE DATABASE " + database + " TEMPLATE " + image + " OWNER " + cluster.owner());
+            restart();
+        };
+    }
+
+    /** A database can be copied only while it has no session. The count of runs is not on the disk. */
+    private void whileClosed(String... statements) {
+        run("RESET ROLE");
+        String runs = run("SELECT count FROM simulated.runs").getFirst();
+        disconnect();
+        dropSessions.run();
+        List.of(statements).forEach(this::administer);
+        connection = connect(database);
+        run("UPDATE simulated.runs SET count = " + runs + "; SET ROLE " + cluster.owner());
+    }
+
+    @Override
+    public void addColumn(String name) {
+        run("ALTER TABLE " + Items.OLD + " ADD " + name + " integer");
+    }
+
+    @Override
     public Version versionOf(int key) {
         List<String> found = exists(STATE + ".versions")
                 ? run("SELECT epoch || '.' || counter FROM " + STATE + ".versions WHERE k1 = ?", key)
@@ -129,12 +161,17 @@ final class PostgresServer implements Server {
     }
 
     void drop() {
+        disconnect();
+        administer("DROP DATABASE " + database + " WITH (FORCE)");
+        images.forEach(image -> administer("DROP DATABASE " + image));
+    }
+
+    private void disconnect() {
         try {
             connection.close();
         } catch (SQLException e) {
             throw new IllegalStateException(e);
         }
-        administer("DROP DATABASE " + database + " WITH (FORCE)");
     }
 
     private String valueOf(String table, int key) {

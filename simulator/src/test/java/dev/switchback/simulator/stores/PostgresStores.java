@@ -5,13 +5,16 @@ import dev.switchback.protocol.Json;
 import dev.switchback.stores.api.StoreDriver;
 import dev.switchback.stores.postgres.PostgresDriver;
 import java.io.IOException;
+import java.lang.reflect.Method;
 import java.util.ArrayList;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 
 /** The production driver and its SQL, with a database of a real PostgreSQL for each server. Calls run one at a time. */
 public final class PostgresStores implements Stores {
-    private final PostgresDriver driver = new PostgresDriver();
+    private PostgresDriver driver = new PostgresDriver();
     private final List<PostgresServer> servers = new ArrayList<>();
 
     /** Started when first used. */
@@ -29,7 +32,7 @@ public final class PostgresStores implements Stores {
 
     @Override
     public Server add(String name, Map<Integer, String> rows) {
-        servers.add(new PostgresServer(Cluster.SERVER, name, rows));
+        servers.add(new PostgresServer(Cluster.SERVER, name, rows, this::replaceDriver));
         return servers.getLast();
     }
 
@@ -38,8 +41,26 @@ public final class PostgresStores implements Stores {
         return Calls.intercept(StoreDriver.class, (method, arguments) -> {
             Object[] given = arguments.clone();
             given[0] = withRealUrls(given[0]);
-            return Calls.invoke(driver, method, given);
+            return lasting(method, () -> Calls.invoke(driver, method, given));
         });
+    }
+
+    /** An interface of a store outlasts the driver that opened it, so that no agent notices when its sessions are dropped. */
+    private Object lasting(Method opening, Supplier<Object> open) {
+        if (!Calls.isAccessor(opening)) {
+            return open.get();
+        }
+        Map<PostgresDriver, Object> opened = new IdentityHashMap<>();
+        return Calls.intercept(
+                opening.getReturnType(),
+                (method, arguments) -> lasting(
+                        method,
+                        () -> Calls.invoke(opened.computeIfAbsent(driver, _ -> open.get()), method, arguments)));
+    }
+
+    private void replaceDriver() {
+        driver.close();
+        driver = new PostgresDriver();
     }
 
     /** The real ones have a password, which the controllers refuse, and a port that differs from run to run. */

@@ -13,6 +13,8 @@ final class Progress {
     NavigableMap<Integer, String> differences = new TreeMap<>();
     long round;
     long verifiedRound;
+    String roundFingerprint;
+    String verdictFingerprint;
     boolean roundVoid;
     boolean verdictVoid;
 
@@ -71,6 +73,7 @@ final class Progress {
                 && ranges.stream().allMatch(range -> Objects.equals(range.verify.reached, range.upto))) {
             verifiedRound = round;
             verdictVoid = roundVoid;
+            verdictFingerprint = roundFingerprint;
         }
     }
 

@@ -23,6 +23,12 @@ public interface Server {
     /** Returns what puts the disk back as it is now, and restarts. The layouts must be the same by then. */
     Runnable backup();
 
+    /** The same whatever becomes of the layouts, which takes a real server longer. */
+    Runnable image();
+
+    /** To the old table. It stays null in every row. */
+    void addColumn(String name);
+
     Version versionOf(int key);
 
     /** Of {@link Items#OLD} or {@link Items#NEW}; none if the table is not there. */

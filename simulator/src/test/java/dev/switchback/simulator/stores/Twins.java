@@ -60,10 +60,13 @@ public final class Twins implements Stores {
         Server ours = real.add(name, rows);
         Server model = memory.add(name, rows);
         return Calls.intercept(Server.class, (method, arguments) -> switch (method.getName()) {
-            case "backup" -> {
-                List<Runnable> both = List.of(ours.backup(), model.backup());
+            case "backup", "image" -> {
+                List<Runnable> both = Stream.of(ours, model)
+                        .map(each -> (Runnable) Calls.invoke(each, method, arguments))
+                        .toList();
                 yield (Runnable) () -> both.forEach(Runnable::run);
             }
+            case "addColumn" -> throw new AssertionError("twins follow no amendment; use --stores postgres");
             default -> both(ours, model, method, arguments);
         });
     }

@@ -36,6 +36,9 @@ public interface Tombstones {
     /** False if there has been another readmit or a detach, or if this is the new store and it is not verified. */
     boolean advanceHorizon(Epoch readmit, List<Version> slices);
 
+    /** In a readmit that has given it all that the other store has: raises its horizon to that one's. */
+    void takeHorizon(Epoch readmit, List<Version> slices);
+
     /** Deletes a chunk's tombstones up to the horizon. Gives the last key that it passed, or nothing at the end. */
     Optional<List<String>> collect(List<String> after);
 

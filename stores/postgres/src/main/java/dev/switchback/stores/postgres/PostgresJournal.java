@@ -51,7 +51,7 @@ record PostgresJournal(LinkCalls calls) implements Journal {
                 "versions_of(?, ?, (" + Parcels.ARGUMENT + ").keys, true)", calls.link(), readmit.value(), page);
     }
 
-    private boolean isKept() {
+    boolean isKept() {
         try (Session session = calls.session()) {
             return session.hasRelation(names().move() + ".marks");
         }

@@ -42,12 +42,25 @@ record PostgresTombstones(LinkCalls calls) implements Tombstones {
 
     @Override
     public boolean advanceHorizon(Epoch readmit, List<Version> slices) {
-        return calls.ask(
-                "advance_horizon(?, ?, ?, ?)",
-                calls.link(),
-                readmit.value(),
-                slices.stream().mapToLong(each -> each.epoch().value()).toArray(),
-                slices.stream().mapToLong(Version::counter).toArray());
+        return calls.ask("advance_horizon(?, ?, ?, ?)", arguments(readmit, slices));
+    }
+
+    @Override
+    public void takeHorizon(Epoch readmit, List<Version> slices) {
+        // Tables that have been altered keep an earlier release's functions, and a readmit cannot wait for that to be
+        // undone.
+        if (new PostgresJournal(calls).isKept()) {
+            calls.run("take_horizon(?, ?, ?, ?)", arguments(readmit, slices));
+        }
+    }
+
+    private Object[] arguments(Epoch readmit, List<Version> slices) {
+        return new Object[] {
+            calls.link(),
+            readmit.value(),
+            slices.stream().mapToLong(each -> each.epoch().value()).toArray(),
+            slices.stream().mapToLong(Version::counter).toArray()
+        };
     }
 
     @Override

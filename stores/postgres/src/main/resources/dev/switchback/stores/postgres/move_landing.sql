@@ -159,7 +159,9 @@ BEGIN
   _items := ARRAY(
     SELECT i FROM unnest(${code}.unpack(_parcel)) i, LATERAL (SELECT (i.key).*) k
     WHERE NOT EXISTS (SELECT FROM ${state}.versions t WHERE ${versionMatches} AND (t.epoch, t.counter) >= (i.epoch, i.counter) OFFSET 0)
-          AND NOT ((EXISTS (SELECT FROM ${move}.horizons) OR i.epoch < (SELECT coalesce(min(readmit), 0) FROM ${move}.marks WHERE link = _link))
+          -- The bounds spare a fresh write the call.
+          AND NOT ((i.epoch < (SELECT coalesce(min(readmit), 0) FROM ${move}.marks WHERE link = _link)
+                    OR ARRAY[i.epoch, i.counter] <= (SELECT coalesce(max(ARRAY[epoch, counter]), '{}') FROM ${move}.horizons))
                    AND ${code}.is_spent(i.key, i.epoch, i.counter))
        -- A misfit may have wanted a unique value that has been given up since.
        OR NOT ${isOld} AND EXISTS (SELECT FROM ${move}.misfits t WHERE ${versionMatches} OFFSET 0)

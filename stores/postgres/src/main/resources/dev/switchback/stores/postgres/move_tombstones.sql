@@ -15,16 +15,30 @@ EXCEPTION WHEN lock_not_available THEN
   RETURN false;
 END $switchback$;
 
-CREATE FUNCTION ${code}.advance_horizon(_link integer, _readmit bigint, _epochs bigint[], _counters bigint[]) RETURNS boolean LANGUAGE plpgsql AS $switchback$
+CREATE FUNCTION ${code}.raise_horizon(_link integer, _epochs bigint[], _counters bigint[]) RETURNS boolean LANGUAGE plpgsql AS $switchback$
 BEGIN
-  INSERT INTO ${move}.horizons AS h
-  SELECT slice, _epochs[bucket + 1], _counters[bucket + 1] FROM ${code}.valid_fences JOIN ${move}.links USING (link)
-  WHERE link = _link AND readmit = _readmit AND NOT reconciling AND NOT alone
-    AND (${isOld} OR verified_round > 0 AND (SELECT bool_and(copied) FROM ${move}.ranges WHERE link = _link)
-                     AND NOT EXISTS (SELECT FROM ${move}.differences WHERE link = _link))
-  ORDER BY slice
+  INSERT INTO ${move}.horizons AS h SELECT slice, _epochs[bucket + 1], _counters[bucket + 1] FROM ${move}.fences WHERE link = _link ORDER BY slice
   ON CONFLICT (slice) DO UPDATE SET (epoch, counter) = (SELECT * FROM (VALUES (h.epoch, h.counter), (excluded.epoch, excluded.counter)) v ORDER BY 1 DESC, 2 DESC LIMIT 1);
   RETURN FOUND;
+END $switchback$;
+
+CREATE FUNCTION ${code}.advance_horizon(_link integer, _readmit bigint, _epochs bigint[], _counters bigint[]) RETURNS boolean LANGUAGE plpgsql AS $switchback$
+BEGIN
+  PERFORM FROM ${code}.valid_fences JOIN ${move}.links USING (link)
+  WHERE link = _link AND readmit = _readmit AND NOT reconciling AND NOT alone
+    AND (${isOld} OR verified_round > 0 AND (SELECT bool_and(copied) FROM ${move}.ranges WHERE link = _link)
+                     AND NOT EXISTS (SELECT FROM ${move}.differences WHERE link = _link));
+  IF NOT FOUND THEN
+    RETURN false;
+  END IF;
+  RETURN ${code}.raise_horizon(_link, _epochs, _counters);
+END $switchback$;
+
+CREATE FUNCTION ${code}.take_horizon(_link integer, _readmit bigint, _epochs bigint[], _counters bigint[]) RETURNS void LANGUAGE plpgsql AS $switchback$
+BEGIN
+  -- So that it cannot rise once a later readmit has begun.
+  PERFORM FROM ${move}.links WHERE link = _link FOR SHARE;
+  PERFORM ${code}.require_reconciling(_link, _readmit), ${code}.raise_horizon(_link, _epochs, _counters);
 END $switchback$;
 
 -- A misfit is here, though it has no rows.
@@ -39,14 +53,13 @@ BEGIN
           FROM ${move}.ranges WHERE link = ${linkOfK}) IS TRUE;
 END $switchback$;
 
--- Whether this version is of a record that has been deleted since. The old store may have had no tombstone left to copy, so
--- where the copy has passed, the new store's horizon begins at its first mark.
+-- Whether this version is of a record that has been deleted since. The new store can tell only where the copy has passed. The old
+-- one may have had no tombstone left to copy, so its horizon begins at its first mark.
 CREATE FUNCTION ${code}.is_spent(k ${code}.key, _epoch bigint, _counter bigint) RETURNS boolean LANGUAGE plpgsql STABLE AS $switchback$
 BEGIN
-  IF EXISTS (SELECT FROM ${move}.horizons h WHERE h.slice = ${sliceOfK} AND (_epoch, _counter) <= (h.epoch, h.counter)) THEN
-    RETURN NOT ${code}.has_record(k);
-  END IF;
-  RETURN (NOT ${isOld} AND _epoch < ${code}.first_mark(${linkOfK}) AND NOT ${code}.has_record(k) AND ${code}.has_copied(k)) IS TRUE;
+  RETURN ((EXISTS (SELECT FROM ${move}.horizons h WHERE h.slice = ${sliceOfK} AND (_epoch, _counter) <= (h.epoch, h.counter))
+           OR NOT ${isOld} AND _epoch < ${code}.first_mark(${linkOfK}))
+          AND NOT ${code}.has_record(k) AND (${isOld} OR ${code}.has_copied(k))) IS TRUE;
 END $switchback$;
 
 -- Gives the last key that it passed, or null at the end. It needs no fence lock: whoever writes the key next gets a counter above the floor.

@@ -96,6 +96,22 @@ class MoveRestoreTest {
         assertBoth("(3,0)", "(4,0)", "(5,0)");
     }
 
+    /** The first disk has neither the record nor its tombstone, and the second has the record. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aDeleteOutlastsARestoreOfEachStoreInTurn(boolean oldFirst) throws SQLException {
+        rig.start().fill();
+        Database.Backup without = rig.backUp(oldFirst ? rig.old : next);
+        Rig.served(rig.send(Kind.PUT, "5", "{}"));
+        Database.Backup with = rig.backUp(oldFirst ? next : rig.old);
+        Rig.served(rig.send(Kind.DELETE, "5", null));
+        rig.sweep();
+
+        rig.restore(without).restore(with);
+
+        assertBoth("(1,0)", "(2,0)", "(3,0)", "(4,0)");
+    }
+
     /** The copy ends at the last record, and so brings no tombstone of a later key. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
