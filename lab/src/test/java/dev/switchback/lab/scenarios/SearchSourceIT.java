@@ -32,12 +32,12 @@ class SearchSourceIT extends SearchScenario {
             assertThat(searches.begin("", Searches.byId(ANN)).join().expect(503).body())
                     .contains("has yet to catch up");
             scan.awaitCalls(1);
-            awaitWaitingFor("employees has been rewritten");
+            awaitBehind("employees has been rewritten");
         }
         assertThat(firstNameFound(ANN)).containsExactly("ANN");
 
         sql.run("ALTER TABLE employees DISABLE TRIGGER USER; DELETE FROM employees WHERE id = " + BOB);
-        awaitWaitingFor("it is still disabled");
+        awaitBehind("it is still disabled");
         sql.run(insert(BOB + 2, "[]") + "; ALTER TABLE employees ENABLE TRIGGER USER");
         assertThat(firstNameFound(BOB)).isEmpty();
         assertThat(nameFound(BOB + 2)).containsExactly("Ann");
@@ -163,6 +163,10 @@ class SearchSourceIT extends SearchScenario {
         records.put(ANN, named("Annie")).expect(200);
         assertThat(nameFound(ANN)).containsExactly("Annie");
         expectRecordsIn(first);
+    }
+
+    private void awaitBehind(String words) {
+        await(words, () -> operator.status(INDEX).waiting().toString().contains(words));
     }
 
     private void awaitTrouble(String code) {
