@@ -84,9 +84,14 @@ final class IndexCourier {
 
     /** Writers wait for a suspension, and are turned away only once that is overdue. */
     Optional<String> refusal() {
-        return trouble()
+        Optional<String> why = trouble()
                 .filter(_ -> !index.orders().maySuspend(layout.id())
                         || outage.lasting(Pending.PATIENCE).isPresent());
+        if (why.isPresent()) {
+            // On an agent that does not tend this shard, nothing else would find that the documents can be made again.
+            var _ = rounds.next(CURRENT_FOR);
+        }
+        return why;
     }
 
     Outage outage() {

@@ -35,6 +35,7 @@ final class IndexExcuses {
     }
 
     /** Completes the delivery of a write that has committed, as soon as that need not wait for it. */
+    @SuppressWarnings("UndefinedEquals") // A delivery equals only itself.
     CompletableFuture<Done> cover(CompletableFuture<Done> delivery) {
         deliveries.add(delivery);
         var _ = delivery.whenComplete((_, _) -> deliveries.remove(delivery));

@@ -71,6 +71,8 @@ class SearchRestoreIT extends SearchScenario {
                                         "SELECT unposted = kept_unposted IS TRUE FROM switchbackix_employees.checkpoints")
                                 .startsWith("t")));
 
+        // The verification that follows a suspension scans, and must not be taken for the catching up.
+        operator.run("pause", INDEX);
         try (Rule scan = relay.answer(SearchRestoreIT::scans, relay::pass)) {
             try (Rule checkpoint =
                     relay.answer(call -> call.body().contains("switchback-witness"), _ -> SearchRelay.UNAVAILABLE)) {
@@ -95,7 +97,11 @@ class SearchRestoreIT extends SearchScenario {
                     .hasSize(Integer.parseInt(sql.text("SELECT count(*) FROM employees WHERE name = 'Later'")));
             assertThat(scan.calls()).isZero();
         }
+        await(
+                "it is attached",
+                () -> !operator.status(INDEX).index().layouts().getFirst().suspended());
         assertThat(operator.status(INDEX).blockers()).isEmpty();
+        operator.run("resume", INDEX);
         expectRecordsIn(first);
     }
 

@@ -174,10 +174,10 @@ public interface SearchStore {
     /** From the aliases that somebody has given the layout since. */
     void hideTombstones(IndexLayout layout);
 
-    /** Its aliases go to the serving layout, as they do at {@link #leave}. */
     /** Has searches through the layout's aliases fail, until the next {@link #pointAlias}, {@link #drop} or {@link #leave}. */
     void shutAliases(IndexLayout layout);
 
+    /** Its aliases go to the serving layout, as they do at {@link #leave}. */
     void drop(IndexLayout layout);
 
     /** Takes our tombstones and our own alias out of an index that stays. */
