@@ -265,11 +265,11 @@ class ControllerNodeTest {
         eventually(() -> trio.snapshots(0), found -> !found.isEmpty());
         trio.stop(0);
         Path snapshot = trio.snapshots(0).getLast();
-        Files.writeString(snapshot, Files.readString(snapshot).replaceFirst("\"format\":4", "\"format\":5"));
+        Files.writeString(snapshot, Files.readString(snapshot).replaceFirst("\"format\":5", "\"format\":6"));
         MD5FileUtil.computeAndSaveMd5ForFile(snapshot.toFile());
 
         assertThatThrownBy(() -> trio.start(0))
-                .hasMessageContaining("has format 5, and this release reads only formats 1 to 4");
+                .hasMessageContaining("has format 6, and this release reads only formats 1 to 5");
     }
 
     @Test
