@@ -33,7 +33,7 @@ final class Detours {
     /** The last of each kind that was made in this round's old store. */
     private final Map<Redefinition.Kind, Redefinition> owed = new EnumMap<>(Redefinition.Kind.class);
 
-    private final List<String> addedColumns = new ArrayList<>();
+    private long addedColumns;
     private long redefinitions;
 
     Detours(Subject subject, SplittableRandom random, Tour.Setting setting) {
@@ -42,10 +42,6 @@ final class Detours {
         this.setting = setting;
         fleet = setting.fleet();
         faults = setting.patience().faults();
-    }
-
-    List<String> addedColumns() {
-        return List.copyOf(addedColumns);
     }
 
     void takeNext(Tour tour) {
@@ -122,11 +118,10 @@ final class Detours {
 
     private void amend(Tour tour, Subject.Table table, String store, Consumer<String> count) {
         List<String> urls = Shards.of(fleet, store).urls();
-        String column = "added_" + addedColumns.size();
+        String column = "added_" + addedColumns++;
         run(
                 new Shards(List.of(urls.get(random.nextInt(urls.size())))),
                 "ALTER TABLE %s ADD IF NOT EXISTS %s integer NOT NULL DEFAULT 3".formatted(table.name(), column));
-        addedColumns.add(column);
         count.accept(store + ": " + column);
         tour.verifyBy(new Command.Amend(tour.name, null));
     }

@@ -1,6 +1,7 @@
 package dev.switchback.lab.torture;
 
 import dev.switchback.lab.load.Traffic;
+import java.util.List;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
@@ -27,6 +28,11 @@ final class MainStore {
     /** For a step of a migration of the employees, or of their index. */
     void whileDiskIsKept(Runnable step) {
         holding(turns.readLock(), step);
+    }
+
+    /** Those that amendments have given the employees' record, and that the next plan must keep. */
+    List<String> addedFields() {
+        return patience.get("a spare record is written", spares::addedFields);
     }
 
     /** Only spare records are written meanwhile. The restore takes those writes back, and then so must the index. */

@@ -59,6 +59,12 @@ record SpareRecords(FleetInfo fleet) {
                         Violation.Promise.P1, "after a shard lost writes, a search showed " + hits + " of " + records));
     }
 
+    List<String> addedFields() {
+        return put(FIRST_WATCHED + WATCHED, "Sample").propertyNames().stream()
+                .filter(field -> field.startsWith("added_"))
+                .toList();
+    }
+
     /** By plain SQL, which takes a moment where the routers of a busy fleet would take a minute. */
     void makeAndDelete(int records) {
         Shards main = Shards.of(fleet);
@@ -70,8 +76,8 @@ record SpareRecords(FleetInfo fleet) {
             DELETE FROM employees WHERE id >= %1$d""".formatted(FIRST_DELETED, records, main.count(), shard)));
     }
 
-    private void put(long id, String name) {
-        send("PUT", Employees.RECORDS_PATH + id, Map.of("name", name, "pay_history", List.of()));
+    private JsonNode put(long id, String name) {
+        return send("PUT", Employees.RECORDS_PATH + id, Map.of("name", name, "pay_history", List.of()));
     }
 
     /** Fails unless the answer is a success or "not found". */

@@ -22,7 +22,7 @@ sealed interface Subject {
     String name();
 
     /** The text of the plan. Its name and window are replaced. */
-    String plan(int round, List<String> addedColumns);
+    String plan(int round);
 
     /** Reads the layouts, for the checker. */
     void checkpoint(int round, Layouts layouts, MigrationStatus status, Suspensions suspensions);
@@ -95,13 +95,14 @@ sealed interface Subject {
         }
 
         @Override
-        public String plan(int round, List<String> addedColumns) {
+        public String plan(int round) {
             String split = Resources.example("quillmark/split-pay-history.yaml");
             String plan = round % 2 == 1
                     ? Resources.lab("merge-pay-history.yaml")
                     : round == 0 ? split : split.replaceFirst(" +drop_at_contract.*\n", "");
             return plan.replace(
-                    "e.name,", addedColumns.stream().reduce("e.name,", (list, added) -> list + " e." + added + ","));
+                    "e.name,",
+                    main.addedFields().stream().reduce("e.name,", (list, added) -> list + " e." + added + ","));
         }
 
         @Override
@@ -139,7 +140,7 @@ sealed interface Subject {
         }
 
         @Override
-        public String plan(int round, List<String> addedColumns) {
+        public String plan(int round) {
             return Resources.example(
                     round % 2 == 0 ? "quillmark/rebuild-index.yaml" : "quillmark/index-employees.yaml");
         }
@@ -183,7 +184,7 @@ sealed interface Subject {
             MainStore main)
             implements Subject {
         @Override
-        public String plan(int round, List<String> addedColumns) {
+        public String plan(int round) {
             return """
                 migration: move
                 dataset: %s

@@ -85,7 +85,7 @@ public final class Torture implements Callable<Integer> {
     private int rate = Math.min(800, 100 * Runtime.getRuntime().availableProcessors());
 
     @Option(names = "--faults", split = ",", paramLabel = "KIND", description = "Only these: ${COMPLETION-CANDIDATES}.")
-    private Set<Fault> kinds = EnumSet.complementOf(EnumSet.range(Fault.READDRESS, Fault.RECOPY));
+    private Set<Fault> kinds = EnumSet.allOf(Fault.class);
 
     @Option(
             names = "--search-nodes",

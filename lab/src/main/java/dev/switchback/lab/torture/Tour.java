@@ -234,7 +234,7 @@ final class Tour {
     }
 
     private Command startCommand(boolean paused) {
-        String text = subject.plan(round, detours.addedColumns())
+        String text = subject.plan(round)
                 .replaceFirst("migration: .*", "migration: " + name)
                 .replaceFirst("reversible_for: .*", "reversible_for: " + WINDOW.toSeconds() + "s");
         return switch (setting.plans().read(name, text, !(subject instanceof Subject.Split))) {
