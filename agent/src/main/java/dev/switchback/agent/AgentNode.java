@@ -31,7 +31,7 @@ public final class AgentNode implements AutoCloseable {
     private final Shards shards;
     private final ControllerLink link;
     private final Payloads payloads;
-    private final Inspections inspections = new Inspections();
+    private final Inspections inspections = new Inspections(System::nanoTime);
 
     private AgentNode(NodeConfig config, List<String> near, StoreDriver driver, SearchDriver search) {
         this.server = new NodeServer(config, Math.clamp(Runtime.getRuntime().availableProcessors() / 8, 1, 4));
