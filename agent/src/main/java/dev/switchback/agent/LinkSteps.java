@@ -87,6 +87,10 @@ final class LinkSteps {
         if (!areAt(from.courier().drain().epochs(), epochs)) {
             throw overtaken();
         }
+        if (to.equals(next)) {
+            // The gate saw an earlier look. Without a verdict the new store declines, and the old one opens again.
+            next.side().requireBasis(old.side().basis());
+        }
         open(to, epochs, Fences.Occasion.HANDOFF);
     }
 

@@ -128,6 +128,17 @@ record MemorySide(MemoryServer server, int shardIndex, int number, boolean isOld
     }
 
     @Override
+    public Basis basis() {
+        disk();
+        return new Basis(fingerprint());
+    }
+
+    @Override
+    public void requireBasis(Basis ofOld) {
+        // No run changes a definition.
+    }
+
+    @Override
     public void refit(DatasetOrders orders, LockAttempt attempt) {
         if (isThisMove()) {
             move().amendment = Math.max(move().amendment, amendmentOf(orders));

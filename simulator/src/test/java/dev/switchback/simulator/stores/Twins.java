@@ -32,6 +32,7 @@ public final class Twins implements Stores {
             "Standing.sequences",
             "Standing.peerSequences",
             "SideLook.fingerprint",
+            "Basis.fingerprint",
             "SideLook.number",
             "Look.number",
             "SideLook.totalRecords",

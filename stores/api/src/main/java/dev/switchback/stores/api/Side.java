@@ -37,6 +37,15 @@ public interface Side {
     /** The same for this many sessions that will serve clients. It takes those that may be serving them now. */
     void warmTraffic(int sessions);
 
+    /** What a verdict rests on in one store. */
+    record Basis(String fingerprint) {}
+
+    /** As it is now. It matches no verdict while the store has a definition that the other lacks. */
+    Basis basis();
+
+    /** In the new store: voids the link's verdict unless it rests on this basis of the old store. */
+    void requireBasis(Basis ofOld);
+
     /** Turns on again any of our triggers that was disabled, and returns the {@link SideLook#fingerprint}. */
     String armTriggers(DatasetOrders orders, LockAttempt attempt);
 

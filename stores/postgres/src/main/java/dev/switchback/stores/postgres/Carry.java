@@ -46,7 +46,7 @@ record Carry(Blueprint blueprint, Changes.Found changes) {
                         .scope()
                         .with("keys", keysWithValues(blueprint.tables(), rows))
                         .render("amend#carry_in_a_move");
-        return move.isOld() ? carry : widenMisfits(session, code) + "\n" + carry;
+        return move.isOld() || changes.columns().isEmpty() ? carry : widenMisfits(session, code) + "\n" + carry;
     }
 
     /** The keys with values, among the first records. */

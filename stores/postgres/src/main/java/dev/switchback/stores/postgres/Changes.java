@@ -72,23 +72,8 @@ record Changes(Session session, Names names) {
                         .toList();
     }
 
-    /** What the functions of a mapping read besides the record. The purpose is as in reach.sql. */
-    Optional<Blocker> hiddenDependencies(String purpose) {
-        List<String> hidden = Facts.areKept(session, names)
-                ? session.texts(names.scope().render("changes#hidden"), purpose)
-                : List.of();
-        return hidden.isEmpty()
-                ? Optional.empty()
-                : Optional.of(
-                        Blocker.of(
-                                "hidden_dependency",
-                                "the mapping can change with no write to its record, because the "
-                                        + String.join("; the ", hidden),
-                                "have it compute from its arguments alone: write the values into it, or keep them in the record"));
-    }
-
     /** What stands against the verdict, if anything does. */
-    Optional<Blocker> fault(boolean amending, boolean shapeChanged, boolean verdictVoid) {
+    Optional<Blocker> fault(boolean amending, boolean shapeChanged, Optional<Blocker> voided) {
         if (amending) {
             return Optional.of(Blocker.of(
                     "schema_changed",
@@ -97,7 +82,8 @@ record Changes(Session session, Names names) {
         }
         if (shapeChanged) {
             List<String> changes = inWords();
-            return hiddenDependencies("mapping")
+            return new HiddenDependencies(session, names)
+                    .ofTheNewLayout()
                     .or(() -> Optional.of(Blocker.of(
                             "schema_changed",
                             changes.isEmpty() ? "a migrating table has been altered" : some(changes),
@@ -111,7 +97,7 @@ record Changes(Session session, Names names) {
                             + String.join(", ", disabled),
                     "run verify, which enables them"));
         }
-        return verdictVoid ? Optional.of(voidAfter(lastChange())) : Optional.empty();
+        return voided;
     }
 
     private static String some(List<String> changes) {
@@ -130,7 +116,8 @@ record Changes(Session session, Names names) {
                 : Optional.empty();
     }
 
-    private static Blocker voidAfter(Optional<String> change) {
+    /** With no change to name, the verdict was struck out or its functions were replaced. */
+    static Blocker voidAfter(Optional<String> change) {
         return change.map(words -> Blocker.of("verdict_void", "since verification began, " + words, "run verify"))
                 .orElse(VOID);
     }

@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
@@ -17,7 +18,7 @@ import java.util.stream.Collectors;
  * Writes the plan for an ALTER TABLE: an empty twin of each table that it names, and then the statement itself. The
  * server says what it does, by running it on those twins in a transaction that is rolled back.
  */
-record Drafter(Session session, PlanDraft.Question question) {
+record Drafter(Session session, PlanDraft.Question question, UnaryOperator<String> defaultSetting) {
     private static final String CODE = "cannot_draft";
 
     private static final String NEW_TYPE = "\\bTYPE\\s+(?<type>(?:[^,;()]|\\([^)]*\\))+?)\\s+USING\\b";
@@ -51,10 +52,21 @@ record Drafter(Session session, PlanDraft.Question question) {
                         .filter(spec -> !altered.contains(spec))
                         .map(TableSpec::name)
                         .toList(),
-                create,
+                settings(staging, create) + create,
                 altered.stream()
                         .map(spec -> new TableSpec(spec.name(), spec.recordKey(), TableSpec.Source.COLUMNS, null))
                         .toList());
+    }
+
+    /** The settings that the statement would read and does not give itself, as it would find them. */
+    private String settings(Staging staging, String create) {
+        return staging.replacements().stream()
+                .flatMap(each -> Conversions.readBy(session, each).stream())
+                .map(Conversions.Read::setting)
+                .distinct()
+                .filter(setting -> !Conversions.isSetIn(create, setting))
+                .map(setting -> "SET LOCAL " + setting + " = " + Sql.literal(defaultSetting.apply(setting)) + ";\n")
+                .collect(Collectors.joining());
     }
 
     /** Found before anything runs, because the statement must never meet a real table. */

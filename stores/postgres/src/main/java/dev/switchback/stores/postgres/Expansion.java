@@ -110,7 +110,9 @@ record Expansion(
                 unvacuumed,
                 doomed,
                 strayChecks,
-                staging.replacements());
+                staging.replacements().stream()
+                        .map(each -> Conversions.noted(session, each, plan.create()))
+                        .toList());
     }
 
     /** Runs SQL that may only add objects. */

@@ -115,6 +115,9 @@ record Facts(Blueprint blueprint) {
         // Values are cast to the types of the new columns, though the plan does not say so.
         String types = joined(blueprint.newTables().stream()
                 .flatMap(table -> table.stored().stream())
+                .filter(column -> blueprint.old().fields().stream()
+                        .anyMatch(field -> field.name().equals(column.name())
+                                && !field.type().equals(column.type())))
                 .map(Table.Column::type));
         return scope.with("ours", scope.render("reach#ours"))
                 .with("name", scope.render("reach#name"))
@@ -129,7 +132,7 @@ record Facts(Blueprint blueprint) {
                 .render("reach#functions");
     }
 
-    private static String sqlOf(Layout layout) {
+    static String sqlOf(Layout layout) {
         return joined(Stream.concat(
                 Stream.of(layout.record(), layout.normalize()),
                 layout.tables().stream().map(TableSpec::rows)));

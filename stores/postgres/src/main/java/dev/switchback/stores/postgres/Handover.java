@@ -141,7 +141,8 @@ record Handover(
                         .map(Attachment::name)
                         .toList();
         List<Attachment> attached = Replacement.attachments(session, oldRelations());
-        List<String> script = new ArrayList<>(List.of(staging.clear()));
+        List<String> script = new ArrayList<>(
+                List.of("DROP FUNCTION IF EXISTS " + Conversions.function(staging.schema()) + ";", staging.clear()));
 
         Definitions qualifying = new Definitions(session, List.of(), List.of());
         replacements.forEach(each -> script.add(each.likeness(session)));

@@ -87,8 +87,8 @@ final class LayoutCode {
                         "casts",
                         Sql.list(
                                 table.stored(),
-                                column -> "q." + column.quoted() + "::" + column.type() + column.collate() + " AS "
-                                        + column.quoted()))
+                                column -> form.conversions().convert(table.name(), column, "q." + column.quoted())
+                                        + "::" + column.type() + column.collate() + " AS " + column.quoted()))
                 .render("layout#rows_of_records");
     }
 

@@ -38,6 +38,7 @@ record Looker(Site site) {
             long verifiedRound,
             long totalRecords,
             boolean verdictVoid,
+            boolean verdictStruck,
             boolean copied,
             long copiedRecords,
             long verifiedRecords,
@@ -79,7 +80,7 @@ record Looker(Site site) {
                                             .fault(
                                                     stamp.hasYetToFinish(amendment),
                                                     seen.shapeChanged(),
-                                                    seen.verdictVoid())),
+                                                    voided(session, seen))),
                             seen.open() && migration != null
                                     ? contractBlockers(session, seen, migration.plan())
                                     : List.of());
@@ -105,6 +106,13 @@ record Looker(Site site) {
                     migration != null && seen.round() == migration.verifyRound() ? seen.verifiedRecords() : 0,
                     Duration.ofMillis(seen.replicaLagMillis())));
         }
+    }
+
+    private Optional<Blocker> voided(Session session, Seen seen) {
+        return !seen.verdictVoid()
+                ? Optional.empty()
+                : Optional.of(Changes.voidAfter(
+                        seen.verdictStruck() ? Optional.empty() : new Changes(session, site.names()).lastChange()));
     }
 
     /** Notices a restart, and draws the look's number. Empty if the server holds nothing of ours. */

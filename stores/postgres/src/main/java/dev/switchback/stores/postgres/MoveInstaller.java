@@ -68,12 +68,14 @@ record MoveInstaller(Site site, Move move, LockAttempt attempt) {
             }
             createState(session, keys, List.of(), strays(blueprint));
             code.prepare(session, blueprint);
+            String changedTriggers = PlannedDefinitions.agreeOn(
+                    session, site.names(), move.transplant().definitions());
             site.commitSwap(
                     session,
                     installed.tables(),
                     LockMode.WRITERS,
                     attempt,
-                    move.transplant().guardOld()
+                    move.transplant().guardOld() + "\n" + changedTriggers
                             + code.activate(blueprint)
                             + code.dropOld()
                             + code.seal()

@@ -64,14 +64,13 @@ record MoveLooker(Site site, Move move, int link) {
                             Seen.class)
                     .getFirst();
             Stamp stamp = Stamp.read(session, site.names());
-            boolean verdictVoid = seen.verdictFingerprint() != null
-                    && !seen.verdictFingerprint().equals(seen.fingerprint() + oldFingerprint);
+            Fingerprint own = new Fingerprint(seen.fingerprint(), new Changes(session, site.names()).lastChange());
             boolean cutOver = move.isOld() && seen.standing().fences().stream().noneMatch(Standing.Fence::authority);
             return Optional.of(new SideLook(
                     number.getAsLong(),
                     boot,
                     seen.standing(),
-                    seen.fingerprint(),
+                    own.text(),
                     new MirrorFacts(
                             move.layout().id(),
                             seen.copied(),
@@ -87,7 +86,10 @@ record MoveLooker(Site site, Move move, int link) {
                                                     .fault(
                                                             stamp.hasYetToFinish(move.amendment()),
                                                             seen.shapeChanged(),
-                                                            verdictVoid))),
+                                                            voided(
+                                                                    seen.verdictFingerprint(),
+                                                                    own,
+                                                                    Fingerprint.parse(oldFingerprint))))),
                             cutOver ? contractBlockers(session, moving.get()) : List.of()),
                     seen.writers(),
                     seen.copied() ? seen.copiedRecords() : Math.max(seen.totalRecords(), seen.copiedRecords()),
@@ -104,6 +106,19 @@ record MoveLooker(Site site, Move move, int link) {
     private List<Blocker> withSubscriptions(Session session, List<Blocker> faults) {
         return Stream.concat(faults.stream(), Subscriptions.inTheWay(session, site.names()).stream())
                 .toList();
+    }
+
+    private static Optional<Blocker> voided(@Nullable String verdict, Fingerprint own, Fingerprint ofOld) {
+        if (verdict == null || verdict.equals(own.digest() + ofOld.digest())) {
+            return Optional.empty();
+        }
+        if (verdict.isEmpty()) {
+            return Changes.ifVoid(true);
+        }
+        return Optional.of(Changes.voidAfter(
+                verdict.startsWith(own.digest())
+                        ? ofOld.lastChange().map(words -> words + " in the old store")
+                        : own.lastChange().map(words -> words + " in the new store")));
     }
 
     private void requireThisMove(Moving moving) {

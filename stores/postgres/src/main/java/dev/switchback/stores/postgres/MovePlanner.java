@@ -77,6 +77,11 @@ record MovePlanner(Inspector inspector, Inspection.OfPlan request, StoreSpec tar
     }
 
     PlanPreview preview() {
+        // First, so that a change which comes while the rest is read is taken for a later one.
+        List<PlannedDefinitions.Fact> definitions = PlannedDefinitions.common(inspector.onEveryShard(
+                request.store(),
+                (session, _) ->
+                        PlannedDefinitions.read(session, Names.of(request.plan().dataset()))));
         Groundwork groundwork = groundwork();
         StoreSpec store = request.store();
         Slicing slicing = groundwork.slicing();
@@ -93,7 +98,7 @@ record MovePlanner(Inspector inspector, Inspection.OfPlan request, StoreSpec tar
         remarks.addAll(outcome.remarks());
         groundwork.blocks().forEach(block -> remarks.note(block.note()));
 
-        Transplant transplant = transplant(origin, outcome, groundwork.blocks());
+        Transplant transplant = transplant(origin, outcome, groundwork.blocks(), definitions);
         long records = groundwork.origins().stream()
                 .mapToLong(each -> each.mapping().root().table().rows())
                 .sum();
@@ -213,7 +218,11 @@ record MovePlanner(Inspector inspector, Inspection.OfPlan request, StoreSpec tar
                 sample -> slicing.shards() > 1 && sample.size() > 0 ? Inspector.ENOUGH_SAMPLED : sample.size());
     }
 
-    private Transplant transplant(Origin origin, Destination.Outcome outcome, List<SequenceBlock> blocks) {
+    private Transplant transplant(
+            Origin origin,
+            Destination.Outcome outcome,
+            List<SequenceBlock> blocks,
+            List<PlannedDefinitions.Fact> definitions) {
         return new Transplant(
                 Transplant.FORMAT,
                 origin.keyColumns(),
@@ -232,7 +241,8 @@ record MovePlanner(Inspector inspector, Inspection.OfPlan request, StoreSpec tar
                 Sql.script(List.of(origin.triggers().guard(), Sql.lines(blocks, SequenceBlock::capOld))),
                 Sql.script(List.of(origin.triggers().restore(), Sql.lines(blocks, SequenceBlock::uncapOld))),
                 blocks.stream().map(SequenceBlock::afterRemoval).toList(),
-                wholeRows(origin, outcome));
+                wholeRows(origin, outcome),
+                definitions);
     }
 
     /** The rehearsal knows which tables the new layout keeps whole, and the old store how it spells their types. */

@@ -1,5 +1,6 @@
 package dev.switchback.stores.postgres;
 
+import dev.switchback.protocol.spec.TableSpec;
 import dev.switchback.stores.postgres.Table.Column;
 import java.util.List;
 import java.util.Objects;
@@ -16,6 +17,7 @@ record PlanCheck(Session session, Blueprint blueprint, Mapping next, Expansion e
         List<Probe.Use> uses = check.recordProbe().uses();
         check.recordIsWhole();
         check.recordReadsOnlyTheNewLayout(uses);
+        check.readsNothingOutside("record", uses);
         // In a move the kept tables are new to their database too, but they are not the plan's work.
         blueprint.newTables().stream()
                 .filter(table -> migration.expansion().newTables().contains(table.name()))
@@ -74,7 +76,7 @@ record PlanCheck(Session session, Blueprint blueprint, Mapping next, Expansion e
                 "rows of " + table.table().shortName(),
                 blueprint.old().fields(),
                 table.rows());
-        readsOnlyTheRecord(rows);
+        readsOnlyTheRecord(rows, table.source() == TableSpec.Source.QUERY);
         String prefix = table.table().shortName() + ".";
         for (Column column : table.table().columns()) {
             boolean read = uses.contains(new Probe.Use(table.name(), column.name()));
@@ -138,7 +140,7 @@ record PlanCheck(Session session, Blueprint blueprint, Mapping next, Expansion e
         }
         Probe probe = Probe.overRecord(
                 session, blueprint.keys().names(), "normalize", blueprint.old().fields(), normalize);
-        readsOnlyTheRecord(probe);
+        readsOnlyTheRecord(probe, true);
         List<String> given = Table.names(probe.columns());
         Table.names(blueprint.old().fields()).stream()
                 .filter(field -> !given.contains(field) || probe.ignoresInput(field))
@@ -149,12 +151,28 @@ record PlanCheck(Session session, Blueprint blueprint, Mapping next, Expansion e
     }
 
     /** The dataset's tables may not hold the record yet, and contract drops some of them. */
-    private void readsOnlyTheRecord(Probe query) {
-        query.uses().stream()
+    private void readsOnlyTheRecord(Probe query, boolean fromThePlan) {
+        List<Probe.Use> uses = query.uses();
+        uses.stream()
                 .map(Probe.Use::table)
                 .distinct()
                 .filter(blueprint.tableNames()::contains)
                 .forEach(table -> refusals.add(CODE, query.what() + " reads " + table, "take the value from record"));
+        // The rows of an array may draw a default from a sequence, which the record then keeps.
+        if (fromThePlan) {
+            readsNothingOutside(query.what(), uses);
+        }
+    }
+
+    private void readsNothingOutside(String what, List<Probe.Use> uses) {
+        uses.stream()
+                .map(Probe.Use::table)
+                .distinct()
+                .filter(table -> !blueprint.tableNames().contains(table))
+                .forEach(table -> refusals.add(
+                        HiddenDependencies.CODE,
+                        what + " reads " + table + ", whose changes would reach only one layout",
+                        HiddenDependencies.NEXT));
     }
 
     static void refuseOwnSequence(String column, Refusals refusals) {

@@ -97,7 +97,12 @@ public final class PostgresDriver implements StoreDriver {
 
     @Override
     public PlanDraft draft(PlanDraft.Question question) {
-        return inspector.onShard(question.store(), 0, (session, _) -> new Drafter(session, question).draft());
+        return inspector.onShard(
+                question.store(),
+                0,
+                (session, _) -> new Drafter(
+                                session, question, setting -> DefaultSettings.of(inspector, question.store(), setting))
+                        .draft());
     }
 
     @Override

@@ -61,16 +61,18 @@ final class PostgresFeed implements Feed {
             Flagged misfits,
             Flagged differences) {
 
-        Progress progress() {
+        Progress progress(Optional<Blocker> hidden) {
             MirrorFacts facts = new MirrorFacts(
                     layout,
                     copied,
                     copied,
                     false,
                     verifiedRound,
-                    diskWasOld
-                            ? Flagged.faults(misfits, differences, Optional.of(OLD_DISK))
-                            : Flagged.faults(misfits, differences, false, verdictVoid),
+                    hidden.isPresent()
+                            ? Flagged.faults(misfits, differences, hidden)
+                            : diskWasOld
+                                    ? Flagged.faults(misfits, differences, Optional.of(OLD_DISK))
+                                    : Flagged.faults(misfits, differences, false, verdictVoid),
                     List.of());
             return new Progress(
                     facts,
@@ -125,6 +127,10 @@ final class PostgresFeed implements Feed {
                             .render("feed#look"),
                     Counted.class,
                     index);
+            List<Progress> progress = layouts.stream()
+                    .map(each ->
+                            each.progress(new HiddenDependencies(session, site.names()).ofDocuments(each.layout())))
+                    .toList();
             return session.query(
                             scope.fill("SELECT epoch, EXISTS (SELECT FROM ${feed}.truncatable), ")
                                     + scope.render("shard#replica_lag")
@@ -134,7 +140,7 @@ final class PostgresFeed implements Feed {
                                     epoch,
                                     new Epoch(row.getLong(1)),
                                     row.getBoolean(2) && !layouts.isEmpty(),
-                                    layouts.stream().map(Counted::progress).toList(),
+                                    progress,
                                     Duration.ofMillis(row.getLong(3))))
                     .getFirst();
         }

@@ -73,6 +73,21 @@ record PostgresSide(Site site, Move move, int link) implements Side {
     }
 
     @Override
+    public Basis basis() {
+        try (Session session = site.server().foreground()) {
+            return new Basis(session.texts(site.names().scope().render("move_fences#basis"))
+                    .getFirst());
+        }
+    }
+
+    @Override
+    public void requireBasis(Basis ofOld) {
+        try (Session session = site.server().foreground()) {
+            session.texts(site.names().scope().render("move_fences#require_basis"), link, ofOld.fingerprint());
+        }
+    }
+
+    @Override
     public boolean build() {
         Scope scope = site.names().scope().with("layout", move.layout().id());
         try (Session session = site.server().background()) {

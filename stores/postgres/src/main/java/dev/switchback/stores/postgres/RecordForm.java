@@ -21,7 +21,13 @@ import java.util.stream.Collectors;
  * @param whole the further tables that every layout has whole, whose rows the record holds as they are
  * @param exact false in a move that was designed before there was this form, which keeps the one that its stores agree on
  */
-record RecordForm(String schema, List<String> keyFields, List<Column> fields, List<MappedTable> whole, boolean exact) {
+record RecordForm(
+        String schema,
+        List<String> keyFields,
+        List<Column> fields,
+        List<MappedTable> whole,
+        boolean exact,
+        Conversions conversions) {
 
     /** Two stores may spell money differently. Clients see it as their own store does, so only what travels has this setting. */
     static final String MONEY = "lc_monetary = 'C'";
@@ -33,7 +39,8 @@ record RecordForm(String schema, List<String> keyFields, List<Column> fields, Li
 
     /** Of a layout that has no other beside it. */
     static RecordForm alone(String schema, List<String> keyFields, Mapping only) {
-        return new RecordForm(schema, keyFields, only.fields(), tables(only, only.wholeFields()), true);
+        return new RecordForm(
+                schema, keyFields, only.fields(), tables(only, only.wholeFields()), true, Conversions.NONE);
     }
 
     static RecordForm of(Blueprint blueprint) {
@@ -53,7 +60,10 @@ record RecordForm(String schema, List<String> keyFields, List<Column> fields, Li
                 whole.stream()
                         .filter(table -> migration == null || hasWhole(migration.next(), table))
                         .toList(),
-                design == null || design.isExact());
+                design == null || design.isExact(),
+                migration == null
+                        ? Conversions.NONE
+                        : new Conversions(migration.expansion().replacements()));
     }
 
     private static boolean hasWhole(Mapping next, MappedTable table) {
@@ -187,7 +197,13 @@ record RecordForm(String schema, List<String> keyFields, List<Column> fields, Li
                 .map(old.table()::column)
                 .toList();
         return new Scope()
-                .with("columns", Sql.list(columns(old), column -> "c." + column.quoted()))
+                .with(
+                        "columns",
+                        Sql.list(
+                                columns(old),
+                                column -> own.equals(old)
+                                        ? "c." + column.quoted()
+                                        : conversions.convert(own.name(), column, "c." + column.quoted())))
                 .with("rowType", rowType(old))
                 .with("table", own.name())
                 .with("matches", "(" + Sql.columns("c.", own.key()) + ") = (" + Sql.columns("r.", keyFields) + ")")

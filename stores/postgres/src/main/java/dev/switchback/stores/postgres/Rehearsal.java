@@ -9,6 +9,7 @@ import dev.switchback.protocol.spec.Layout;
 import dev.switchback.protocol.spec.Plan;
 import dev.switchback.stores.api.StoreException;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 
 /**
@@ -77,6 +78,7 @@ record Rehearsal(
                 nextId,
                 shadowed ? "" : "LOCK TABLE " + String.join(", ", old.tableNames()) + ";");
         requireSafeguards(session, old, doomed, expansion);
+        Conversions.requireSettings(session, expansion.replacements(), plan.create());
         Layout next = request.layout().successor(nextId, plan);
         Blueprint alone = Blueprint.single(session, keys, 1, request.layout(), List.of(), List.of());
         Remarks handover = new Remarks();
@@ -116,6 +118,8 @@ record Rehearsal(
         PlanCheck.require(session, blueprint);
         try {
             blueprint.createFunctions(session);
+            new HiddenDependencies(session, blueprint.keys().names())
+                    .requireNoneInTheNewLayout(Facts.sqlOf(Objects.requireNonNull(blueprint.next())));
             session.execute(blueprint.scope().with("sample", sample).render("shard#rehearse"));
             return Json.read(
                     session.texts("SELECT " + blueprint.keys().names().code() + ".rehearse()")

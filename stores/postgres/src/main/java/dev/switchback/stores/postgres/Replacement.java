@@ -1,6 +1,7 @@
 package dev.switchback.stores.postgres;
 
 import java.util.List;
+import java.util.Objects;
 
 /**
  * A new table that takes an old one's name at contract. Until then the name means the old table.
@@ -8,14 +9,29 @@ import java.util.List;
  * @param table the old table, qualified and quoted
  * @param staged the new one
  * @param parts of the old table when the new one was made, so that a later change to them shows
+ * @param converted the columns whose casts are {@link Conversions}
  */
-record Replacement(String table, String staged, List<Part> parts) {
+record Replacement(String table, String staged, List<Part> parts, List<String> converted) {
     static final Scope SCOPE = Definitions.scope()
             .with("pair", new Scope().render("replace#pair"))
             .with("reach", Definitions.scope().render("replace#reach"));
 
     /** A column, default, constraint or index. An {@code arbiter} is one that ON CONFLICT can name. */
     record Part(String label, String definition, boolean arbiter) {}
+
+    /** Shard format 1 has no {@code converted}. */
+    Replacement {
+        converted = Objects.requireNonNullElse(converted, List.of());
+    }
+
+    Replacement converting(List<String> columns) {
+        return new Replacement(table, staged, parts, columns);
+    }
+
+    String stagingSchema() {
+        return Sql.identifier(Objects.requireNonNull(
+                SqlText.mentions(staged).iterator().next().schema()));
+    }
 
     static List<Part> partsOf(Session session, String table) {
         return session.records(SCOPE.render("replace#parts"), Part.class, table);

@@ -94,6 +94,11 @@ final class Server implements AutoCloseable {
         return borrow(background);
     }
 
+    /** How its sessions connect. */
+    HikariConfig login() {
+        return background.config();
+    }
+
     Standbys standbys() {
         return standbys;
     }

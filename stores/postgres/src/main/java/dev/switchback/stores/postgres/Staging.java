@@ -31,7 +31,8 @@ record Staging(Session session, String schema, List<Replacement> replacements) {
             String staged = session.texts(
                             "SELECT format('%I.%I', ?::text, ?::text)", schemaOf(dataset), table.shortName())
                     .getFirst();
-            replacements.add(new Replacement(table.name(), staged, Replacement.partsOf(session, table.name())));
+            replacements.add(
+                    new Replacement(table.name(), staged, Replacement.partsOf(session, table.name()), List.of()));
         }
         return new Staging(session, Sql.identifier(schemaOf(dataset)), replacements);
     }
@@ -48,7 +49,7 @@ record Staging(Session session, String schema, List<Replacement> replacements) {
         }
         return scope().with(
                         "path", Sql.literal(session.texts("SHOW search_path").getFirst()))
-                .with("create", create)
+                .with("create", Conversions.keepingSettings(session, schema, create))
                 .with("clear", clear())
                 .render("replace#create");
     }
@@ -162,7 +163,8 @@ record Staging(Session session, String schema, List<Replacement> replacements) {
                             || session.isTrue("SELECT to_regclass(?) = to_regclass(?)", shortName, table.name()))) {
                 names.put(table.name(), shortName);
                 standIns.add("%s AS NOT MATERIALIZED (SELECT %s FROM %s)"
-                        .formatted(shortName, inOldTypes ? oldTypes(table) : "*", staged));
+                        .formatted(
+                                shortName, inOldTypes ? oldTypes(table, new Conversions(replacements)) : "*", staged));
             }
         }
         String renamed = SqlText.renamed(query, names);
@@ -172,12 +174,13 @@ record Staging(Session session, String schema, List<Replacement> replacements) {
     }
 
     /** A key stays as it is: it only widens, and a cast would keep its index from being used. */
-    private static String oldTypes(MappedTable table) {
+    private static String oldTypes(MappedTable table, Conversions conversions) {
         return Sql.list(
                 table.table().columns(),
                 column -> table.key().contains(column.name())
                         ? column.quoted()
-                        : column.quoted() + "::" + column.type() + column.collate() + " AS " + column.quoted());
+                        : conversions.convert(table.name(), column, column.quoted()) + "::" + column.type()
+                                + column.collate() + " AS " + column.quoted());
     }
 
     private Scope scope() {

@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param guardOld run on each old shard, with its tables locked, before mirroring starts
  * @param unguardOld undoes that. It is safe to run where the objects that it names have gone.
  * @param wholeRows the fields that travel as a further table's own rows, with their columns; see {@link RecordForm}
+ * @param definitions those of the old store from which all this was made
  */
 record Transplant(
         int format,
@@ -36,13 +37,15 @@ record Transplant(
         String guardOld,
         String unguardOld,
         List<Sequence> sequences,
-        Map<String, String> wholeRows) {
+        Map<String, String> wholeRows,
+        List<PlannedDefinitions.Fact> definitions) {
 
     static final int FORMAT = 2;
 
-    /** Format 1 has no {@code wholeRows}. */
+    /** Format 1 has no {@code wholeRows} and no {@code definitions}. */
     Transplant {
         wholeRows = new TreeMap<>(Objects.requireNonNullElse(wholeRows, Map.of()));
+        definitions = Objects.requireNonNullElse(definitions, List.of());
     }
 
     /** A setting that is {@code on} while a record from the other store is being stored. */
@@ -102,6 +105,7 @@ record Transplant(
                 guardOld,
                 unguardOld,
                 sequences,
-                wholeRows);
+                wholeRows,
+                definitions);
     }
 }

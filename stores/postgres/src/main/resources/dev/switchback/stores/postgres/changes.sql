@@ -39,6 +39,18 @@ CREATE TABLE ${code}.carried (holder text, kind text, name text, amendment integ
 -- name: definitions
 SELECT holder, kind, name, root, was, now, make, unmake, unsettled FROM ${code}.changed_definitions ORDER BY holder, kind, name
 
+-- name: to_plan
+-- The columns are compared as the record's fields.
+SELECT holder, kind, name, definition, unmake, root FROM ${code}.facts()
+WHERE definition IS NOT NULL AND kind NOT IN ('column', 'blind spots') ORDER BY holder, kind, name
+
+-- name: agree_as_planned
+WITH planned AS (SELECT * FROM json_populate_recordset(NULL::${code}.fact, ${planned})),
+unplanned AS (
+  DELETE FROM ${code}.agreed WHERE kind NOT IN ('column', 'blind spots') AND (root IS NOT NULL OR holder IN (SELECT holder FROM planned))
+    AND (holder, kind, name) NOT IN (SELECT holder, kind, name FROM planned WHERE definition IS NULL))
+INSERT INTO ${code}.agreed SELECT * FROM planned WHERE definition IS NOT NULL
+
 -- name: held
 SELECT holder, kind, name, f.definition, r.unsettled IS TRUE AS altered, coalesce(c.amendment, 0) AS amendment
 FROM (SELECT * FROM ${code}.facts() WHERE definition IS NOT NULL) f

@@ -77,34 +77,41 @@ CREATE FUNCTION ${code}.catalog_mark(_objects oid[], _words name[]) RETURNS text
 SET plan_cache_mode = force_generic_plan SET enable_seqscan = off SET jit = off AS $switchback$
 DECLARE
   _top oid[] := ARRAY(SELECT to_regclass(name)::oid FROM unnest(${tables}) name);
-  _relations oid[] := ARRAY(SELECT oid FROM pg_class WHERE oid = ANY (_objects));
-BEGIN RETURN (
-  SELECT concat_ws(' ', _top, count(*), sum(hashtextextended(version, 0)), ARRAY(SELECT row_security_active(id) FROM unnest(_top) id),
+  _tables oid[];
+  _with_columns oid[];
+  _relations bigint;
+  _others oid[];
+BEGIN
+  -- Most of the objects may be partitions and their indexes, so each catalog is asked only for those that it could hold.
+  SELECT array_agg(id) FILTER (WHERE relkind IN ('r', 'p')), array_agg(id) FILTER (WHERE relkind IN ('c', 'S')) || _top,
+         sum(hashtextextended(concat(c.xmin, c.ctid), 0) >> 20), array_agg(id) FILTER (WHERE c.oid IS NULL)
+  INTO _tables, _with_columns, _relations, _others FROM unnest(_objects) id LEFT JOIN pg_class c ON c.oid = id;
+  RETURN (
+  SELECT concat_ws(' ', _top, _relations, count(*), sum(hashtextextended(version, 0)), ARRAY(SELECT row_security_active(id) FROM unnest(_top) id),
                    ARRAY(SELECT c::text FROM ${code}.circumstances c))
   -- A row's place tells apart two changes in one transaction.
-  FROM (SELECT concat(xmin, ctid) FROM pg_class WHERE oid = ANY (_relations)
-        UNION ALL SELECT oid::text FROM pg_class WHERE relname = ANY (_words) AND relnamespace::regnamespace::text !~ '^"?switchback'
-        UNION ALL SELECT concat(xmin, ctid) FROM pg_attribute WHERE attrelid = ANY (_relations) AND attnum > 0
+  FROM (SELECT oid::text FROM pg_class WHERE relname = ANY (_words) AND relnamespace::regnamespace::text !~ '^"?switchback'
+        UNION ALL SELECT concat(xmin, ctid) FROM pg_attribute WHERE attrelid = ANY (_with_columns) AND attnum > 0
         UNION ALL SELECT concat(xmin, ctid) FROM pg_attrdef WHERE adrelid = ANY (_top)
-        UNION ALL SELECT concat(xmin, ctid) FROM pg_constraint WHERE conrelid = ANY (_relations)
-        UNION ALL SELECT concat(xmin, ctid) FROM pg_constraint WHERE contypid = ANY (_objects)
-        UNION ALL SELECT concat(xmin, ctid) FROM pg_index WHERE indrelid = ANY (_relations)
-        UNION ALL SELECT concat(xmin, ctid) FROM pg_trigger WHERE tgrelid = ANY (_relations)
-        UNION ALL SELECT concat(xmin, ctid) FROM pg_policy WHERE polrelid = ANY (_relations)
+        UNION ALL SELECT concat(xmin, ctid) FROM pg_constraint WHERE conrelid = ANY (_tables)
+        UNION ALL SELECT concat(xmin, ctid) FROM pg_constraint WHERE contypid = ANY (_others)
+        UNION ALL SELECT concat(xmin, ctid) FROM pg_index WHERE indrelid = ANY (_tables)
+        UNION ALL SELECT concat(xmin, ctid) FROM pg_trigger WHERE tgrelid = ANY (_tables)
+        UNION ALL SELECT concat(xmin, ctid) FROM pg_policy WHERE polrelid = ANY (_tables)
         UNION ALL SELECT concat(xmin, ctid) FROM pg_rewrite WHERE ev_class = ANY (_top)
-        UNION ALL SELECT concat(xmin, ctid) FROM pg_statistic_ext WHERE stxrelid = ANY (_relations)
-        UNION ALL SELECT concat(xmin, ctid) FROM pg_inherits WHERE inhparent = ANY (_relations)
+        UNION ALL SELECT concat(xmin, ctid) FROM pg_statistic_ext WHERE stxrelid = ANY (_tables)
+        UNION ALL SELECT concat(xmin, ctid) FROM pg_inherits WHERE inhparent = ANY (_tables)
         UNION ALL SELECT concat(xmin, ctid) FROM pg_inherits WHERE inhrelid = ANY (_top)
-        UNION ALL SELECT concat(xmin, ctid) FROM pg_sequence WHERE seqrelid = ANY (_relations)
+        UNION ALL SELECT concat(xmin, ctid) FROM pg_sequence WHERE seqrelid = ANY (_with_columns)
         UNION ALL SELECT concat(xmin, ctid) FROM pg_description WHERE objoid = ANY (_objects)
-        UNION ALL SELECT concat(xmin, ctid) FROM pg_proc WHERE oid = ANY (_objects)
+        UNION ALL SELECT concat(xmin, ctid) FROM pg_proc WHERE oid = ANY (_others)
         UNION ALL SELECT oid::text FROM pg_proc WHERE proname = ANY (_words) AND oid >= 16384 AND pronamespace::regnamespace::text !~ '^"?switchback'
-        UNION ALL SELECT concat(xmin, ctid) FROM pg_type WHERE oid = ANY (_objects)
-        UNION ALL SELECT concat(xmin, ctid) FROM pg_enum WHERE enumtypid = ANY (_objects)
-        UNION ALL SELECT concat(xmin, ctid, pg_collation_actual_version(oid)) FROM pg_collation WHERE oid = ANY (_objects)
-        UNION ALL SELECT concat(xmin, ctid) FROM pg_namespace WHERE oid = ANY (_objects)
-        UNION ALL SELECT concat(xmin, ctid) FROM pg_extension WHERE oid = ANY (_objects)
-        UNION ALL SELECT concat(xmin, ctid) FROM pg_operator WHERE oid = ANY (_objects)
+        UNION ALL SELECT concat(xmin, ctid) FROM pg_type WHERE oid = ANY (_others)
+        UNION ALL SELECT concat(xmin, ctid) FROM pg_enum WHERE enumtypid = ANY (_others)
+        UNION ALL SELECT concat(xmin, ctid, pg_collation_actual_version(oid)) FROM pg_collation WHERE oid = ANY (_others)
+        UNION ALL SELECT concat(xmin, ctid) FROM pg_namespace WHERE oid = ANY (_others)
+        UNION ALL SELECT concat(xmin, ctid) FROM pg_extension WHERE oid = ANY (_others)
+        UNION ALL SELECT concat(xmin, ctid) FROM pg_operator WHERE oid = ANY (_others)
         UNION ALL SELECT concat(xmin, ctid) FROM pg_cast WHERE oid >= 16384
         UNION ALL SELECT concat(xmin, ctid) FROM pg_auth_members WHERE (SELECT bool_or(row_security_active(id)) FROM unnest(_top) id)
         UNION ALL SELECT objid::text FROM pg_depend

@@ -94,7 +94,7 @@ END $switchback$;
 CREATE FUNCTION ${code}.is_verified(_link integer) RETURNS boolean LANGUAGE plpgsql STABLE AS $switchback$
 BEGIN
   RETURN (SELECT built FROM ${move}.move) AND (SELECT verdict_fingerprint LIKE ${code}.fingerprint() || '%' FROM ${move}.links WHERE link = _link) IS TRUE
-     AND NOT EXISTS (SELECT FROM ${move}.differences WHERE link = _link);
+     AND ${code}.shape() = '' AND NOT EXISTS (SELECT FROM ${move}.differences WHERE link = _link);
 END $switchback$;
 
 -- A new store that is not fit declines, for good at this epoch, which is what allows the old store to open in its place.
@@ -236,6 +236,12 @@ FROM ${move}.links l WHERE l.link = ${link}
 -- name: mirror_epochs
 SELECT ARRAY(SELECT CASE WHEN authority THEN 0 ELSE epoch END FROM ${code}.valid_fences WHERE link = ? ORDER BY bucket)
 
+-- name: basis
+SELECT CASE WHEN shape = ${code}.shape() THEN ${code}.fingerprint() ELSE 'unsettled' END FROM ${state}.state
+
+-- name: require_basis
+UPDATE ${move}.links SET verdict_fingerprint = '' WHERE link = ? AND verdict_fingerprint NOT LIKE '%' || ? RETURNING link
+
 -- name: take_over_fences
 -- The old store goes on serving at the epochs that it has, alone until its mirror is attached.
 UPDATE ${move}.fences f SET epoch = own.epoch, stamp = own.epoch, authority = true, alone = true,
@@ -244,10 +250,10 @@ FROM ${state}.fences own WHERE own.slice = f.bucket;
 UPDATE ${move}.links SET doubt = NOT EXISTS (SELECT FROM ${code}.valid_fences);
 
 -- name: require_same_shape
--- A column that was added after the gate is in no record.
+-- A column that was added after the gate is in no record, and no other change since then has reached the new store.
 DO $switchback$ BEGIN
   IF (SELECT shape <> ${code}.shape() AND (SELECT bool_and(to_regclass(name) IS NOT NULL) FROM unnest(tables) name) FROM ${state}.state) THEN
-    RAISE SQLSTATE 'SB409' USING MESSAGE = 'the old tables have a column that the move does not know, so nothing was dropped; drop the column';
+    RAISE SQLSTATE 'SB409' USING MESSAGE = 'the old tables have a column that the move does not know, or another changed definition, so nothing was dropped; make that change in the new store and undo it here, or run contract --leave-old-store';
   END IF;
 END $switchback$;
 

@@ -57,7 +57,8 @@ DECLARE
 BEGIN
   SELECT array_agg(key), array_agg(record), bool_or(unfit) INTO _keys, _records, _unfit FROM unnest(_items);
   IF _unfit THEN
-    RAISE check_violation USING MESSAGE = 'its rows hold something that the record cannot tell exactly';
+    RAISE check_violation USING MESSAGE = CASE WHEN EXISTS (SELECT FROM unnest(_items) WHERE unfit AND record::text IS NULL)
+      THEN 'it has a value that a type of this store lacks, which amend may give it' ELSE 'its rows hold something that the record cannot tell exactly' END;
   END IF;
   IF ${isOld} AND EXISTS (SELECT FROM ${move}.refused) THEN
     SELECT r.reason INTO _reason FROM unnest(_items) i, LATERAL (SELECT (i.key).*) k,
@@ -173,6 +174,12 @@ BEGIN
       PERFORM ${code}.save_owed(ARRAY(SELECT key FROM unnest(_items)));
     END IF;
     SELECT * INTO _refused, _doubt FROM ${code}.store_items(_link, _items, CASE WHEN _parcel.settled IS NOT NULL THEN ${code}.intact(_link, _parcel) END);
+    IF NOT ${isOld} AND EXISTS (SELECT FROM unnest(_items) WHERE unfit) THEN
+      -- A record that could not be read is kept as it came, since this is its second copy.
+      UPDATE ${move}.misfits t SET record = sent.written
+      FROM (SELECT unnest(_parcel.keys::${code}.key[]) AS key, unnest(_parcel.records::text[]) AS written) sent, LATERAL (SELECT (sent.key).*) k
+      WHERE ${versionMatches} AND t.record IS NULL AND sent.key IN (SELECT key FROM unnest(_items) WHERE unfit);
+    END IF;
     PERFORM ${code}.note_changed(_link, ARRAY(SELECT key FROM unnest(_items)));
   END IF;
 END $switchback$;

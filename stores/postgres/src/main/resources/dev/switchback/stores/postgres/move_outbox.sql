@@ -122,6 +122,20 @@ BEGIN
                FROM (SELECT unnest(_parcel.keys::${code}.key[]) AS key, unnest(_parcel.epochs::bigint[]) AS epoch,
                             unnest(_parcel.counters::bigint[]) AS counter, unnest(_parcel.records::${code}.record[]) AS record,
                             unnest(_parcel.units::bigint[]) AS unit, generate_series(1, _parcel.size) AS n) i);
+EXCEPTION WHEN ${dataErrors} THEN
+  -- A value that the types here do not know yet, as of an enum, is its own record's trouble and must not stop the others.
+  RETURN ARRAY(SELECT ROW(key, epoch, counter, record, coalesce(unit, -n), key = ANY (_unfit) OR written IS NOT NULL AND record::text IS NULL)::${code}.item
+               FROM (SELECT *, ${code}.read_record(written) AS record
+                     FROM (SELECT unnest(_parcel.keys::${code}.key[]) AS key, unnest(_parcel.epochs::bigint[]) AS epoch,
+                                  unnest(_parcel.counters::bigint[]) AS counter, unnest(_parcel.records::text[]) AS written,
+                                  unnest(_parcel.units::bigint[]) AS unit, generate_series(1, _parcel.size) AS n) sent OFFSET 0) i);
+END $switchback$;
+
+CREATE FUNCTION ${code}.read_record(_written text) RETURNS ${code}.record LANGUAGE plpgsql STABLE AS $switchback$
+BEGIN
+  RETURN _written::${code}.record;
+EXCEPTION WHEN ${dataErrors} THEN
+  RETURN NULL;
 END $switchback$;
 
 -- A number for each key, shared by the keys that transactions tie together. They land, or are undone, as one.

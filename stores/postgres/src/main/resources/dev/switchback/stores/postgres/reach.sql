@@ -32,7 +32,7 @@ END $switchback$;
 -- Why this SQL could give another result for the same record, apart from the tables and functions that it names.
 CREATE FUNCTION ${code}.unsteadiness(_sql text) RETURNS text LANGUAGE sql IMMUTABLE
 RETURN 'uses ' || lower(substring(${code}.without_prose(_sql) FROM
-  '(?i)\m(execute\M|current_(?:date|time|timestamp|user|role)\M|localtime(?:stamp)?\M|session_user\M'
+  '(?i)\m(execute\M|current_(?:date|time|timestamp|user|role)\M|localtime(?:stamp)?\M|session_user\M|age(?=\s*\([^,()]*\))'
   '|(?:now|(?:clock|statement|transaction)_timestamp|timeofday|current_setting|lo_get|loread|ts_stat|(?:query|table|cursor|schema|database)_to_xml\w*)(?=\s*\())'));
 
 -- The purpose says what a change of the object would change: nothing but the 'definition' of a table, how a 'record'
@@ -45,7 +45,9 @@ BEGIN RETURN QUERY
     SELECT 0::oid, 0::oid, purpose, 0::oid, NULL::name, body COLLATE "C" FROM (
       VALUES ('record', ${recordSql}), ('mapping', ${mappingSql}), ('definition', ${defaultsSql})
       UNION ALL
-      SELECT substring(p.proname FROM 'documents_(\d+)'), p.prosrc FROM pg_depend d JOIN pg_proc p ON (p.tableoid, p.oid) = (d.classid, d.objid)
+      -- An index's query, from where feed.sql has put it.
+      SELECT substring(p.proname FROM 'documents_(\d+)'), 'to_json(' || substring(p.prosrc FROM '\(_d\.\*\)::text FROM \((.*)\) _d\)')
+      FROM pg_depend d JOIN pg_proc p ON (p.tableoid, p.oid) = (d.classid, d.objid)
       WHERE (d.refclassid, d.refobjid) = ('pg_namespace'::regclass, to_regnamespace(${feedName})) AND p.proname ~ 'documents_\d+') given(purpose, body)
     UNION ALL
     SELECT d.refclassid, d.refobjid, CASE WHEN d.classid = 'pg_class'::regclass AND d.objsubid > 0 THEN 'record' ELSE 'definition' END, 0, NULL, NULL
@@ -101,5 +103,5 @@ BEGIN RETURN QUERY
       WHERE named.schema IS NULL OR (
         SELECT nspname !~ ${ours} AND coalesce(nspname = w.schema, source.own_path OR oid = source.home OR nspname = ANY (${searched}))
         FROM pg_namespace WHERE oid = named.schema)) next(class, id, purpose, word))
-  SELECT class, id, purpose, via, word FROM reached WHERE body IS NULL;
+  SELECT class, id, purpose, via, word FROM reached WHERE body IS NULL AND (class <> 0 OR word IS NOT NULL);
 END $switchback$;

@@ -10,7 +10,7 @@ SELECT set_config('search_path', ${path}, true);
 ${clear}
 
 -- name: clear
--- Moves whatever else is in the staging schema to where an unqualified name would have put it.
+-- Moves whatever else is in the staging schema to where an unqualified name would have put it, but for the function of conversions.sql.
 DO $replace$
 DECLARE
   _move text;
@@ -21,6 +21,7 @@ BEGIN
     WHERE d.refclassid = 'pg_namespace'::regclass AND d.refobjid = ${stagingName}::regnamespace
       AND NOT EXISTS (SELECT FROM pg_depend part WHERE (part.classid, part.objid) = (d.classid, d.objid) AND part.deptype IN ('i', 'e')
                         AND part.refobjid <> part.objid)
+      AND (d.classid, d.objid) IS DISTINCT FROM ('pg_proc'::regclass, to_regprocedure(${stagingName} || '.converted(anyelement, anycompatible)'))
       AND NOT (o.type = 'sequence' AND EXISTS (SELECT FROM pg_depend own WHERE (own.classid, own.objid, own.deptype) = (d.classid, d.objid, 'a')))
       AND NOT EXISTS (
         SELECT FROM unnest(${staged}) name

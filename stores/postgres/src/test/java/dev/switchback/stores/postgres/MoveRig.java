@@ -72,6 +72,7 @@ final class MoveRig implements AutoCloseable {
     private MigrationOrders.Stage stage;
     private Leftovers leftovers;
     private Amendment amendment;
+    private String afterDesigning = "";
     private LayoutId authority;
     private Epoch epoch = Epoch.NONE;
     private Epoch shapedAt = Epoch.NONE;
@@ -122,6 +123,7 @@ final class MoveRig implements AutoCloseable {
                 asDesigned(driver.rehearse(new Inspection.OfPlan(store, slicing, layout, plan, target))
                         .design()),
                 false);
+        old.alter(afterDesigning);
         slicing = slicing.towards(move.design().slicing());
         shapedAt = epoch.next();
         added = layout.successor(LayoutId.addedAt(shapedAt), plan);
@@ -262,6 +264,28 @@ final class MoveRig implements AutoCloseable {
         assertThat(faults()).isEmpty();
         authority = added.id();
         return raise().awaitRoutes();
+    }
+
+    /** Has {@link #start} run this on the old store between its inspection and its orders. */
+    MoveRig afterDesigning(String sql) {
+        afterDesigning = sql;
+        return this;
+    }
+
+    /** Orders a cutover whatever the faults, as a controller would that had yet to hear of them. */
+    boolean isHandoffDeclined() {
+        authority = added.id();
+        raise().awaitFacts(facts ->
+                facts.routes().stream().allMatch(route -> route.epoch().equals(epoch))
+                        && Stream.of(true, false)
+                                .anyMatch(end -> side(end)
+                                        .fences()
+                                        .read()
+                                        .orElseThrow()
+                                        .fences()
+                                        .getFirst()
+                                        .authority()));
+        return side(true).fences().read().orElseThrow().fences().getFirst().authority();
     }
 
     /** Returns with the verdict that follows. */

@@ -118,12 +118,62 @@ class RedefinitionTest {
     void aRecordWithANewEnumValueWaitsForAmendAndARenamedOneIsCarried() throws SQLException {
         try (MoveRig rig = moving()) {
             rig.old.alter("ALTER TYPE mood ADD VALUE 'sad'");
-            rig.amend().awaitNoFault();
             Rig.served(rig.wrapped("UPDATE boxes SET mood = 'sad' WHERE id = 1"));
+            assertThat(rig.awaitFault("misfits").faultyKeys("misfits")).containsExactly("1");
+            assertThat(rig.next
+                            .getFirst()
+                            .texts("SELECT record FROM switchbackmv_things.misfits")
+                            .getFirst())
+                    .contains("sad");
+            rig.amend().awaitNoFault();
             rig.old.alter("ALTER TYPE mood RENAME VALUE 'calm' TO 'still'");
             assertThat(rig.amend().faults()).isEmpty();
             assertThat(rig.next.getFirst().texts("SELECT DISTINCT mood::text FROM boxes"))
                     .containsExactlyInAnyOrder("sad", "still");
+        }
+    }
+
+    @Test
+    void afterCutoverOnlyTheWriteWithANewEnumValueIsRefused() throws SQLException {
+        try (MoveRig rig = moving().cutOver()) {
+            rig.next.getFirst().alter("ALTER TYPE mood ADD VALUE 'sad'");
+            assertThat(rig.send(Operation.Kind.PATCH, "1", "{\"mood\": \"sad\"}")
+                            .toString())
+                    .contains("status=422");
+            Rig.served(rig.send(Operation.Kind.PATCH, "2", "{\"mood\": \"wild\"}"));
+            Rig.served(rig.amend().send(Operation.Kind.PATCH, "1", "{\"mood\": \"sad\"}"));
+        }
+    }
+
+    @Test
+    void whatChangesBetweenTheDesignAndTheOldStoresJoiningIsNamedAndKept() throws SQLException {
+        try (MoveRig rig = new MoveRig(BOXES, Json.MAPPER.readTree(TABLES))) {
+            rig.afterDesigning("REVOKE DELETE ON boxes FROM application; DROP TRIGGER touch ON boxes")
+                    .start()
+                    .fill();
+            assertThat(rig.faults().toString()).contains("lost the trigger touch", "the rights for application");
+            assertThat(rig.amend().faults()).isEmpty();
+            assertThat(rig.next.getFirst().texts("SELECT tgname FROM pg_trigger WHERE tgname = 'touch'"))
+                    .isEmpty();
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            true  | VACUUM FULL boxes                       | public.boxes was rewritten in the old store
+            false | VACUUM FULL boxes                       | public.boxes was rewritten in the new store
+            true  | REVOKE DELETE ON boxes FROM application | the rights for application
+            false | REVOKE DELETE ON boxes FROM application | the rights for application
+            """)
+    void aHandoffIsDeclinedForWhatCameAfterTheGate(boolean inOldStore, String change, String words)
+            throws SQLException {
+        try (MoveRig rig = moving()) {
+            (inOldStore ? rig.old : rig.next.getFirst()).alter(change);
+            assertThat(rig.awaitFault(change.startsWith("VACUUM") ? "verdict_void" : "schema_changed")
+                            .faults()
+                            .toString())
+                    .contains(words);
+            assertThat(rig.isHandoffDeclined()).isTrue();
         }
     }
 

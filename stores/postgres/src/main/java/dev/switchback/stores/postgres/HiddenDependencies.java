@@ -1,0 +1,68 @@
+package dev.switchback.stores.postgres;
+
+import dev.switchback.protocol.Blocker;
+import dev.switchback.protocol.LayoutId;
+import dev.switchback.protocol.Problem;
+import dev.switchback.protocol.ProblemException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+
+/**
+ * What a mapping reads besides its record. A change of that would alter its result with no write to notice, so
+ * {@code plan} refuses it, and it blocks a migration in which it appears later.
+ */
+record HiddenDependencies(Session session, Names names) {
+    static final String CODE = "hidden_dependency";
+    static final String NEXT =
+            "compute it from the record alone: write the values into the query or the function, or keep them in the record";
+
+    /** As reach.sql calls the purpose of the new layout's queries. */
+    private static final String MAPPING = "mapping";
+
+    Optional<Blocker> ofTheNewLayout() {
+        return blocker(inFunctions(MAPPING));
+    }
+
+    Optional<Blocker> ofDocuments(LayoutId layout) {
+        return blocker(inFunctions(layout.toString()));
+    }
+
+    /** Once the functions for these queries have been made. */
+    void requireNoneInTheNewLayout(String queries) {
+        requireNone(MAPPING, queries);
+    }
+
+    void requireNoneInDocuments(LayoutId layout, String query) {
+        requireNone(layout.toString(), query);
+    }
+
+    private void requireNone(String purpose, String queries) {
+        List<String> hidden = new ArrayList<>(inFunctions(purpose));
+        if (Facts.areKept(session, names)) {
+            session.texts("SELECT 'query ' || " + names.code() + ".unsteadiness(?)", queries).stream()
+                    .filter(Objects::nonNull)
+                    .forEach(hidden::add);
+        }
+        blocker(hidden).ifPresent(blocker -> {
+            throw new ProblemException(Problem.refused(List.of(blocker)));
+        });
+    }
+
+    private List<String> inFunctions(String purpose) {
+        return Facts.areKept(session, names)
+                ? session.texts(names.scope().render("changes#hidden"), purpose)
+                : List.of();
+    }
+
+    private static Optional<Blocker> blocker(List<String> hidden) {
+        return hidden.isEmpty()
+                ? Optional.empty()
+                : Optional.of(Blocker.of(
+                        CODE,
+                        "the mapping can change with no write to its record, because the "
+                                + String.join("; the ", hidden),
+                        NEXT));
+    }
+}
