@@ -1,6 +1,9 @@
 package dev.switchback.agent;
 
+import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.Version;
+import dev.switchback.protocol.orders.ShardFacts;
+import dev.switchback.protocol.orders.ShardOrders;
 import dev.switchback.stores.api.Standing;
 import dev.switchback.stores.api.StoreException;
 import dev.switchback.stores.api.Tombstones;
@@ -11,7 +14,9 @@ import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.Deque;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 
 /** Once a day, advances both horizons of a link and collects the tombstones behind them, a chunk at a turn. */
@@ -37,6 +42,23 @@ final class LinkSweep {
 
     /** Says whether a pass is under way. */
     synchronized boolean turn() {
+        return turn(ends.both(), this::advanceHorizons);
+    }
+
+    /** The same for the old store alone, while the new one is suspended and away. This bounds what is kept for it. */
+    synchronized boolean turnAlone(ShardOrders orders) {
+        if (!orders.suspension()
+                || !ShardFacts.newBootOf(Objects.requireNonNull(orders.boot())).isEmpty()) {
+            return false;
+        }
+        if (ends.next().equals(unswept.peek())) {
+            after = List.of();
+        }
+        unswept.remove(ends.next());
+        return turn(List.of(ends.old()), () -> advanceOldHorizon(orders.epoch()));
+    }
+
+    private boolean turn(List<End> swept, BooleanSupplier advance) {
         End end = unswept.peek();
         if (end != null) {
             after = end.side().tombstones().collect(after).orElse(List.of());
@@ -45,9 +67,9 @@ final class LinkSweep {
             }
         } else if (!clock.instant().isBefore(due)) {
             due = clock.instant().plus(RETRY);
-            if (advanceHorizons()) {
+            if (advance.getAsBoolean()) {
                 due = clock.instant().plus(BETWEEN);
-                unswept.addAll(ends.both());
+                unswept.addAll(swept);
             }
         }
         return !unswept.isEmpty();
@@ -89,6 +111,22 @@ final class LinkSweep {
         return isStill(ends.old(), ofOld)
                 && next.advanceHorizon(ofNew.readmit(), slices)
                 && old.advanceHorizon(ofOld.readmit(), slices);
+    }
+
+    /** The old store has every write. A catch-up has a later epoch, and gives the new store the deletes behind this horizon. */
+    private boolean advanceOldHorizon(Epoch suspension) {
+        Tombstones old = ends.old().side().tombstones();
+        Standing standing = ends.old()
+                .fences()
+                .read()
+                .filter(held -> held.suspended() && held.highestEpoch().equals(suspension))
+                .orElse(null);
+        long floor = old.horizon().floor() + FLOOR_STEP;
+        if (standing == null || !old.raiseFloor(floor)) {
+            return false;
+        }
+        old.takeHorizon(suspension, Collections.nCopies(standing.fences().size(), new Version(suspension, floor)));
+        return true;
     }
 
     private static boolean isStill(End end, Standing before) {

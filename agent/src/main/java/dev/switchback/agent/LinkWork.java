@@ -50,6 +50,7 @@ final class LinkWork implements Workplace {
     private final CatchUp catchUp;
     private volatile @Nullable Long lookingAtNewSinceNanos;
     private volatile boolean suspended;
+    private volatile boolean maySweepAlone;
     private final boolean detached;
     private final IntFunction<Fences> oldFencesOfLink;
     private volatile boolean sequencesGathered;
@@ -116,6 +117,7 @@ final class LinkWork implements Workplace {
             return new Sighting(own.epoch(), look, false, old.boot(), null);
         }
         suspended = ofOld != null && ofOld.valid() && ofOld.alone() && ofOld.suspended();
+        maySweepAlone = suspended && !old.outdated();
         lookingAtNewSinceNanos = System.nanoTime();
         try {
             Optional<Look> look =
@@ -256,6 +258,9 @@ final class LinkWork implements Workplace {
         }
         ShardFacts facts = latest.map(Look::facts).orElse(null);
         thinning.runIfDue(facts == null || !facts.admitted() || trouble().isPresent(), this::thinOldOutbox);
+        if (maySweepAlone && !Objects.requireNonNull(orders.migration()).paused()) {
+            sweep.turnAlone(orders.shards().get(ends.link()));
+        }
         if (facts == null
                 || !facts.admitted()
                 || Objects.requireNonNull(facts.move()).alone()) {

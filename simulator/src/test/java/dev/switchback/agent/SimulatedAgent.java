@@ -6,6 +6,7 @@ import dev.switchback.protocol.data.SettleRequest;
 import dev.switchback.protocol.orders.AgentReport;
 import dev.switchback.protocol.orders.DatasetOrders;
 import dev.switchback.protocol.orders.Orders;
+import dev.switchback.protocol.orders.ShardOrders;
 import dev.switchback.protocol.orders.Trial;
 import dev.switchback.simulator.Agent;
 import dev.switchback.stores.api.StoreDriver;
@@ -45,7 +46,8 @@ public final class SimulatedAgent implements Agent {
         LinkSweep sweep = new LinkSweep(ends, now::get);
         now.set(Instant.EPOCH.plus(LinkSweep.FIRST));
         try {
-            while (sweep.turn()) {
+            ShardOrders own = orders.shards().get(link);
+            while (own.suspension() && own.boot().endsWith("/") ? sweep.turnAlone(own) : sweep.turn()) {
                 // Each turn takes a chunk.
             }
         } catch (StoreException tomorrow) {

@@ -10,6 +10,9 @@ final class Machine {
     final Server server;
     final boolean isOld;
 
+    /** Unlike a fault, this lasts through a calm. */
+    boolean stopped;
+
     private final Run run;
     private final Map<String, Long> cutUntilNanos = new HashMap<>();
     private long downUntilNanos;
@@ -30,6 +33,6 @@ final class Machine {
     }
 
     boolean isReachableBy(String caller) {
-        return run.isPast(Math.max(downUntilNanos, cutUntilNanos.getOrDefault(caller, 0L)));
+        return !stopped && run.isPast(Math.max(downUntilNanos, cutUntilNanos.getOrDefault(caller, 0L)));
     }
 }

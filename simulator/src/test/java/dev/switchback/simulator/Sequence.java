@@ -120,8 +120,11 @@ final class Sequence {
         int dice = run.random.nextInt(100);
         if (dice < 35) {
             restore(run.pick(world.store(run.chance(0.6))));
-        } else if (dice < 60) {
+        } else if (dice < 50) {
+            rest();
             sweep();
+        } else if (dice < 60) {
+            sweepDuringAnOutage(run.pick(world.store(false)));
         } else if (dice < 72) {
             rest();
             operator.give(new Command.Cutover(NAME, run.pick(List.of(60, 100, 100))));
@@ -138,11 +141,26 @@ final class Sequence {
 
     /** Nothing waits for its end, so the next step may overtake it. */
     private void sweep() {
-        rest();
         note("sweeps");
         IntStream.range(0, world.control.dataset().shards().size())
                 .forEach(link -> run.pick(world.hosts).sweep(world.orders(), link));
         run.sleep(1, 200);
+    }
+
+    /** The old store forgets deletes that the new one has never heard of. */
+    private void sweepDuringAnOutage(Machine lost) {
+        rest();
+        note("stops " + lost.name);
+        lost.stopped = true;
+        run.scheduler.sleep(Duration.ofSeconds(6));
+        if (world.mirroredMove() != null && Client.KEYS.stream().anyMatch(world::isSuspended)) {
+            IntStream.range(0, 4).forEach(_ -> write());
+            saveImage(run.pick(world.store(true)));
+            IntStream.range(0, 4).forEach(_ -> write());
+            run.reached.add("swept during a suspension");
+            sweep();
+        }
+        lost.stopped = false;
     }
 
     private void amend() throws InterruptedException {

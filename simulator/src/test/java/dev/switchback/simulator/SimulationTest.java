@@ -90,6 +90,7 @@ class SimulationTest {
                 .containsAll(IN_A_SEQUENCE)
                 .contains(
                         "collected before the move",
+                        "swept during a suspension",
                         "old store restored from before the move from before an amendment",
                         "new store restored from before an amendment",
                         "log rolled_back");
