@@ -9,6 +9,7 @@ import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import tools.jackson.databind.JsonNode;
 
 /** Our role is seldom the one that owns the database, or that backs it up. */
 class BackupTest {
@@ -19,15 +20,7 @@ class BackupTest {
         OwnServers.run(() -> {
             try (Rig rig = Rig.ofCase(CASE)) {
                 Database database = rig.database;
-                String us = database.texts("SELECT current_user").getFirst();
-                String password = database.url().replaceFirst(".*password=", "");
-                database.alterAsSuperuser("""
-                        CREATE ROLE keeper LOGIN PASSWORD '%2$s'; CREATE ROLE backup LOGIN PASSWORD '%2$s';
-                        GRANT keeper TO %1$s; GRANT SELECT ON ALL TABLES IN SCHEMA public TO backup;
-                        ALTER DEFAULT PRIVILEGES FOR ROLE %1$s IN SCHEMA public REVOKE ALL ON TABLES FROM application;
-                        ALTER DATABASE %3$s OWNER TO keeper;""".formatted(us, password, nameOf(database))
-                        + Sql.lines(database.tables(), table -> "ALTER TABLE " + table + " OWNER TO keeper;"));
-
+                handOver(database);
                 Indexed.feed(rig.adopt());
                 assertRestores(database, "keeper", "adopted");
                 rig.migrate(Fixtures.plan(
@@ -50,9 +43,42 @@ class BackupTest {
         });
     }
 
+    @Test
+    void bothStoresOfAMoveCanBeDumpedByTheirOwner() throws Throwable {
+        OwnServers.run(() -> {
+            JsonNode tables = Fixtures.yaml("cases/" + CASE + "/plan.yaml").get("dataset");
+            try (MoveRig rig = new MoveRig(Fixtures.text("cases/" + CASE + "/schema.sql"), tables)) {
+                rig.next.add(Database.newStore());
+                handOver(rig.old);
+                handOver(rig.next.getFirst());
+                rig.start().fill();
+                for (Database store : List.of(rig.old, rig.next.getFirst())) {
+                    store.alterAsSuperuser("CREATE DATABASE copy OWNER keeper");
+                    LoneDump.copy(urlFor(store, "keeper"), urlOfCopy(store, "copy"));
+                }
+            }
+        });
+    }
+
+    /** The database and its tables go to a role that ours is a member of, and another may read them. */
+    private static void handOver(Database database) throws SQLException {
+        String us = database.texts("SELECT current_user").getFirst();
+        String password = database.url().replaceFirst(".*password=", "");
+        database.alterAsSuperuser("""
+                CREATE ROLE keeper LOGIN PASSWORD '%2$s'; CREATE ROLE backup LOGIN PASSWORD '%2$s';
+                GRANT keeper TO %1$s; GRANT SELECT ON ALL TABLES IN SCHEMA public TO backup;
+                ALTER DEFAULT PRIVILEGES FOR ROLE %1$s IN SCHEMA public REVOKE ALL ON TABLES FROM application;
+                ALTER DATABASE %3$s OWNER TO keeper;""".formatted(us, password, nameOf(database))
+                + Sql.lines(database.tables(), table -> "ALTER TABLE " + table + " OWNER TO keeper;"));
+    }
+
+    private static String urlOfCopy(Database database, String copy) throws SQLException {
+        return urlFor(database, "keeper").replace("/" + nameOf(database) + "?", "/" + copy + "?");
+    }
+
     private static void assertRestores(Database database, String role, String copy) throws Exception {
         database.alterAsSuperuser("CREATE DATABASE " + copy + " OWNER keeper");
-        String to = urlFor(database, "keeper").replace("/" + nameOf(database) + "?", "/" + copy + "?");
+        String to = urlOfCopy(database, copy);
         LoneDump.copy(urlFor(database, role), to);
         try (Server restored = new Server(to);
                 Session session = restored.brief()) {
