@@ -197,6 +197,21 @@
   file: agent/LinkSteps.java
   text: 'reconciler.send(old);'
   replacement: ''
+- name: catch-up-first
+  rule: A catch-up sends what the new store missed
+  file: agent/CatchUp.java
+  text: 'reconciler.send(old);'
+  replacement: ''
+- name: catch-up-second
+  rule: A catch-up sends what was written during its first pass
+  file: agent/CatchUp.java
+  text: 'reconciler.send(old, epoch);'
+  replacement: ''
+- name: suspension-fenced
+  rule: No write is acknowledged with one copy until the old store has recorded the suspension
+  file: agent/Courier.java
+  text: 'latest.fence().getAsBoolean()'
+  replacement: 'true'
 - name: reconcile-old
   rule: A readmit brings the old store what it lost
   file: agent/LinkSteps.java

@@ -130,8 +130,10 @@ final class Indexes implements AutoCloseable {
         if (held == null) {
             throw new ProblemException(503, "no_orders", "this agent has no orders for the index " + request.index());
         }
-        return admission.admitSearch(
-                request.body().length(), () -> held.index().searches().search(request));
+        return admission
+                .ofIndex(request.index())
+                .admitSearch(
+                        request.body().length(), () -> held.index().searches().search(request));
     }
 
     List<IndexReport> reports() {

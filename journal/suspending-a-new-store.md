@@ -1,0 +1,44 @@
+# Going on without a move's new store
+
+## Problem
+Before cutover the new store serves nothing, yet every routed write needed it, and its return closed the old store for a readmit.
+
+Figures are single runs on a shared machine, with the fleet and the load on the same four cores: one old shard and one new, 1.5 million records
+written since `start`, PostgreSQL 15. Each second the load sent 100 reads by key, 50 plain updates, 20 wrapped ones, 50 writes to another
+dataset, and the routed writes that the table gives, all to uniformly random keys.
+
+| The new store | Release | Routed writes | Plain SQL | Reads by key | The other dataset's median |
+|---|---|---|---|---|---|
+| Stopped for 4 s; 300 writes/s, from a cold client | `bf7bdb2` | All failed for the last 48 s of the run | Failed for the last 39 s | 89% failed | 1,026 ms |
+| Stopped for 4 s; 200 writes/s | Now | None failed; slowest 2.3 s, and 2.4 s wrapped | Slowest 159 ms | Slowest 351 ms | 23 ms, from 27 |
+| Paused for 20 s; 400 writes/s | `bf7bdb2` | 74% failed | Slowest 352 ms | Median 128 ms, from 15 | 129 ms, from 24 |
+| The same | Now | None failed; slowest 2.6 s, and 2.5 s wrapped | Slowest 77 ms | Slowest 333 ms | 14 ms, from 15 |
+| The same after a rollback, so that writes wait | Now | 74% failed | Slowest 41 ms | Median 5 ms, from 7 | 7 ms, from 10 |
+
+The catch-up after the stop took 37 s and 47 s in two runs, under that load, and the verification after it 6 s and 8 s.
+
+## What keeps the missed writes
+| | Option | Against |
+|---|---|---|
+| 1 | Go on posting to the outbox, and stop waiting for it | A third state in every routed function, on the path of each write. A restarted store must be compared anyway, and the outbox needs thinning and a bound. |
+| 2 | Detach, and copy afresh | Emptying the new store destroys the only copy of a write if the old one is restored just then. It also takes all of a server's links. |
+| 3 | Serve alone, as after a detach, and compare version rows afterwards. **Chosen.** | A short outage costs a pass over every version row, and writes have one copy for that long. |
+
+Only 3 was built. It adds nothing to a write, and needs no new function, which matters after an upgrade: functions are replaced only while both
+stores answer. The pass runs twice, before and after the old store begins to post again. The second lists only the catch-up's own epoch.
+Tombstones are all that grows, so the old store goes on sweeping, and past its horizon the catch-up reads every key of the new store.
+
+## Two steps in the old store
+Raising a fence waits for every open writing transaction, so one batch job would have kept all waiting writes from their acknowledgements.
+So the first step only notes the epoch in the link's row, in the run that the controllers named. Any agent's courier makes it, and then
+answers clients. It still fails a drain, because a sweep or a verification would take an answer to mean that the records had arrived.
+
+## What still waits
+- A read of a record whose write is in flight waits with that write. Showing the write at once could show what a restore then takes back.
+- An old server that restarts during a suspension stays closed until the new one is back, since it cannot tell that its disk is current.
+
+## One dataset's trouble and the others
+Each refused request was sent again ten times a second for five seconds, so 400 writes a second became up to 20,000 calls. Now a few
+retry in turn, and the rest follow the first that is served. From reading, a stalled shard could also fill the router's budget, the agent's two,
+the turns for large replies and a server's connections. A limit for each dataset was dropped unrun: once a few shards had reached it, it would
+have shed their healthy neighbours too. Each shard instead gets room only while it holds less than is free.
