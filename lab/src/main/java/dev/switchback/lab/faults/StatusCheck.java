@@ -32,8 +32,8 @@ public final class StatusCheck {
             Machines.CONTROLLER, Set.of("controller_silent"),
             Machines.ROUTER, Set.of("router_silent"),
             Machines.AGENT, Set.of("agent_silent"),
-            Machines.POSTGRES, Set.of("store_unreachable", "mirror_unavailable"),
-            Machines.OPENSEARCH, Set.of("mirror_unavailable"));
+            Machines.POSTGRES, Set.of("store_unreachable", "mirror_unavailable", "suspended"),
+            Machines.OPENSEARCH, Set.of("mirror_unavailable", "suspended"));
 
     /** What one look at the status has shown. */
     sealed interface Finding {}

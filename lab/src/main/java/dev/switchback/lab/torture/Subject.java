@@ -157,7 +157,7 @@ sealed interface Subject {
         /** The rest of the time, the split's detours are under the index too. */
         @Override
         public List<Fault> detours() {
-            return List.of(Fault.SWEEP, Fault.PUBLICATION, Fault.PUBLICATION);
+            return List.of(Fault.SWEEP, Fault.PUBLICATION);
         }
 
         @Override

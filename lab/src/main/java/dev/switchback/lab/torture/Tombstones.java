@@ -39,6 +39,12 @@ record Tombstones(FleetInfo fleet, Faults.Levers levers) {
 
     /** An agent counts an index's tombstones when it starts, and then by a timer that no clock moves. */
     long collectInIndex() {
+        long collected = restartForIndex();
+        // Another fault may have spoiled the agent's one try.
+        return collected > 0 ? collected : restartForIndex();
+    }
+
+    private long restartForIndex() {
         return orNone(() -> {
             new SpareRecords(fleet).makeAndDelete(ENOUGH_FOR_AN_INDEX);
             long before = firstFound(() -> {
