@@ -70,6 +70,9 @@ CREATE FUNCTION ${code}.attach(_wait_ms integer, _link integer, _epoch bigint) R
 BEGIN
   PERFORM ${code}.lock_fences(_wait_ms);
   UPDATE ${code}.valid_fences SET epoch = _epoch, stamp = _epoch, alone = false WHERE link = _link AND alone AND epoch < _epoch;
+  IF FOUND THEN
+    PERFORM ${code}.note_unreported(_link);
+  END IF;
 END $switchback$;
 
 -- _epochs has one element for each bucket, 0 for those that are to stay as they are.
@@ -134,7 +137,7 @@ CREATE FUNCTION ${code}.detach(_wait_ms integer, _link integer, _epoch bigint, _
 BEGIN
   PERFORM ${code}.lock_fences(_wait_ms);
   IF ${code}.record_run(_link, _epoch, _boot) THEN
-    PERFORM ${code}.note_new_store_lost(_link), ${code}.serve_alone(_link, _epoch);
+    PERFORM ${code}.note_unreported(_link), ${code}.serve_alone(_link, _epoch);
   END IF;
 END $switchback$;
 
@@ -256,18 +259,3 @@ DO $switchback$ BEGIN
     RAISE SQLSTATE 'SB409' USING MESSAGE = 'the old tables have a column that the move does not know, or another changed definition, so nothing was dropped; make that change in the new store and undo it here, or run contract --leave-old-store';
   END IF;
 END $switchback$;
-
--- name: jump_sequences
--- The old store goes on past the values that the new one gave out, where it could otherwise reach them.
--- It leaves room for later ones, which went to other old shards or never settled.
-SELECT ${oldCode}.advance_sequences(ARRAY(
-  SELECT CASE WHEN place >= floor AND seqmax > given
-              THEN given + least(1000000000, (most - given) / 16)
-                   + CASE WHEN keeps_distance THEN least(greatest(place, 0), (most - given) / 2) ELSE 0 END END
-  FROM ${move}.move m,
-       ROWS FROM (json_to_recordset(m.structures::json -> 'sequences') AS (name text, floor bigint, "limit" bigint, keeps_distance boolean))
-         WITH ORDINALITY s(name, floor, most, keeps_distance, n)
-       JOIN pg_sequence ON seqrelid = name::regclass,
-       LATERAL (SELECT coalesce(pg_sequence_last_value(seqrelid), seqstart) AS place) own,
-       LATERAL (SELECT max(peer_sequences[n]) AS given FROM ${move}.links) known
-  ORDER BY n));

@@ -1,7 +1,6 @@
 -- What each store of a move knows of how far the other's sequences have come.
 
 -- name: functions
--- A design of format 1 gives no start.
 CREATE FUNCTION ${code}.blocks() RETURNS TABLE (name text, start bigint, most bigint, n bigint) LANGUAGE plpgsql AS $switchback$
 BEGIN
   RETURN QUERY SELECT s.* FROM ${move}.move m,
@@ -22,17 +21,19 @@ END $switchback$;
 -- The new store may serve from now on, so its block counts as used even if no record tells of it.
 CREATE FUNCTION ${code}.note_blocks_opened(_link integer) RETURNS void LANGUAGE plpgsql AS $switchback$
 BEGIN
-  PERFORM ${code}.note_sequences(_link, ARRAY(SELECT start FROM ${code}.blocks() ORDER BY n)) WHERE ${isOld} AND ${hasSequences};
+  -- A design of format 1 gives no start, and has the cap just below it.
+  PERFORM ${code}.note_sequences(_link, ARRAY(SELECT coalesce(start, seqmax) FROM ${code}.blocks() JOIN pg_sequence ON seqrelid = name::regclass ORDER BY n))
+  WHERE ${isOld} AND ${hasSequences};
 END $switchback$;
 
 -- A new store that is lost may have given out more values since the last that it reported.
 CREATE FUNCTION ${code}.with_unreported(_known bigint[]) RETURNS bigint[] LANGUAGE plpgsql AS $switchback$
 BEGIN
-  RETURN ARRAY(SELECT known + least(10000000::numeric * seqincrement, greatest(most - known, 0) / 256)
-               FROM ${code}.blocks() JOIN pg_sequence ON seqrelid = name::regclass, LATERAL (SELECT _known[n] AS known) k ORDER BY n);
+  RETURN ARRAY(SELECT _known[n] + least(10000000, greatest(most - _known[n], 0) / 256) FROM ${code}.blocks() ORDER BY n);
 END $switchback$;
 
-CREATE FUNCTION ${code}.note_new_store_lost(_link integer) RETURNS void LANGUAGE plpgsql AS $switchback$
+-- When the new store is given up, and again when another is attached, which advance_sequences has just taken that much further.
+CREATE FUNCTION ${code}.note_unreported(_link integer) RETURNS void LANGUAGE plpgsql AS $switchback$
 BEGIN
   PERFORM ${code}.note_sequences(_link, ${code}.with_unreported(peer_sequences)) FROM ${move}.links WHERE link = _link;
 END $switchback$;

@@ -6,7 +6,7 @@ SELECT set_config('switchback.caps', ARRAY(SELECT (SELECT seqmax FROM pg_sequenc
 
 -- name: keep
 -- The cap stays, so that with no agent running the sequence stops sooner than give out an id again.
--- It resumes with room for ids that this shard never heard of, because they went to other shards.
+-- By now each shard has been told what the others know of the new store.
 DO $switchback$
 DECLARE
   _s record;
@@ -14,7 +14,7 @@ BEGIN
   FOR _s IN
     SELECT seqrelid::regclass AS id, name, cap, seqmax, seqtypid, given,
            least(place + (cap - place) / 2, greatest(cap - 1000000::numeric * seqincrement, seqmin)) AS due,
-           given + least(1000000000, (most - given) / 16) + CASE WHEN keeps_distance THEN least(greatest(place, 0), (most - given) / 2) ELSE 0 END AS resume
+           given + CASE WHEN keeps_distance THEN least(greatest(place, 0), greatest(most - given, 0) / 2) ELSE 0 END AS resume
     FROM ${move}.move m,
          ROWS FROM (json_to_recordset(m.structures::json -> 'sequences') AS (name text, floor bigint, "limit" bigint, keeps_distance boolean),
                     unnest(current_setting('switchback.caps')::bigint[])) WITH ORDINALITY s(name, floor, most, keeps_distance, cap, n)

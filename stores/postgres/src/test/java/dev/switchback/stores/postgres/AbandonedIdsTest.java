@@ -57,6 +57,8 @@ class AbandonedIdsTest {
                 assertThat(draw(rig.detach().old, 1)).isLessThan(200);
                 rig.attachAgain();
             }
+            draw(rig.verify().cutOver().next.getFirst(), 50);
+            draw(rig.remove().start().fill().cutOver().next.getFirst(), 50);
             assertThat(given).doesNotHaveDuplicates().allMatch(id -> id < 600_000_000);
         }
     }
