@@ -30,6 +30,22 @@ highest shard's table, from an import say, made every shard jump. The rule now l
 that of shards that all count from 1, a slow one may not jump, and meets the block after `gap` more values. The jump also leaves room,
 up to 10^9, because a shard hears of the new store's values only with the records that it receives itself.
 
+## A removed move no longer jumps
+The jump cost a quarter of what was left each time: one abandoned canary took a fresh `integer` key to 637,534,208.
+
+| Option | Outcome |
+|---|---|
+| A small gap | The old store would reach its cap in a long move, and fail valid inserts. Not built. |
+| Small blocks that agents renew | Plain SQL would then depend on the agents throughout every move. Not built. |
+| The block at the top of the range, and a restart low down at contract | Ids would fall after a move that succeeds. Not built. |
+| Do not jump, keep the cap, and step over the used ids when the sequence comes near | Chosen. After three abandoned moves the next id is still under 200, and the highest that any new store gave is under 600 million. |
+
+The next move's block begins just past the last one's, so attempts share one gap. The price is a `MAXVALUE` that stays, and that an
+agent must run at some time during the second half of the gap. `release` leaves nobody to watch, so it jumps.
+
+A test of a detach found a second fault: the store that was attached next began at the same 536,870,912 as the lost one, whose draws no
+record had reported. Now a cutover marks the block as used, and each loss of a new store adds room for unreported values.
+
 ## Checks
 `MovePlanTest` draws from each of three new shards after a plan from two interleaved ones, drives the old sequences into their cap, and
 plans over an id that was inserted past its sequence.
