@@ -178,7 +178,11 @@ final class Work {
             return Moves.commandToStopClearing(dataset.ending());
         }
         Migration migration = dataset.running();
-        if (dataset.isIn(MigrationOrders.Stage.CONTRACTING)) {
+        // Writes already go on without a suspended store, and a detach would throw its copy away.
+        boolean writesGoOn = dataset.shards().stream()
+                .filter(link -> outage(link, Duration.ZERO).isPresent())
+                .allMatch(Suspensions::isSuspended);
+        if (writesGoOn || dataset.isIn(MigrationOrders.Stage.CONTRACTING)) {
             return null;
         }
         return "switchback rollback " + (migration.removing() ? "--all " : "") + "--detach " + migration.name();

@@ -42,6 +42,8 @@ class SuspensionsTest {
                 .containsExactly("suspended");
         assertThat(refusal(move, CUTOVER)).containsExactly("suspended");
 
+        assertThat(move.hear(Duration.ofMinutes(1)).status().next()).isNull();
+
         move.leave.getFirst().up = true;
         assertThat(refusal(move.report().stepAll(), CUTOVER)).containsExactly("suspended");
         assertThat(refusal(move.stepAll(), CUTOVER)).containsExactly("not_verified");
