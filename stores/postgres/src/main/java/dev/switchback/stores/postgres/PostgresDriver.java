@@ -127,6 +127,11 @@ public final class PostgresDriver implements StoreDriver {
 
     @Override
     public Inspection.Amended inspect(Inspection.OfAmendment request) {
+        ReplicationCheck.ofOurOwnTables(inspector, request.store());
+        MoveOrders move = request.move();
+        if (move != null) {
+            ReplicationCheck.ofOurOwnTables(inspector, move.store());
+        }
         return new Amender(inspector, request).inspect();
     }
 
@@ -143,8 +148,7 @@ public final class PostgresDriver implements StoreDriver {
     @Override
     public Feed.Sample sampleDocuments(IndexInspection request) {
         StoreSpec store = request.tables();
-        ReplicationCheck.require(
-                inspector, store, session -> Neighbours.subscribersAtRisk(session, List.of(), List.of()));
+        ReplicationCheck.ofOurOwnTables(inspector, store);
         List<Feed.Sample> samples = inspector.onSomeShards(
                 store,
                 (session, shard) -> new FeedInstaller(new Site(

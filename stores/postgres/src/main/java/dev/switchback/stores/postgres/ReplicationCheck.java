@@ -20,7 +20,12 @@ record ReplicationCheck(Inspector inspector, Inspection.OfPlan request) {
         }
     }
 
-    static void require(Inspector inspector, StoreSpec store, Function<Session, List<Blocker>> check) {
+    /** For a step that makes no table but ours. */
+    static void ofOurOwnTables(Inspector inspector, StoreSpec store) {
+        require(inspector, store, session -> Neighbours.subscribersAtRisk(session, List.of(), List.of()));
+    }
+
+    private static void require(Inspector inspector, StoreSpec store, Function<Session, List<Blocker>> check) {
         inspector.onEveryShard(store, (session, _) -> {
             refuse(check.apply(session));
             return true;

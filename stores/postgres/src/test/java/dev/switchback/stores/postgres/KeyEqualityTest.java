@@ -128,10 +128,11 @@ class KeyEqualityTest {
             assertThat(index).hasSize(5);
             rig.put(key.otherwise().get(2), "{\"code\": \"again\"}");
             feed.thin(Indexed.LAYOUT);
-            for (List<Feed.Entry> taken;
-                    !(taken = feed.take(Indexed.LAYOUT, 1)).isEmpty();
-                    feed.clear(Indexed.LAYOUT, taken)) {
+            for (List<Feed.Entry> taken = feed.take(Indexed.LAYOUT, 1);
+                    !taken.isEmpty();
+                    taken = feed.take(Indexed.LAYOUT, 1)) {
                 send(taken, index);
+                feed.clear(Indexed.LAYOUT, taken);
             }
             assertHolds(index, rig);
         }

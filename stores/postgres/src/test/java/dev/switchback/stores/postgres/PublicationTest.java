@@ -116,6 +116,11 @@ class PublicationTest {
                 followAdvice(rig, refusal(() -> rig.rehearse(plan(GOODS)), "would take in the new goods"));
                 rig.migrate(plan(GOODS)).patch("1", "{\"code\": \"new\"}");
                 Replica.await(subscriber, "SELECT code FROM items WHERE id = 1", "new");
+
+                subscriber.alterAsSuperuser("ALTER SUBSCRIPTION follower DISABLE");
+                rig.database.alterAsSuperuser("DROP PUBLICATION everything; " + PUBLISH_ALL);
+                rig.database.alter("ALTER TABLE items ADD extra text");
+                refusal(rig::inspectAmendment, "is for all tables");
             }
         });
     }
