@@ -75,6 +75,40 @@ class AmendIT {
     @Nested
     class Move extends MoveScenario {
         @Test
+        void definitionsOutlastVerifyAFreshCopyAndContract() {
+            String stamping =
+                    "CREATE OR REPLACE FUNCTION stamp() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN NEW.added_stamp := %d; RETURN NEW; END';";
+            cluster.shards()
+                    .execute(
+                            "CREATE TYPE mood AS ENUM ('calm'); ALTER TABLE employees ADD added_mood mood, ADD added_stamp integer;"
+                                    + stamping.formatted(1)
+                                    + "CREATE TRIGGER stamp BEFORE INSERT ON employees FOR EACH ROW EXECUTE FUNCTION stamp(); GRANT SELECT ON employees TO PUBLIC");
+            startLoad();
+            start("--wait");
+            // On one shard only.
+            sql.run("ALTER TYPE mood ADD VALUE 'sad'");
+            sql.run("ALTER TABLE employees ALTER added_mood SET DEFAULT 'sad'; REVOKE SELECT ON employees FROM PUBLIC;"
+                    + stamping.formatted(2));
+            assertThat(refused("verify").get("schema_changed").message())
+                    .contains("public.mood", "added_mood", "PUBLIC", "stamp()");
+            assertThat(refused("cutover").codes()).contains("schema_changed");
+
+            run("amend");
+            run("rollback", "--detach");
+            start("--wait");
+            run("cutover");
+            finish();
+
+            records.put(ANN, "{\"name\": \"Ann\"}").expect(201);
+            assertThat(session(Side.NEW)
+                            .texts(
+                                    "SELECT concat_ws(' ', added_mood, added_stamp, has_table_privilege('public', 'employees', 'SELECT')) FROM employees WHERE id = "
+                                            + ANN))
+                    .containsExactly("sad 2 f");
+            expectPromisesKept(Layouts.NEW);
+        }
+
+        @Test
         void columnsAndRulesReachTheOtherStoreBeforeAndAfterCutover() {
             sql.run(insert(ANN, history(1)));
             startLoad();

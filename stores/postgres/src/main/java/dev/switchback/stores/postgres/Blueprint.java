@@ -5,6 +5,8 @@ import dev.switchback.stores.postgres.Table.Column;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +32,17 @@ record Blueprint(
             + " SET enable_seqscan = off SET enable_bitmapscan = off SET jit = off SET max_parallel_workers_per_gather = 0"
             + " SET plan_cache_mode = force_generic_plan SET standard_conforming_strings = on SET array_nulls = on"
             + " SET transform_null_equals = off SET quote_all_identifiers = off SET xmloption = content";
+
+    private static final Pattern READS_LOCALE = Pattern.compile(
+            "(?i)\\b(?:to_char|to_number|to_date|to_timestamp|money|\\w*to_ts(?:vector|query)|ts_\\w+)\\b|@@");
+
+    /** Each setting costs every call, so those of the locale are pinned only for a mapping that could read them. */
+    static String pinnedFor(String mapping) {
+        return !READS_LOCALE.matcher(mapping).find()
+                ? PINNED
+                : PINNED
+                        + " SET lc_monetary FROM CURRENT SET lc_numeric FROM CURRENT SET lc_time FROM CURRENT SET default_text_search_config FROM CURRENT";
+    }
 
     /** The second layout. It is {@code attached} once its foreign keys and its own triggers are on. */
     record Migration(Mapping next, Expansion expansion, boolean attached) {}
@@ -128,7 +141,10 @@ record Blueprint(
                 .with("reasonOfError", new Scope().render("layout#reason_of_error"))
                 .with("hearWarnings", new Scope().render("session#hear_warnings"))
                 .with("floor", 0)
-                .with("pinned", PINNED)
+                .with(
+                        "pinned",
+                        pinnedFor(Facts.sqlOf(old.layout())
+                                + Optional.ofNullable(next()).map(Facts::sqlOf).orElse("")))
                 .with("generation", generation)
                 .with("dataErrors", Errors.DATA_ERRORS)
                 .with("newTables", MappedTable.asOids(newTables()))

@@ -61,6 +61,14 @@ record Changes(Session session, Names names) {
                 : List.of();
     }
 
+    /** The columns of the table that have lost theirs. */
+    List<String> droppedDefaults(String table) {
+        return definitions().stream()
+                .filter(each -> each.holder().equals(table) && each.kind().equals("default of") && each.now() == null)
+                .map(Redefined::name)
+                .toList();
+    }
+
     List<String> inWords() {
         return !areKnown()
                 ? List.of()

@@ -144,7 +144,8 @@ record FeedInstaller(Site site) {
                 ? named.with("keysGiven", named.fill("${code}.keys_of(_parts)")).with("isItsId", true)
                 : named.with("keysGiven", named.render("keys#with_other_spellings"))
                         .with("isItsId", named.render("keys#is_its_id"));
-        session.execute(scope.with("document", plan.document())
+        session.execute(scope.with("pinned", Blueprint.pinnedFor(plan.document()))
+                .with("document", plan.document())
                 .with("keysAsked", scope.render("feed#keys_asked"))
                 .render("feed#documents"));
     }

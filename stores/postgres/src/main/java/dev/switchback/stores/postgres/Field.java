@@ -20,6 +20,13 @@ record Field(String name, @Nullable String defaultValue, boolean array) {
                 .toList();
     }
 
+    /** A default that is dropped from a field's own column must not live on as one that is remembered. */
+    static List<Field> without(List<Field> remembered, List<String> droppedDefaults) {
+        return remembered.stream()
+                .filter(field -> !droppedDefaults.contains(field.name()))
+                .toList();
+    }
+
     private static Field of(Mapping mapping, String name, List<Field> remembered) {
         if (mapping.arrayFields().contains(name)) {
             return new Field(name, "'[]'", true);

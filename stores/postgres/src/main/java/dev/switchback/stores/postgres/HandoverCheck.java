@@ -75,7 +75,15 @@ record HandoverCheck(Handover handover, Expansion expansion) {
 
     private void compareParts(Replacement replacement, List<Blocker> blockers) {
         List<Part> made = Replacement.partsOf(session(), replacement.staged());
-        for (Part part : Replacement.partsOf(session(), replacement.table())) {
+        List<Part> present = Replacement.partsOf(session(), replacement.table());
+        replacement.parts().stream()
+                .filter(part -> namesake(part, present).isEmpty()
+                        && namesake(part, made).isPresent())
+                .forEach(part -> blockers.add(Blocker.of(
+                        CODE,
+                        replacement.table() + " has lost its " + part.label() + ", which contract would bring back",
+                        "run amend, or drop it from " + replacement.staged())));
+        for (Part part : present) {
             Optional<Part> namesake = namesake(part, made);
             if (namesake.isEmpty()) {
                 blockers.add(Blocker.of(

@@ -188,7 +188,16 @@ final class Installer {
             if (site.beginFrom(installed, session)
                     && (session.isTrue("SELECT " + scope.render("shard#outdated"))
                             || Stamp.read(session, site.names()).isOfEarlierRelease())) {
-                Blueprint blueprint = site.blueprint(session, installed, dataset.layout(), List.of());
+                Blueprint blueprint = Blueprint.single(
+                        session,
+                        Keys.installed(session, site.names(), site.slicing()),
+                        installed.generation() + 1,
+                        dataset.layout(),
+                        Field.without(
+                                installed.fields(),
+                                new Changes(session, site.names())
+                                        .droppedDefaults(installed.tables().getFirst())),
+                        List.of());
                 code.prepare(session, blueprint);
                 site.commitSwap(
                         session,

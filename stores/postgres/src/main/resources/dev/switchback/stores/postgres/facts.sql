@@ -175,13 +175,6 @@ CREATE FUNCTION ${code}.fingerprint() RETURNS text LANGUAGE plpgsql STABLE AS $s
 BEGIN RETURN (SELECT fingerprint FROM ${code}.summary());
 END $switchback$;
 
--- The same for the documents of one layout of a search index. A migration's own steps leave it alone, until contract.
-CREATE FUNCTION ${code}.fingerprint(_layout bigint) RETURNS text LANGUAGE plpgsql STABLE AS $switchback$
-BEGIN RETURN (
-  SELECT md5(string_agg(DISTINCT concat_ws(' ', holder, kind, name, mark) COLLATE "C", ','))
-  FROM ${code}.facts() WHERE purpose IN ('record', _layout::text) AND coalesce(root = ANY (${oldTables}), true));
-END $switchback$;
-
 CREATE VIEW ${code}.summed_up AS
   SELECT (SELECT md5(string_agg(concat_ws(' ', holder, kind, name, mark), ',' ORDER BY holder COLLATE "C", kind COLLATE "C", name COLLATE "C", purpose))
           FROM ${code}.facts() WHERE purpose IN ('record', 'mapping', 'capture')) AS fingerprint,
@@ -209,7 +202,8 @@ CREATE FUNCTION ${code}.note_facts() RETURNS void LANGUAGE plpgsql SET lock_time
 DECLARE
   _unchanged boolean := ${code}.facts_are_known();
 BEGIN
-  IF _unchanged AND (SELECT confirmed AND settled IS NOT NULL FROM ${code}.reading) THEN
+  -- It is null in a call that began before these functions were made.
+  IF _unchanged IS NULL OR _unchanged AND (SELECT confirmed AND settled IS NOT NULL FROM ${code}.reading) THEN
     RETURN;
   END IF;
   PERFORM FROM ${code}.reading FOR UPDATE SKIP LOCKED;

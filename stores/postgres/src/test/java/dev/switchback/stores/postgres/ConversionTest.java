@@ -81,6 +81,22 @@ class ConversionTest {
         }
     }
 
+    @Test
+    void aWritersLanguageDoesNotReachAWrittenMapping() throws SQLException {
+        Plan plan = Fixtures.plan(Json.MAPPER.readTree("""
+                {"create": "CREATE TABLE texts (id integer PRIMARY KEY, body text, words tsvector)", "record": "SELECT id, body FROM texts",
+                 "tables": {"texts": {"record_key": ["id"], "rows": "SELECT id, body, to_tsvector(body) AS words FROM record"}}}"""));
+        try (Rig rig = new Rig(
+                "CREATE TABLE notes (id integer PRIMARY KEY, body text)",
+                Json.MAPPER.readTree("{\"notes\": [\"id\"]}"))) {
+            rig.adopt()
+                    .migrate(plan)
+                    .database
+                    .write("SET default_text_search_config = 'german'; INSERT INTO notes VALUES (1, 'die Katzen')");
+            assertThat(rig.verify().mirror().faults()).isEmpty();
+        }
+    }
+
     private static String schema(String type, String value) {
         return """
                 CREATE TABLE tasks (id integer PRIMARY KEY, due %1$s);

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.switchback.protocol.Blocker;
 import dev.switchback.protocol.Json;
 import dev.switchback.protocol.data.Operation;
+import dev.switchback.protocol.spec.Plan;
 import java.sql.SQLException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -224,6 +225,19 @@ class RedefinitionTest {
             rig.put("7", "{}");
             assertThat(rig.database.texts("SELECT size FROM boxes WHERE id > 5 ORDER BY id"))
                     .containsExactly("7", null);
+        }
+    }
+
+    @Test
+    void afterContractADroppedDefaultIsNotRemembered() throws SQLException {
+        Plan plan = Fixtures.plan(Json.MAPPER.readTree("""
+                {"create": "CREATE TABLE crates (id integer PRIMARY KEY, size integer DEFAULT 1)",
+                 "tables": {"crates": {"record_key": ["id"]}}, "record": "SELECT id, size FROM crates"}"""));
+        try (Rig rig = new Rig(
+                "CREATE TABLE boxes (id integer PRIMARY KEY, size integer DEFAULT 1)", Json.MAPPER.readTree(TABLES))) {
+            rig.adopt().migrate(plan).contract().database.alter("ALTER TABLE crates ALTER size DROP DEFAULT");
+            rig.follow();
+            assertThat(rig.put("1", "{}").record()).contains("null");
         }
     }
 
