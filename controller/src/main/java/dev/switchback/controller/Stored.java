@@ -4,13 +4,22 @@ import dev.switchback.core.state.Event;
 import dev.switchback.core.state.State;
 import dev.switchback.protocol.Json;
 import java.util.List;
+import java.util.regex.Pattern;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.util.RawValue;
 
 /** The forms in which log entries and snapshots are stored: JSON, with the format's version beside the content. */
 final class Stored {
     /** Each format only adds to the one before, so earlier ones read as they are. Format 5 adds suspensions. */
     private static final int FORMAT = 5;
+
+    /**
+     * What a controller that knows only format 4 would misread. All else is stored as format 4, because that controller
+     * stops at a later one, and an upgrade that takes one controller at a time would then lose its majority.
+     */
+    private static final Pattern OF_FORMAT_5 =
+            Pattern.compile("\"suspension\":\"|\"suspensions\":\\[\\{|\"when_down\":\"wait\"");
 
     private Stored() {}
 
@@ -27,7 +36,8 @@ final class Stored {
     private record Envelope(int format, Object content) {}
 
     static byte[] write(Object content) {
-        return Json.bytes(new Envelope(FORMAT, content));
+        String json = Json.text(content);
+        return Json.bytes(new Envelope(OF_FORMAT_5.matcher(json).find() ? FORMAT : FORMAT - 1, new RawValue(json)));
     }
 
     static <T> T read(byte[] stored, Class<T> type, String what) {

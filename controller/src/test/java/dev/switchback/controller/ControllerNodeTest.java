@@ -265,7 +265,7 @@ class ControllerNodeTest {
         eventually(() -> trio.snapshots(0), found -> !found.isEmpty());
         trio.stop(0);
         Path snapshot = trio.snapshots(0).getLast();
-        Files.writeString(snapshot, Files.readString(snapshot).replaceFirst("\"format\":5", "\"format\":6"));
+        Files.writeString(snapshot, Files.readString(snapshot).replaceFirst("\"format\":4", "\"format\":6"));
         MD5FileUtil.computeAndSaveMd5ForFile(snapshot.toFile());
 
         assertThatThrownBy(() -> trio.start(0))

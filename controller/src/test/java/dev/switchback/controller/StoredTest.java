@@ -7,17 +7,24 @@ import dev.switchback.core.Input;
 import dev.switchback.core.Outcome;
 import dev.switchback.core.Rules;
 import dev.switchback.core.Views;
+import dev.switchback.core.state.Index;
+import dev.switchback.core.state.Intent;
+import dev.switchback.core.state.SuspendedLayout;
 import dev.switchback.node.NodeConfig;
 import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.Json;
+import dev.switchback.protocol.LayoutId;
 import dev.switchback.protocol.operator.Command;
 import dev.switchback.protocol.operator.CommandRequest;
 import dev.switchback.protocol.orders.MigrationOrders;
+import dev.switchback.protocol.search.IndexPlan;
+import dev.switchback.protocol.spec.WhenDown;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -53,6 +60,31 @@ class StoredTest {
         try (Seat seat = opened("format-3")) {
             expectContract(seat, "employees", "split-pay-history");
         }
+    }
+
+    @Test
+    void onlyWhatTheReleaseBeforeWouldMisreadIsStoredInALaterFormat() {
+        Epoch epoch = new Epoch(2);
+        Intent plain = new Intent(epoch, List.of(), null);
+        Index index = Index.of(indexPlan(WhenDown.SUSPEND), 1);
+        SuspendedLayout suspended =
+                new SuspendedLayout(new LayoutId(2), SuspendedLayout.Stage.SUSPENDED, epoch, Instant.EPOCH, "down", 0);
+
+        assertThat(List.of(plain.admitting("run", epoch), index, indexPlan(WhenDown.SUSPEND)))
+                .map(StoredTest::formatOf)
+                .containsOnly(4);
+        assertThat(List.of(plain.suspending("run", epoch), index.with(suspended), indexPlan(WhenDown.WAIT)))
+                .map(StoredTest::formatOf)
+                .containsOnly(5);
+    }
+
+    private static IndexPlan indexPlan(WhenDown whenDown) {
+        return new IndexPlan(
+                "build", "people", Duration.ZERO, "staff", "staff", "search", null, "{}", "{}", "SELECT", whenDown);
+    }
+
+    private static int formatOf(Object content) {
+        return Json.MAPPER.readTree(Stored.write(content)).get("format").asInt();
     }
 
     private Seat opened(String name) throws IOException {
