@@ -45,6 +45,17 @@ finds that one as `failover-no-alias-refresh`.
 Sending a slow call to a second node as well would double the load of a cluster that is merely busy. So after 300 ms every URL is probed
 through `_cluster/health`, which goes on to the manager, and the call moves only if its own node fails while another passes.
 
+## Measured
+On four cores of a shared, busy machine, with 512 MB heaps and processes that had just started. Each is one run.
+
+| Eight clients that write and then search, on three nodes with two replicas | Failed | Longest write | Longest search |
+|---|---|---|---|
+| Each node killed in turn | None | 0.2 s | 1.3 to 2.0 s |
+| One node paused | Searches, for the 32 s that the index was suspended | 2.1 s | 5.0 s |
+
+No answer lacked an acknowledged write. A look is now three calls where it was one. A lone client's search after a write, on one node, took a
+median of 62, 54, 61 and 56 ms in four rounds, against 50, 40, 35 and 48 ms for the last release in the rounds between. Writes make no new call.
+
 ## What is left
 - Replicas serve only `consistency=eventual`.
 - While a silent node holds a copy, OpenSearch itself holds every write and refresh until it drops that node.
