@@ -45,6 +45,9 @@ public interface Faults {
     /** Whether no fault is in force, and none will begin. */
     boolean isCalm();
 
+    /** When a fault last ended, as by {@link System#nanoTime}. */
+    long lastEndedNanos();
+
     /** How many times a controller's clock has been wrong, counting one that still is as a new time at each call. */
     long controllerClockChanges();
 

@@ -78,6 +78,7 @@ public final class Nemesis implements Faults, Faults.Levers, AutoCloseable {
     private final AtomicLong controllerClockChanges = new AtomicLong();
     private volatile String leader = "";
     private volatile boolean closed;
+    private volatile long lastEndedNanos = System.nanoTime();
 
     public Nemesis(Machines machines, FleetInfo fleet, Set<Fault> wanted, long seed, Diary diary) {
         status = new StatusCheck(fleet, diary);
@@ -125,6 +126,11 @@ public final class Nemesis implements Faults, Faults.Levers, AutoCloseable {
     @Override
     public boolean isCalm() {
         return holds.get() > 0 && inForce.get() == 0;
+    }
+
+    @Override
+    public long lastEndedNanos() {
+        return lastEndedNanos;
     }
 
     @Override
@@ -358,6 +364,7 @@ public final class Nemesis implements Faults, Faults.Levers, AutoCloseable {
         return () -> {
             try {
                 blow.undo().run();
+                lastEndedNanos = System.nanoTime();
                 diary.note("ended " + kind + " " + victim.name);
                 controllerClockChanges.addAndGet(wrongClock);
                 wrongControllerClocks.addAndGet(-wrongClock);

@@ -29,6 +29,11 @@ public final class OutsideFaults implements Faults {
         return System.nanoTime() - begun > duration.toNanos();
     }
 
+    @Override
+    public long lastEndedNanos() {
+        return begun + duration.toNanos();
+    }
+
     /** Any clock may be wrong at any time. */
     @Override
     public long controllerClockChanges() {

@@ -40,6 +40,8 @@ record Patience(Faults faults, Diary diary) {
                     faults.holdOff();
                     diary.note("waiting until " + what + ": " + reason.get());
                 }
+                // One question can outlast several faults, as when it waits for the controllers to answer.
+                lastFault = Math.max(lastFault, faults.lastEndedNanos());
                 if (!faults.isCalm()) {
                     lastFault = now;
                 } else if (now - lastFault > WITHOUT_FAULTS.toNanos()) {
