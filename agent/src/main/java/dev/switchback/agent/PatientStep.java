@@ -24,6 +24,9 @@ record PatientStep(
     /** Under the server's deadlock check, which could pick the application as its victim. */
     private static final Duration LONGEST_PATIENCE = Duration.ofMillis(800);
 
+    /** Where our own statements take this long, the application's transactions are slow too, and each try is dear. */
+    private static final Duration SLOW_TRY = Duration.ofSeconds(2);
+
     private static final Duration WORTH_TELLING = Duration.ofMillis(500);
     private static final Duration POLL = Duration.ofMillis(10);
 
@@ -38,6 +41,7 @@ record PatientStep(
         Duration lastOutlasted = Duration.ZERO;
         long began = System.nanoTime();
         for (int number = 0; wanted.getAsBoolean(); number++) {
+            long tryBegan = System.nanoTime();
             try {
                 step.accept(new LockAttempt(number, patience));
                 return;
@@ -45,19 +49,25 @@ record PatientStep(
                 if (e.kind() != StoreException.Kind.CONTENDED) {
                     throw e;
                 }
-                // Holders that end as soon as we let go were waiting for us, and more patience would only hurt them.
+                Duration took = Duration.ofNanos(System.nanoTime() - tryBegan);
                 Duration outlasted = outlast(e.holders(), began);
-                if (outlasted.compareTo(patience.dividedBy(2)) > 0 || number % 8 == 7) {
-                    // One slow transaction says nothing of the next. Two in a row do, and where all are slow, so is a
-                    // try.
-                    Duration usual = Collections.min(List.of(outlasted, lastOutlasted));
-                    Duration next = Collections.max(List.of(patience, usual)).multipliedBy(2);
-                    patience = Collections.min(List.of(next, LONGEST_PATIENCE));
-                }
+                // One slow transaction says nothing of the next, but two in a row do.
+                patience = next(patience, number, took, outlasted, Collections.min(List.of(outlasted, lastOutlasted)));
                 lastOutlasted = outlasted;
                 Thread.sleep(patience);
             }
         }
+    }
+
+    /** After a try that {@code took} so long, and whose holders went on for {@code outlasted}. */
+    static Duration next(Duration patience, int number, Duration took, Duration outlasted, Duration usual) {
+        boolean slowMachine = took.compareTo(SLOW_TRY) > 0;
+        // Holders that end as soon as we let go were waiting for us, and more patience would only hurt them.
+        if (!slowMachine && outlasted.compareTo(patience.dividedBy(2)) <= 0 && number % 8 != 7) {
+            return patience;
+        }
+        Duration needed = Collections.max(List.of(patience, usual, slowMachine ? took.dividedBy(16) : Duration.ZERO));
+        return Collections.min(List.of(needed.multipliedBy(2), LONGEST_PATIENCE));
     }
 
     private Duration outlast(List<Holder> holders, long stepBegan) throws InterruptedException {

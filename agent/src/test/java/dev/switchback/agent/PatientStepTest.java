@@ -36,6 +36,17 @@ class PatientStepTest {
         assertThat(patienceOfTries(30)).containsExactly(Duration.ofMillis(25), Duration.ofMillis(50));
     }
 
+    @Test
+    void aTryThatTakesSecondsIsFollowedByOneThatWaitsAnEighthOfThat() {
+        Duration first = Duration.ofMillis(25);
+        assertThat(PatientStep.next(first, 0, Duration.ofSeconds(4), Duration.ZERO, Duration.ZERO))
+                .hasMillis(500);
+        assertThat(PatientStep.next(first, 0, Duration.ofMinutes(1), Duration.ZERO, Duration.ZERO))
+                .hasMillis(800);
+        assertThat(PatientStep.next(first, 0, Duration.ofSeconds(1), Duration.ZERO, Duration.ZERO))
+                .isEqualTo(first);
+    }
+
     /** Each figure fails one try, with a holder that is seen for so many looks. */
     private static List<Duration> patienceOfTries(int... looks) throws InterruptedException {
         Lingering server = new Lingering();
