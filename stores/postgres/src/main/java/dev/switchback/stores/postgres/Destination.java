@@ -121,7 +121,7 @@ record Destination(
         run(standIn.create());
         session.texts("SELECT set_config(?, 'on', true)", Transplant.LANDING);
         for (Origin.Sample sample : samples) {
-            session.execute(standIn.add(sample.records()));
+            add(standIn, sample);
         }
         Layout sampled = new Layout(
                 request.layout().id(), request.layout().name(), next.store(), standIn.tables(), null, null, Epoch.NONE);
@@ -131,6 +131,20 @@ record Destination(
                 next.id(), List.of(), planned, List.of(), List.of(), List.of(), columns, List.of(), List.of());
         return Blueprint.single(session, keys, 1, sampled, List.of(), List.of())
                 .beside(session, next, expansion, false);
+    }
+
+    private void add(SampledRecords standIn, Origin.Sample sample) {
+        try {
+            session.execute(standIn.add(sample.records()));
+        } catch (StoreException e) {
+            throw e.kind() != StoreException.Kind.REJECTED
+                    ? e
+                    : ProblemException.refused(
+                            "unsupported_table",
+                            "a record has a value that its own type does not accept, as under a NOT VALID check: "
+                                    + e.getMessage(),
+                            "correct such values, or drop the check until contract");
+        }
     }
 
     /** The installer will drop what an abandoned move left here, so the rehearsal does too. */

@@ -136,8 +136,11 @@ record MoveCode(Blueprint blueprint, Move move, LayoutCode layouts) {
                         new Scope()
                                 .with("ranges", names.move() + ".ranges WHERE link = _link")
                                 .render("verify#ranges_join_up"));
-        return scope.render("move_ranges#functions") + "\n" + scope.render("move_tombstones#functions") + "\n"
-                + scope.render("move_journal#functions");
+        String unread = scope.with(
+                        "fieldsAsText", Sql.list(blueprint.old().fields(), field -> field.quoted() + " text"))
+                .render("move_unread#functions");
+        return unread + "\n" + scope.render("move_ranges#functions") + "\n" + scope.render("move_tombstones#functions")
+                + "\n" + scope.render("move_journal#functions");
     }
 
     /** Where a record is one row of one table as it stands, the rows cannot differ from the records. */

@@ -78,7 +78,9 @@ DECLARE
   _after ${code}.key := ${code}.key_of(_from);
   _upto ${code}.key := ${code}.key_of(_ends);
   _ignored text := pg_advisory_xact_lock_shared(${structureLock})::text || ${code}.require_same_amendment(_parcel.stamps::bigint[])::text;
-  _records ${code}.record[] := ARRAY(SELECT unnest(string_to_array(_parcel.records COLLATE "C", ')"('))::${code}.record);
+  _written text[] := string_to_array(_parcel.records COLLATE "C", ')"(');
+  _records ${code}.record[];
+  _unread text[];
   _held ${code}.item[];
   _versions ${code}.item[];
   _expected integer;
@@ -91,6 +93,7 @@ BEGIN
     RETURN false;
   END IF;
 
+  SELECT * INTO _records, _unread FROM ${code}.read_records(_written);
   _held := ${code}.versions_between(_link, _after, _upto);
   _versions := ARRAY(SELECT ROW(key, epoch, counter, NULL, 0, false)::${code}.item
                      FROM (SELECT unnest(_parcel.keys::${code}.key[]) AS key, unnest(_parcel.epochs::bigint[]) AS epoch, unnest(_parcel.counters::bigint[]) AS counter) v
@@ -125,6 +128,9 @@ ${inserts}
     PERFORM ${code}.store_items(_link, ARRAY(
       SELECT ROW(ROW(${keyOfR}), coalesce(v.epoch, 0), coalesce(v.counter, 0), r, row_number() OVER (), false)::${code}.item
       FROM unnest(_records) r LEFT JOIN (SELECT (key).*, epoch, counter FROM unnest(_versions)) v ON (${keyOfV}) = (${keyOfR})), NULL);
+  END IF;
+  IF _unread IS NOT NULL THEN
+    PERFORM ${code}.keep_unread(_link, _unread, _held, _versions);
   END IF;
   RETURN true;
 END $switchback$;

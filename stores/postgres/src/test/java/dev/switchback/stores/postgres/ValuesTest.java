@@ -1,6 +1,7 @@
 package dev.switchback.stores.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.switchback.protocol.Json;
 import dev.switchback.protocol.data.DataReply;
@@ -192,6 +193,37 @@ class ValuesTest {
                             "SELECT concat_ws(' ', tags, steps, page) FROM (TABLE things UNION ALL TABLE parts) t"))
                     .hasSize(2)
                     .containsOnly("\"a\"=>\"1\" [0:0]={1} <a/>");
+        }
+    }
+
+    @Test
+    void theCopyKeepsARecordThatTheNewStoreCannotReadYetAsAMisfit() throws SQLException {
+        String schema = """
+                CREATE TYPE mood AS ENUM ('calm');
+                CREATE TABLE things (id integer PRIMARY KEY, mood mood);
+                CREATE TABLE parts (thing integer PRIMARY KEY, moods mood[]);
+                INSERT INTO things SELECT generate_series(1, 4), 'calm'; INSERT INTO parts SELECT id FROM things""";
+        try (MoveRig rig = new MoveRig(schema, TABLES)) {
+            rig.afterDesigning("ALTER TYPE mood ADD VALUE 'sad'; COMMIT; UPDATE things SET mood = 'sad' WHERE id = 1;"
+                    + "UPDATE parts SET moods = '{sad}' WHERE thing = 3");
+            assertThat(rig.start().fill().faultyKeys("misfits")).containsExactly("1", "3");
+            assertThat(rig.next.getFirst().texts("SELECT record FROM switchbackmv_things.misfits"))
+                    .allMatch(record -> record.contains("sad"));
+            rig.amend().awaitNoFault();
+            List<String> tables = List.of("things", "parts");
+            assertThat(rig.newRows(tables)).isEqualTo(rig.old.rowsOf(tables));
+        }
+    }
+
+    @Test
+    void aPlanNamesADomainsCheckThatTheValuesBreak() throws SQLException {
+        String schema = """
+                CREATE DOMAIN grams AS integer;
+                CREATE TABLE things (id integer PRIMARY KEY); CREATE TABLE parts (thing integer PRIMARY KEY, weight grams);
+                INSERT INTO things VALUES (1); INSERT INTO parts VALUES (1, -1);
+                ALTER DOMAIN grams ADD CONSTRAINT positive CHECK (VALUE > 0) NOT VALID""";
+        try (MoveRig rig = new MoveRig(schema, TABLES)) {
+            assertThatThrownBy(rig::start).hasMessageContainingAll("grams", "positive", "drop the check");
         }
     }
 
