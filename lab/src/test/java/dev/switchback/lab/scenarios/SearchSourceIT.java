@@ -14,11 +14,6 @@ import tools.jackson.databind.JsonNode;
 /** Records change with no write. The first search that is answered afterwards must show them as they are. */
 class SearchSourceIT extends SearchScenario {
     private static final long CAT = ANN + 1;
-    private static final String WHOLE_RECORDS = """
-            migration: %s
-            dataset: fees
-            index: {name: fees, store: search, settings: {number_of_replicas: 0}, mappings: {dynamic: false}, document: 'SELECT *, tax(cents) FROM record'}
-            """;
 
     @Test
     void aRewriteOrADisabledTriggerIsCaughtUpWithBeforeTheNextAnswer() {
@@ -79,7 +74,11 @@ class SearchSourceIT extends SearchScenario {
         operator.run("adopt", cluster.file("fees.yaml", """
                 {dataset: fees, store: main, placement: {column: id, rule: modulo},
                  tables: {fees: {record_key: [id]}, fee_notes: {record_key: [fee_id]}}}"""));
-        operator.run("start", cluster.file("fees-index.yaml", WHOLE_RECORDS.formatted(first)), "--wait");
+        operator.run("start", cluster.file("fees-index.yaml", """
+                migration: %s
+                dataset: fees
+                index: {name: fees, store: search, settings: {number_of_replicas: 0}, mappings: {dynamic: false}, document: 'SELECT *, tax(cents) FROM record'}
+                """.formatted(first)), "--wait");
         Records fees = cluster.router(0, "fees");
 
         for (String statement : List.of(

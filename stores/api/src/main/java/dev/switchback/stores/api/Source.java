@@ -18,6 +18,8 @@ public interface Source {
     }
 
     /**
+     * The shard as it was seen.
+     *
      * @param why in words, where there is a change
      * @param obstacle what keeps the layout from catching up yet
      * @param mark the shard has every write that the index had taken by then
