@@ -85,7 +85,7 @@ public final class Torture implements Callable<Integer> {
     private @Nullable Integer rate;
 
     @Option(names = "--faults", split = ",", paramLabel = "KIND", description = "Only these: ${COMPLETION-CANDIDATES}.")
-    private Set<Fault> kinds = EnumSet.complementOf(EnumSet.of(Fault.RECOPY));
+    private Set<Fault> kinds = EnumSet.allOf(Fault.class);
 
     @Option(
             names = "--search-nodes",

@@ -126,21 +126,9 @@ final class Installer {
         }
         raiseFences(found, "");
         Installed installed = site.installed().orElseThrow();
-        Transplant transplant = Transplant.of(moving.structures());
-        String restore = !moving.isOld() ? transplant.atContract() : new Skips(site.names()).atRemoval(transplant);
-        site.step(installed.tables(), LockMode.WRITERS, session -> {
-            if (site.beginFrom(installed, session) && installed.generation() == found.generation()) {
-                String ending = MoveEnding.of(session, site.names(), installed.tables(), restore);
-                Blueprint blueprint = site.blueprint(session, installed, dataset.layout(), List.of());
-                code.prepare(session, blueprint);
-                session.commit(site.lock(installed.tables(), LockMode.WRITERS, attempt)
-                        + ending
-                        + code.activate(blueprint)
-                        + code.dropOld()
-                        + scope.fill("DROP SCHEMA ${move} CASCADE;")
-                        + code.seal());
-            }
-        });
+        if (installed.generation() == found.generation()) {
+            MoveEnding.leave(site, installed, moving, dataset.layout(), attempt);
+        }
         return true;
     }
 

@@ -1,9 +1,11 @@
 package dev.switchback.stores.postgres;
 
+import dev.switchback.protocol.spec.Layout;
+import dev.switchback.stores.api.LockAttempt;
 import java.util.List;
 import java.util.regex.Pattern;
 
-/** Brings the statements that a move's design holds for its end up to date, so that they undo nothing that came since. */
+/** Ends a move on one server. It brings the statements that the move's design holds for its end up to date, so that they undo nothing that came since. */
 final class MoveEnding {
     private static final Pattern TRIGGER_AS_PLANNED = Pattern.compile(
             "DO \\$switchback\\$ BEGIN\\s+IF EXISTS \\(SELECT FROM pg_trigger .*?END \\$switchback\\$;",
@@ -11,6 +13,24 @@ final class MoveEnding {
     private static final String TO_ITS_END = " (?:[^;'\"]++|'[^']*+'|\"[^\"]*+\")*+;";
 
     private MoveEnding() {}
+
+    /** Makes it an ordinary shard of that layout, unless its state has changed since it was read. */
+    static void leave(Site site, Installed installed, Moving moving, Layout layout, LockAttempt attempt) {
+        Transplant transplant = Transplant.of(moving.structures());
+        String restore = !moving.isOld() ? transplant.atContract() : new Skips(site.names()).atRemoval(transplant);
+        CodeSwap code = new CodeSwap(site.names());
+        site.stepFrom(installed, installed.tables(), Site.LockMode.WRITERS, session -> {
+            String ending = of(session, site.names(), installed.tables(), restore);
+            Blueprint blueprint = site.blueprint(session, installed, layout, List.of());
+            code.prepare(session, blueprint);
+            session.commit(site.lock(installed.tables(), Site.LockMode.WRITERS, attempt)
+                    + ending
+                    + code.activate(blueprint)
+                    + code.dropOld()
+                    + site.names().scope().fill("DROP SCHEMA ${move} CASCADE;")
+                    + code.seal());
+        });
+    }
 
     /** For a transaction that goes on to lock the tables, while the move's functions are still in place. */
     static String of(Session session, Names names, List<String> tables, String planned) {

@@ -8,6 +8,7 @@ import dev.switchback.stores.api.LockAttempt;
 import dev.switchback.stores.api.StoreException;
 import dev.switchback.stores.postgres.Site.LockMode;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -16,6 +17,9 @@ record MoveInstaller(Site site, Move move, LockAttempt attempt) {
 
     void install(DatasetOrders orders) {
         if (move.isOld()) {
+            site.installed()
+                    .filter(Installed::moving)
+                    .ifPresent(installed -> leaveEarlierMove(installed, orders.layout()));
             site.installed()
                     .filter(installed -> !installed.moving())
                     .ifPresent(installed -> installOld(installed, orders.layout()));
@@ -42,6 +46,18 @@ record MoveInstaller(Site site, Move move, LockAttempt attempt) {
         try (Session session = site.server().background()) {
             return session.texts(scope.fill("SELECT ${code}.fingerprint()")).getFirst();
         }
+    }
+
+    /** It is then as a disk from before this move, and its fences stay closed until the readmit. */
+    private void leaveEarlierMove(Installed installed, Layout old) {
+        Optional<Moving> earlier;
+        try (Session session = site.server().brief()) {
+            earlier = Moving.read(session, site.names()).filter(moving -> moving.isOfAnEarlierMoveThan(move));
+        }
+        if (earlier.isPresent() && !installed.layout().equals(old.id())) {
+            throw Installer.restoredFromBefore(installed, old);
+        }
+        earlier.ifPresent(moving -> MoveEnding.leave(site, installed, moving, old, attempt));
     }
 
     private void installOld(Installed installed, Layout old) {

@@ -49,7 +49,7 @@ record MoveLooker(Site site, Move move, int link) {
                             .isEmpty()) {
                 return Optional.empty();
             }
-            if (moving.isEmpty()) {
+            if (moving.isEmpty() || moving.get().isOfAnEarlierMoveThan(move)) {
                 MirrorFacts nothing = MirrorFacts.untouched(move.layout().id());
                 return Optional.of(new SideLook(
                         number.getAsLong(), boot, null, "", nothing, List.of(), 0, 0, 0, Duration.ZERO, false));

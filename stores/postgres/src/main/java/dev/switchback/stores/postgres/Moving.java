@@ -28,6 +28,14 @@ record Moving(
                 .getFirst());
     }
 
+    /** The old store is on a disk from a move that has since been removed, and started again with another design. */
+    boolean isOfAnEarlierMoveThan(Move move) {
+        return isOld
+                && move.isOld()
+                && layout.value() < move.layout().id().value()
+                && !structures.equals(move.design().structures());
+    }
+
     boolean isLeftOverBefore(LayoutId later) {
         return !isOld && layout.value() < later.value();
     }

@@ -31,8 +31,16 @@ final class PostgresFences implements Fences {
     @Override
     public Optional<Standing> read() {
         try (Session session = site.server().foreground()) {
-            boolean installed = session.hasSchema(site.names().move());
-            return installed ? read(session) : Optional.empty();
+            if (!session.hasSchema(site.names().move())) {
+                return Optional.empty();
+            }
+            // As Moving.isOfAnEarlierMoveThan, in the same round trip, since a stale request waits for this.
+            return read(
+                    session,
+                    "layout = ? OR is_old AND (layout > ? OR structures = ?)",
+                    layout(),
+                    layout(),
+                    move.design().structures());
         }
     }
 
@@ -124,7 +132,8 @@ final class PostgresFences implements Fences {
     private Standing step(Consumer<Session> change) {
         try (Session session = site.server().foreground()) {
             change.accept(session);
-            return read(session).orElseThrow(() -> StoreException.notReady("the store holds another move's layout"));
+            return read(session, "is_old OR layout = ?", layout())
+                    .orElseThrow(() -> StoreException.notReady("the store holds another move's layout"));
         } catch (StoreException e) {
             throw e.kind() == StoreException.Kind.CONTENDED
                     ? e.heldUpBy(site.holders(List.of(), Site.LockMode.WRITERS))
@@ -133,15 +142,19 @@ final class PostgresFences implements Fences {
     }
 
     /** The old store keeps its structures through a detach, so only the new one's must be this very layout's. */
-    private Optional<Standing> read(Session session) {
+    private Optional<Standing> read(Session session, String isThisMove, Object... parameters) {
         return session
                 .records(
-                        standing + " AND (SELECT is_old OR layout = ? FROM "
+                        standing + " AND (SELECT " + isThisMove + " FROM "
                                 + site.names().move() + ".move)",
                         Standing.class,
-                        move.layout().id().value())
+                        parameters)
                 .stream()
                 .findFirst();
+    }
+
+    private long layout() {
+        return move.layout().id().value();
     }
 
     private static int millis(LockAttempt attempt) {
