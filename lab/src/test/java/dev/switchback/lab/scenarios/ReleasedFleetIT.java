@@ -31,17 +31,22 @@ import org.junit.jupiter.api.Test;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.cfg.JsonNodeFeature;
 
-/** Opens what a released fleet stored, which {@code released/make} describes, and carries its migrations to their ends. */
+/**
+ * Opens what a released fleet stored, which {@code released/make} describes, and carries its migrations to their ends.
+ * OpenSearch's data is not kept, so it comes back empty, and both layouts of the index are made again from the records.
+ */
 class ReleasedFleetIT {
-    private static final Path STORED = Path.of("src/test/resources/released/17abcc6.zip");
+    private static final Path STORED = Path.of("src/test/resources/released/bf7bdb2.zip");
     private static final List<String> DATASETS = List.of("employees", "leave_requests", "notes");
-    private static final List<String> MIGRATIONS = List.of("split-pay-history", "extract-leave");
+    private static final List<String> MIGRATIONS = List.of("split-pay-history", "extract-leave", "rebuild-index");
+    private static final String REQUEST =
+            "{\"first_day\": \"2027-03-01\", \"days\": 1, \"reason\": \"r\", \"cover\": \"c\", \"leave_comments\": [{\"body\": \"b\"}]}";
 
     /** The stored log names the ports after this one. No other fleet takes any so low. */
     private static final int GUARD_PORT = 9300;
 
     @Test
-    void aSplitAndAMoveGoOnFromTheirWindows() throws Exception {
+    void aSplitAMoveAndARebuildGoOnFromTheirWindows() throws Exception {
         try (FileSystem stored = FileSystems.newFileSystem(STORED);
                 var _ = awaitThePorts();
                 Rig rig = Rig.withoutFleet(new Employees(1, 0), false)) {
@@ -62,24 +67,30 @@ class ReleasedFleetIT {
             for (String dataset : DATASETS) {
                 assertThat(records(rig, dataset).list()).containsExactlyInAnyOrderElementsOf(listed(stored, dataset));
             }
-            assertThat(operator.run("history", "extract-leave").output()).contains("start", "cutover");
+            assertThat(operator.run("history", "extract-leave").output()).contains("start", "amend", "cutover");
+            Searches searches = new Searches(employees, "employees");
+            expectDocuments(searches, employees.list(), "rebuild-index");
 
-            employees
-                    .patch(3, "{\"pay_history\": [{\"period\": \"2027-01\", \"gross\": 3.30}]}")
-                    .expect(200);
-            leave.patch("3/3", "{\"note\": \"after the upgrade\"}").expect(200);
-            records(rig, "notes").patch(3, "{\"body\": \"later\"}").expect(200);
-            List<JsonNode> employeesBefore = employees.list();
-            List<JsonNode> leaveBefore = leave.list();
-
+            int round = 0;
             for (List<String> step : List.of(
                     List.of("rollback"), List.of("verify", "cutover"), List.of("verify", "approve", "contract"))) {
+                write(rig, ++round);
+                List<JsonNode> employeesBefore = employees.list();
+                List<JsonNode> leaveBefore = leave.list();
                 for (String migration : MIGRATIONS) {
                     step.forEach(verb -> take(operator, verb, migration));
                 }
                 assertThat(employees.list()).as("after %s", step).containsExactlyInAnyOrderElementsOf(employeesBefore);
                 assertThat(leave.list()).as("after %s", step).containsExactlyInAnyOrderElementsOf(leaveBefore);
+                expectDocuments(searches, employeesBefore, round == 1 ? "index-employees" : "rebuild-index");
             }
+            write(rig, ++round);
+            expectDocuments(searches, employees.list(), "rebuild-index");
+            assertThat(leave.list().stream()
+                            .flatMap(each -> each.at("/record/leave_comments").findValuesAsString("id").stream()))
+                    .as("the comments' ids, from both stores' sequences")
+                    .hasSizeGreaterThan(20)
+                    .doesNotHaveDuplicates();
             assertThat(
                             rig.shards()
                                     .sum(
@@ -88,6 +99,40 @@ class ReleasedFleetIT {
             assertThat(rig.shards().sum("SELECT count(to_regclass('leave_requests'))"))
                     .isZero();
         }
+    }
+
+    /** Changes a field of the first design and an amended one, deletes, and draws on the further table's sequence. */
+    private static void write(Rig rig, int round) {
+        Records employees = records(rig, "employees");
+        Records leave = records(rig, "leave_requests");
+        for (int id : List.of(3, 4)) {
+            employees
+                    .patch(
+                            id,
+                            "{\"name\": \"n%d\", \"email\": \"m%<d\", \"pay_history\": [{\"period\": \"2027-01\", \"gross\": %<d.30}]}"
+                                    .formatted(round))
+                    .expect(200);
+            leave.patch(id + "/" + id, "{\"note\": \"n%d\", \"cover\": \"c%<d\"}".formatted(round))
+                    .expect(200);
+            leave.put(id + "/" + (50 + round), REQUEST).expect(201);
+        }
+        int gone = 10 + round;
+        leave.delete(gone + "/" + gone).expect(204);
+        employees.delete(gone).expect(204);
+        records(rig, "notes").patch(3, "{\"body\": \"later\"}").expect(200);
+    }
+
+    private static void expectDocuments(Searches searches, List<JsonNode> employees, String layout) {
+        Records.Reply found = searches.firstAnswer("", Searches.EVERYTHING);
+        assertThat(found.layout()).isEqualTo(layout);
+        assertThat(Searches.documents(found).values().stream().map(each -> summary(each, "recent_pay")))
+                .containsExactlyInAnyOrderElementsOf(employees.stream()
+                        .map(each -> summary(each.get("record"), "pay_history"))
+                        .toList());
+    }
+
+    private static List<JsonNode> summary(JsonNode employee, String pay) {
+        return List.of(employee.get("id"), employee.get("name"), employee.get(pay));
     }
 
     private static void take(Operator operator, String verb, String migration) {
@@ -104,7 +149,7 @@ class ReleasedFleetIT {
     /** A new fleet gives the servers and the secrets. It is stopped, and started again with the stored ports and controllers. */
     private static void open(FileSystem stored, Rig rig) throws IOException {
         Path folder = rig.fleetFolder();
-        Fleet.up(folder, new FleetSpec(2, 1, 2, Map.of("leave", 1)));
+        Fleet.up(folder, new FleetSpec(2, 1, 2, Map.of("leave", 1)).withSearch());
         for (Map.Entry<String, List<String>> store : Fleet.superuserUrls(folder).entrySet()) {
             for (int shard = 0; shard < store.getValue().size(); shard++) {
                 try (SqlSession session = new SqlSession(new Shards(store.getValue()), shard)) {
@@ -143,13 +188,13 @@ class ReleasedFleetIT {
         }
     }
 
-    /** The release left no comment on its functions' schemas. */
+    /** The release's functions have format 2. */
     private static long upgraded(Rig rig) {
         return Stream.of("main", "leave")
                 .mapToLong(
                         store -> Shards.of(rig.fleet(), store)
                                 .sum(
-                                        "SELECT count(obj_description(oid, 'pg_namespace')) FROM pg_namespace WHERE nspname LIKE 'switchbackfn%'"))
+                                        "SELECT count(*) FILTER (WHERE (obj_description(oid, 'pg_namespace')::json ->> 'format')::integer > 2) FROM pg_namespace WHERE nspname LIKE 'switchbackfn%'"))
                 .sum();
     }
 
