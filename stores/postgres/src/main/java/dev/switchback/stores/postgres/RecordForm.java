@@ -33,7 +33,7 @@ record RecordForm(
     static final String MONEY = "lc_monetary = 'C'";
 
     /** The order of jsonb's keys. Two stores may have their columns in different orders. */
-    private static final Comparator<Column> BY_NAME = Comparator.comparing(
+    private static final Comparator<Column> BY_NAME = Comparator.comparingInt(
                     (Column column) -> column.name().getBytes(StandardCharsets.UTF_8).length)
             .thenComparing(Column::name);
 

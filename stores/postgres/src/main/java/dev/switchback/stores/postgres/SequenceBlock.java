@@ -59,10 +59,10 @@ record SequenceBlock(
             refusals.add(
                     "unsupported_sequence",
                     "the sequence " + name + " is at " + Math.max(top, taken) + " of " + limit
+                            + ", which leaves too little room for a block of values in each store"
                             + narrowest
-                                    .map(width -> ", the most that " + width.label() + " holds")
-                                    .orElse("")
-                            + ", which leaves too little room for a block of values in each store",
+                                    .map(width -> " (" + width.label() + " holds no more)")
+                                    .orElse(""),
                     "widen it and its columns to bigint first");
             return Optional.empty();
         }
