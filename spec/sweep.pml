@@ -1,142 +1,281 @@
-/* Collecting a move's tombstones: one link, one key. A handoff is one step here, and move.pml checks its parts. */
+/* What a move forgets, and what a readmit compares: one link, one key. A handoff is one step here, and move.pml checks its parts. */
 
 #ifndef WRITES
 #define WRITES 3      /* a delete, then a put, and so on */
 #endif
 #ifndef RESTORES
-#define RESTORES 1    /* each of any earlier snapshot of either store */
+#define RESTORES 1    /* each of any earlier snapshot of either store, the new one's empty disk included */
 #endif
 #ifndef HANDOFFS
 #define HANDOFFS 0
 #endif
+#ifndef SWEEPS
+#define SWEEPS 1
+#endif
+#ifndef COURIERS
+#define COURIERS 1    /* that sleep */
+#endif
+#ifndef DETACHES
+#define DETACHES 0
+#endif
+#ifndef BEFORE
+#define BEFORE 0      /* 1: it begins before the move, and not after the copy */
+#endif
+#ifndef JOURNAL
+#define JOURNAL 0     /* 1: a readmit compares only what the journals name after a common mark */
+#endif
+#ifndef ABSENT
+#define ABSENT 0      /* 1: the first write is a put */
+#endif
 #define FLOOR_STEP 3
+#define EPOCHS (3 + BEFORE * 2 + RESTORES + HANDOFFS + DETACHES * 2)
 
-mtype:mutant = { NONE, NO_FLOOR, NO_DRAIN, NO_SAME_READMIT, NO_LATE_GUARD, NO_RECALL, NO_LEVEL_FLOORS };
+mtype:mutant = {
+  NONE, NO_FLOOR, NO_DRAIN, NO_SAME_READMIT, NO_LATE_GUARD, NO_RECALL, NO_LEVEL_FLOORS,
+  NO_FIRST_MARK, SPENT_UNCOPIED, NO_PASS_ON, NO_ATTACH_FLOOR,
+  NO_NOTE_CLEAR, NO_NOTE_LAND, NO_NOTE_COPY, NO_NOTE_RECALL, LATER_MARK
+};
 #ifndef MUTANT
 #define MUTANT NONE
 #endif
 #define BROKEN(rule) (MUTANT == rule)
 
+#define OLD 0
+#define NEW 1
 #define VERSION(e, c) ((e) * 16 + (c))
+#define EPOCH(v) ((v) / 16)
 #define COUNTER(v) ((v) % 16)
 #define MAX(a, b) ((a) > (b) -> (a) : (b))
+#define MIN(a, b) ((a) < (b) -> (a) : (b))
 
 /* `write` numbers the write that gave the record. Only the checks read it. */
-typedef Disk { bit present = 1; byte version; byte write; bit outbox; byte floor; byte horizon };
+typedef Disk {
+  bit present; byte version; byte write; bit outbox; byte floor; byte horizon;
+  bit copied; byte layout;
+  byte first, last;    /* the readmits of its first and last marks */
+  byte place           /* where its journal last names the key */
+#if JOURNAL
+  ; byte mark[EPOCHS * 2]   /* for each readmit, one more than the place in each store's journal */
+#endif
+};
 typedef Parcel { bit present; byte version; byte write; byte stamp; bit to };
 
 Disk st[2];
+Disk blank;
+byte n;
 Parcel parcel;
-bit authority, ackedPresent;
-byte epoch = 1, readmit, writes, acked, ackedVersion;
-mtype:phase = { OPEN, RESTORED, RECALLING, RECONCILING };
-mtype:phase phase = OPEN;
+bit authority, ackedPresent, suspect[2];
+byte epoch = 1, readmit = 1, layout = 1, writes, acked, ackedVersion;
+mtype:phase = { STARTING, ALONE, OPEN, RESTORED, RECALLING, RECONCILING };
+mtype:phase phase = STARTING;
 bool lost_write, went_back, stores_differ, false_intact;
 
-#define SPENT(s, v) (st[s].horizon > 0 && (v) <= st[s].horizon && !st[s].present)
+#define MIRRORED (phase == OPEN || phase == RECALLING || phase == RECONCILING)
+
+/* The new store has no tombstone from before its first mark, and can tell a delete only where the copy has passed. */
+#define FORGOTTEN(s) MAX(st[s].horizon, ((s) == NEW && !BROKEN(NO_FIRST_MARK) -> VERSION(st[s].first, 0) : 0))
+#define SPENT(s, v) (FORGOTTEN(s) > 0 && (v) <= FORGOTTEN(s) && !st[s].present && (st[s].copied || BROKEN(SPENT_UNCOPIED)))
+
+inline note(s, rule) { if :: JOURNAL && !BROKEN(rule) -> st[s].place++ :: else fi }
 
 inline land(s, from) {
   if
   :: from.version > st[s].version && (BROKEN(NO_LATE_GUARD) || !SPENT(s, from.version)) ->
-     st[s].present = from.present; st[s].version = from.version; st[s].write = from.write
+     st[s].present = from.present; st[s].version = from.version; st[s].write = from.write; note(s, NO_NOTE_LAND)
   :: else
   fi
 }
+
+inline acknowledge(s) { acked = st[s].write; ackedPresent = st[s].present; ackedVersion = st[s].version }
 
 inline drain(s) {
   if
-  :: st[s].outbox -> land(1 - s, st[s]); st[s].outbox = 0;
-     if :: phase == OPEN -> acked = st[s].write; ackedPresent = st[s].present; ackedVersion = st[s].version :: else fi
-  :: else
-  fi
-}
-
-inline recall(s) {
-  if
-  :: !BROKEN(NO_RECALL) && st[s].horizon > st[1 - s].horizon && st[1 - s].present &&
-     SPENT(s, st[1 - s].version) && SPENT(s, st[s].version) ->
-     st[s].version = VERSION(epoch, MAX(COUNTER(st[s].version), COUNTER(st[1 - s].version) + 1))
+  :: st[s].outbox -> land(1 - s, st[s]); st[s].outbox = 0; note(s, NO_NOTE_CLEAR);
+     if :: phase == OPEN -> acknowledge(s) :: else fi
   :: else
   fi
 }
 
 inline copy(to, from) {
   to.present = from.present; to.version = from.version; to.write = from.write;
-  to.outbox = from.outbox; to.floor = from.floor; to.horizon = from.horizon
+  to.outbox = from.outbox; to.floor = from.floor; to.horizon = from.horizon;
+  to.copied = from.copied; to.layout = from.layout; to.first = from.first; to.last = from.last; to.place = from.place;
+#if JOURNAL
+  for (n : 0 .. EPOCHS * 2 - 1) { to.mark[n] = from.mark[n] }
+  n = 0
+#endif
 }
 
+inline setMark(s, at, inOld, inNew) {
+  st[s].last = at;
+  if :: !st[s].first -> st[s].first = at :: else fi;
+#if JOURNAL
+  st[s].mark[at * 2 + OLD] = inOld + 1; st[s].mark[at * 2 + NEW] = inNew + 1
+#endif
+}
+
+inline levelFloors(rule) {
+  if :: !BROKEN(rule) -> st[OLD].floor = MAX(st[OLD].floor, st[NEW].floor); st[NEW].floor = st[OLD].floor :: else fi
+}
+
+/* Whose version a readmit looks at: each one's, unless there is a common mark and its journal does not name the key after that. */
+inline findSuspects() {
+  suspect[OLD] = 1; suspect[NEW] = 1;
+#if JOURNAL
+#define SINCE(s) (BROKEN(LATER_MARK) -> MAX(st[OLD].mark[n * 2 + s], st[NEW].mark[n * 2 + s]) : MIN(st[OLD].mark[n * 2 + s], st[NEW].mark[n * 2 + s]))
+  for (n : 1 .. EPOCHS - 1) {
+    if
+    :: st[OLD].mark[n * 2] && st[NEW].mark[n * 2] -> suspect[OLD] = st[OLD].place >= SINCE(OLD); suspect[NEW] = st[NEW].place >= SINCE(NEW)
+    :: else
+    fi
+  }
+  n = 0
+#endif
+}
+
+inline recall(s) {
+  if
+  :: !BROKEN(NO_RECALL) && (suspect[OLD] || suspect[NEW]) && FORGOTTEN(s) > MAX(st[1 - s].horizon, VERSION(st[1 - s].last, 0)) &&
+     st[1 - s].present && SPENT(s, st[1 - s].version) && SPENT(s, st[s].version) ->
+     st[s].version = VERSION(epoch, MAX(COUNTER(st[s].version), COUNTER(st[1 - s].version) + 1)); note(s, NO_NOTE_RECALL)
+  :: else
+  fi
+}
+
+inline send(s) {
+  findSuspects();
+  if :: suspect[s] -> land(1 - s, st[s]) :: else fi;
+  suspect[OLD] = 0; suspect[NEW] = 0;
+  if :: !BROKEN(NO_PASS_ON) && FORGOTTEN(s) > FORGOTTEN(1 - s) -> st[1 - s].horizon = FORGOTTEN(s) :: else fi
+}
+
+/* The copy ends at the last record, so it may leave out the tombstone of a settled delete. */
+inline copyRecord(tombstone) {
+  if
+  :: st[NEW].version == 0 && (st[OLD].present || tombstone) ->
+     st[NEW].present = st[OLD].present; st[NEW].version = st[OLD].version; st[NEW].write = st[OLD].write;
+     if :: EPOCH(st[OLD].version) >= st[NEW].first -> note(NEW, NO_NOTE_COPY) :: else fi
+  :: else
+  fi;
+  st[NEW].copied = 1
+}
+
+#define MAY_COPY (phase == OPEN && !st[NEW].copied && st[NEW].last == readmit)
+
 active proctype Traffic() {
-  byte handoffs;
+  byte handoffs, detaches;
+  d_step {
+    st[OLD].present = !ABSENT; st[OLD].copied = 1; ackedPresent = !ABSENT;
+    if
+    :: BEFORE -> phase = ALONE
+    :: else -> st[NEW].layout = layout; setMark(OLD, readmit, 0, 0); setMark(NEW, readmit, 0, 0); copyRecord(1); phase = OPEN
+    fi
+  }
   do
   :: d_step {
-       phase == OPEN && writes < WRITES; writes++;
-       st[authority].present = 1 - st[authority].present; st[authority].write = writes; st[authority].outbox = 1;
+       (phase == OPEN || phase == ALONE) && writes < WRITES; writes++;
+       st[authority].present = 1 - st[authority].present; st[authority].write = writes;
        st[authority].version = VERSION(epoch, MAX(COUNTER(st[authority].version), st[authority].floor) + 1);
-       went_back = st[authority].version <= ackedVersion; assert(!went_back)
+       went_back = st[authority].version <= ackedVersion; assert(!went_back);
+       if :: phase == ALONE -> acknowledge(OLD) :: else -> st[authority].outbox = 1 fi
      }
   :: d_step { phase == OPEN; drain(authority) }
-  :: d_step { phase == OPEN && handoffs < HANDOFFS; handoffs++; drain(authority); epoch++; authority = 1 - authority }
+  :: d_step { phase == OPEN && st[NEW].copied && handoffs < HANDOFFS; handoffs++; drain(authority); epoch++; authority = 1 - authority }
+  :: d_step { MAY_COPY && !st[OLD].outbox; copyRecord(0) }
+  :: d_step { MAY_COPY; copyRecord(1) }
+  /* Before the move, a new epoch lets a shard collect the tombstones of earlier ones. */
+  :: d_step { phase == ALONE && epoch == 1; epoch++; if :: !st[OLD].present -> st[OLD].version = 0 :: else fi }
+  :: d_step {
+       phase == OPEN && detaches < DETACHES; detaches++; drain(authority);
+       epoch++; authority = OLD; phase = ALONE; copy(st[NEW], blank)
+     }
+  :: d_step { phase == ALONE; epoch++; readmit = epoch; layout = epoch; st[NEW].layout = layout; levelFloors(NO_ATTACH_FLOOR); phase = OPEN }
   od
 }
 
+/* It reads both places, and then marks one store after the other. */
+active proctype Marker() {
+  byte at, inOld, inNew;
+  do
+  :: d_step { phase == OPEN; at = readmit; inOld = st[OLD].place; inNew = st[NEW].place }
+     d_step { if :: phase == OPEN && readmit == at -> setMark(OLD, at, inOld, inNew) :: else -> at = 0 fi }
+     d_step { if :: phase == OPEN && readmit == at -> setMark(NEW, at, inOld, inNew) :: else fi; at = 0; inOld = 0; inNew = 0 }
+  od
+}
+
+#if COURIERS
 /* It may sleep for any time between taking a record and landing it. */
 active proctype Courier() {
   bit s;
-  if :: s = 0 :: s = 1 fi;
+  if :: s = OLD :: s = NEW fi;
   d_step {
-    phase != RESTORED && st[s].outbox;
+    MIRRORED && st[s].outbox;
     parcel.present = st[s].present; parcel.version = st[s].version; parcel.write = st[s].write; parcel.stamp = epoch; parcel.to = 1 - s
   }
-  d_step { phase != RESTORED && parcel.stamp == epoch; land(parcel.to, parcel) }
+  d_step { MIRRORED && parcel.stamp == epoch; land(parcel.to, parcel) }
 }
+#endif
 
 #define MAY_ADVANCE (BROKEN(NO_SAME_READMIT) || phase == OPEN && readmit == seenReadmit)
 
+#if SWEEPS
 active proctype Sweep() {
   byte seenEpoch, seenReadmit, floor;
-  d_step { phase == OPEN; seenEpoch = epoch; seenReadmit = readmit; floor = MAX(st[0].floor, st[1].floor) + FLOOR_STEP }
-  st[0].floor = (BROKEN(NO_FLOOR) -> 0 : floor);
-  st[1].floor = (BROKEN(NO_FLOOR) -> 0 : floor);
-  d_step { phase != RESTORED; if :: !BROKEN(NO_DRAIN) -> drain(0) :: else fi }
-  d_step { phase != RESTORED; if :: !BROKEN(NO_DRAIN) -> drain(1) :: else fi }
-  d_step { MAY_ADVANCE; st[1].horizon = VERSION(seenEpoch, floor) }
-  d_step { MAY_ADVANCE; st[0].horizon = VERSION(seenEpoch, floor) }
+  d_step { phase == OPEN && st[NEW].copied; seenEpoch = epoch; seenReadmit = readmit; floor = MAX(st[OLD].floor, st[NEW].floor) + FLOOR_STEP }
+  st[OLD].floor = (BROKEN(NO_FLOOR) -> 0 : floor);
+  st[NEW].floor = (BROKEN(NO_FLOOR) -> 0 : floor);
+  d_step { MIRRORED; if :: !BROKEN(NO_DRAIN) -> drain(OLD) :: else fi }
+  d_step { MIRRORED; if :: !BROKEN(NO_DRAIN) -> drain(NEW) :: else fi }
+  d_step { MAY_ADVANCE; st[NEW].horizon = VERSION(seenEpoch, floor) }
+  d_step { MAY_ADVANCE; st[OLD].horizon = VERSION(seenEpoch, floor) }
   do
-  :: d_step { SPENT(0, st[0].version) && !st[0].outbox; st[0].version = 0 }
-  :: d_step { SPENT(1, st[1].version) && !st[1].outbox; st[1].version = 0 }
+  :: d_step { SPENT(OLD, st[OLD].version) && !st[OLD].outbox; st[OLD].version = 0 }
+  :: d_step { SPENT(NEW, st[NEW].version) && !st[NEW].outbox; st[NEW].version = 0 }
   od
 }
+#endif
 
 /* One delete is as good as a later one. */
 #define LACKS(s) (st[s].write < acked && (st[s].present || ackedPresent))
 
 /* The horizons vouch for the old store's record, so that it may reject a write in flight. A higher bound on the counter only vouches less. */
-#define INTACT (st[1].horizon > 0 && COUNTER(ackedVersion) <= COUNTER(st[1].horizon) && \
-                VERSION(st[1].horizon / 16, COUNTER(ackedVersion)) <= st[0].horizon)
+#define INTACT st[OLD].last >= st[NEW].first && st[NEW].horizon > 0 && \
+               COUNTER(ackedVersion) <= COUNTER(st[NEW].horizon) && VERSION(EPOCH(st[NEW].horizon), COUNTER(ackedVersion)) <= st[OLD].horizon
 
 #if RESTORES
+/* No restore destroys the only copy, so until the copy has passed, the old store's takes back no write. */
 active [RESTORES] proctype Restore() {
   Disk snapshot;
   bit s;
-  atomic { if :: s = 0 :: s = 1 fi; copy(snapshot, st[s]) }
-  d_step { phase == OPEN; copy(st[s], snapshot); phase = RESTORED; false_intact = s == 0 && INTACT && LACKS(0); assert(!false_intact) }
-  d_step { epoch++; readmit = epoch; phase = RECALLING }
-  d_step {
-    if :: !BROKEN(NO_LEVEL_FLOORS) -> st[0].floor = MAX(st[0].floor, st[1].floor); st[1].floor = st[0].floor :: else fi;
-    recall(0); recall(1); phase = RECONCILING
+  atomic {
+    phase != STARTING;
+    if :: s = OLD; d_step { copy(snapshot, st[OLD]) } :: s = NEW; d_step { copy(snapshot, st[NEW]) } :: s = NEW fi
   }
-  d_step { drain(0); drain(1) }
-  d_step { land(1, st[0]) }
-  d_step { land(0, st[1]); phase = OPEN }
+  d_step {
+    phase == OPEN && (s == NEW || st[NEW].copied || snapshot.write == st[OLD].write);
+    if :: s == NEW && snapshot.layout != layout -> copy(snapshot, blank); snapshot.layout = layout :: else fi;
+    copy(st[s], snapshot); copy(snapshot, blank); phase = RESTORED;
+    false_intact = s == OLD && INTACT && LACKS(OLD); assert(!false_intact)
+  }
+  d_step { epoch++; readmit = epoch; levelFloors(NO_LEVEL_FLOORS); phase = RECALLING }
+  d_step { drain(OLD); drain(NEW) }
+  d_step { findSuspects(); recall(OLD); recall(NEW); suspect[OLD] = 0; suspect[NEW] = 0; phase = RECONCILING }
+  d_step { send(OLD) }
+  d_step {
+    send(NEW); authority = authority && st[NEW].copied; phase = OPEN;
+    /* A write that the readmit has settled may be read. */
+    if :: st[OLD].write == st[NEW].write && st[OLD].write > acked -> acknowledge(OLD) :: else fi
+  }
 }
 #endif
 
 active proctype Invariant() {
   d_step {
     phase == OPEN;
-    lost_write = LACKS(0) || LACKS(1);
+    lost_write = LACKS(OLD) || st[NEW].copied && LACKS(NEW);
     assert(!lost_write);
-    stores_differ = !st[0].outbox && !st[1].outbox && (st[0].present != st[1].present || st[0].present && st[0].write != st[1].write);
+    stores_differ = st[NEW].copied && !st[OLD].outbox && !st[NEW].outbox &&
+                    (st[OLD].present != st[NEW].present || st[OLD].present && st[OLD].write != st[NEW].write);
     assert(!stores_differ)
   }
 }

@@ -6,6 +6,7 @@ import dev.switchback.core.state.Intent;
 import dev.switchback.core.state.Shard;
 import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.LayoutId;
+import dev.switchback.protocol.SliceId;
 import dev.switchback.protocol.Version;
 import dev.switchback.protocol.orders.DatasetOrders;
 import dev.switchback.protocol.orders.MigrationOrders;
@@ -219,7 +220,7 @@ final class World {
         for (Machine machine : List.of(holder(true, key), holder(false, key))) {
             Version held = machine.server.versionOf(key);
             Violation.unless(
-                    machine.equals(lacking()) || held.compareTo(version) >= 0 || (!machine.isOld && isSuspended(key)),
+                    machine.equals(lacking()) || held.compareTo(version) >= 0 || hasCollected(machine, key, version) || (!machine.isOld && isSuspended(key)),
                     "P1",
                     key,
                     "a client has version %s, and %s holds only %s",
@@ -227,6 +228,19 @@ final class World {
                     machine.name,
                     held);
         }
+    }
+
+    /** A sweep may take a delete's tombstone before the reply has arrived, and the horizon then stands in its place. */
+    private boolean hasCollected(Machine machine, int key, Version version) {
+        SliceId slice = control.dataset().slicing().sliceOf(Items.key(key));
+        Version horizon = stores.driver()
+                .openSide(orders(), slice.shard(), machine.isOld)
+                .tombstones()
+                .horizon()
+                .of(slice.bucket(), Epoch.NONE);
+        return horizon.compareTo(version) >= 0
+                && machine.server.versionOf(key).counter() == 0
+                && !machine.server.rows(machine.isOld ? Items.OLD : Items.NEW).containsKey(key);
     }
 
     /** Of all shards together. */

@@ -170,6 +170,13 @@ BEGIN
        -- A late courier must not take the undoing's higher version for its own success.
        OR ${isOld} AND EXISTS (SELECT FROM ${move}.refused t WHERE ${versionMatches} AND (t.epoch, t.counter) >= (i.epoch, i.counter) OFFSET 0));
   IF cardinality(_items) > 0 THEN
+    -- A disk from before the move fences no SQL. What that inserted since the restore looks like a record whose delete was forgotten.
+    IF ${isOld} AND NOT EXISTS (SELECT FROM ${move}.marks WHERE link = _link) THEN
+      PERFORM ${code}.save_rows(ARRAY(
+        SELECT unnest(${code}.parts_of(i.key)) FROM unnest(_items) i, LATERAL (SELECT (i.key).*) k
+        WHERE i.epoch = (SELECT readmit FROM ${move}.links WHERE link = _link AND reconciling)
+          AND EXISTS (SELECT FROM ${state}.versions t WHERE ${versionMatches} OFFSET 0)));
+    END IF;
     IF ${code}.owes() THEN
       PERFORM ${code}.save_owed(ARRAY(SELECT key FROM unnest(_items)));
     END IF;

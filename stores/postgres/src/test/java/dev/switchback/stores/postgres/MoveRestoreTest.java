@@ -129,6 +129,18 @@ class MoveRestoreTest {
     }
 
     @Test
+    void aRecordThatSqlMayHaveInsertedOnTheRestoredDiskIsSavedBeforeItGoes() throws SQLException {
+        rig.old.write("INSERT INTO jobs VALUES (9, 9)");
+        Database.Backup with = rig.backUp(rig.old);
+        rig.old.alter(NAMES.fill("DELETE FROM jobs WHERE id = 9; DELETE FROM ${state}.versions"));
+        rig.start().fill();
+
+        rig.restore(with);
+
+        assertThat(rig.old.texts(NAMES.fill("SELECT label FROM ${state}.repairs"))).containsExactly("9");
+    }
+
+    @Test
     void aRecordThatTheCopyHasYetToReachIsNotTakenForDeleted() throws SQLException {
         Database.Backup backup = rig.backUp(rig.old);
         rig.start();
