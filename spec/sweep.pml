@@ -32,7 +32,7 @@
 
 mtype:mutant = {
   NONE, NO_FLOOR, NO_DRAIN, NO_SAME_READMIT, NO_LATE_GUARD, NO_RECALL, NO_LEVEL_FLOORS,
-  NO_FIRST_MARK, SPENT_UNCOPIED, NO_PASS_ON, NO_ATTACH_FLOOR,
+  NO_FIRST_MARK, SPENT_UNCOPIED, NO_PASS_ON,
   NO_NOTE_CLEAR, NO_NOTE_LAND, NO_NOTE_COPY, NO_NOTE_RECALL, LATER_MARK
 };
 #ifndef MUTANT
@@ -189,7 +189,7 @@ active proctype Traffic() {
        phase == OPEN && detaches < DETACHES; detaches++; drain(authority);
        epoch++; authority = OLD; phase = ALONE; copy(st[NEW], blank)
      }
-  :: d_step { phase == ALONE; epoch++; readmit = epoch; layout = epoch; st[NEW].layout = layout; levelFloors(NO_ATTACH_FLOOR); phase = OPEN }
+  :: d_step { phase == ALONE; epoch++; readmit = epoch; layout = epoch; st[NEW].layout = layout; phase = OPEN }
   od
 }
 

@@ -103,7 +103,6 @@ final class LinkSteps {
             next.fences().forgetVerdict(epoch);
         } else if (before.valid() && before.alone()) {
             // The new store has never been its mirror, so there is nothing to reconcile, and no need to close.
-            LinkSweep.levelFloors(ends);
             next.fences().endReadmit(epoch, before);
             ends.both().forEach(end -> end.side().warmCourier());
             old.fences().attach(epoch, attempt);

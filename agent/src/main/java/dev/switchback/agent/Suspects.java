@@ -48,8 +48,9 @@ final class Suspects {
     /** This end's versions, wherever it may have the higher one. */
     Iterable<Parcel> aheadAt(End end) {
         boolean isOld = end.equals(ends.old());
-        if (common != null) {
-            return changedAt(end, common)::iterator;
+        Journal.Mark mark = common;
+        if (mark != null) {
+            return () -> changedAt(end, mark).iterator();
         }
         // What the old store has not written since the move began is the copy's to bring, unless the copy was of
         // another disk.
@@ -61,7 +62,8 @@ final class Suspects {
     }
 
     Iterable<Parcel> writtenAt(End end, Epoch since) {
-        return pages(from -> end.ranges().listVersions(epoch, since, from))::iterator;
+        return () ->
+                pages(from -> end.ranges().listVersions(epoch, since, from)).iterator();
     }
 
     /** This end's records, wherever the other one may have forgotten that they were deleted. */
@@ -73,7 +75,8 @@ final class Suspects {
         }
         Journal.Mark mark = common;
         if (mark == null) {
-            return pages(from -> end.side().tombstones().listRecords(epoch, from))::iterator;
+            return () -> pages(from -> end.side().tombstones().listRecords(epoch, from))
+                    .iterator();
         }
         return () -> Stream.concat(changedAt(ends.old(), mark), changedAt(ends.next(), mark))
                 .map(page -> end.side().journal().recordsAmong(epoch, page))

@@ -47,7 +47,7 @@ public final class SimulatedAgent implements Agent {
         now.set(Instant.EPOCH.plus(LinkSweep.FIRST));
         try {
             ShardOrders own = orders.shards().get(link);
-            while (own.suspension() && own.boot().endsWith("/") ? sweep.turnAlone(own) : sweep.turn()) {
+            while ((own.suspension() && own.boot().endsWith("/")) ? sweep.turnAlone(own) : sweep.turn()) {
                 // Each turn takes a chunk.
             }
         } catch (StoreException tomorrow) {

@@ -220,7 +220,10 @@ final class World {
         for (Machine machine : List.of(holder(true, key), holder(false, key))) {
             Version held = machine.server.versionOf(key);
             Violation.unless(
-                    machine.equals(lacking()) || held.compareTo(version) >= 0 || hasCollected(machine, key, version) || (!machine.isOld && isSuspended(key)),
+                    machine.equals(lacking())
+                            || held.compareTo(version) >= 0
+                            || hasCollected(machine, key, version)
+                            || (!machine.isOld && isSuspended(key)),
                     "P1",
                     key,
                     "a client has version %s, and %s holds only %s",

@@ -50,7 +50,7 @@ public final class PostgresStores implements Stores {
         if (!Calls.isAccessor(opening)) {
             return open.get();
         }
-        Map<PostgresDriver, Object> opened = new IdentityHashMap<>();
+        IdentityHashMap<PostgresDriver, Object> opened = new IdentityHashMap<>();
         return Calls.intercept(
                 opening.getReturnType(),
                 (method, arguments) -> lasting(

@@ -137,7 +137,8 @@ class MoveRestoreTest {
 
         rig.restore(with);
 
-        assertThat(rig.old.texts(NAMES.fill("SELECT label FROM ${state}.repairs"))).containsExactly("9");
+        assertThat(rig.old.texts(NAMES.fill("SELECT label FROM ${state}.repairs")))
+                .containsExactly("9");
     }
 
     @Test
