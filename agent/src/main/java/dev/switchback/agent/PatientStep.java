@@ -24,6 +24,9 @@ record PatientStep(
     /** Under the server's deadlock check, which could pick the application as its victim. */
     private static final Duration LONGEST_PATIENCE = Duration.ofMillis(800);
 
+    /** For a machine so slow that some transaction always outlasts the other limit. It is less than a routed write waits. */
+    private static final Duration LAST_RESORT = Duration.ofMillis(2_400);
+
     /** Where our own statements take this long, the application's transactions are slow too, and each try is dear. */
     private static final Duration SLOW_TRY = Duration.ofSeconds(2);
 
@@ -67,7 +70,9 @@ record PatientStep(
             return patience;
         }
         Duration needed = Collections.max(List.of(patience, usual, slowMachine ? took.dividedBy(16) : Duration.ZERO));
-        return Collections.min(List.of(needed.multipliedBy(2), LONGEST_PATIENCE));
+        boolean onlyMoreWillDo =
+                slowMachine && patience.compareTo(LONGEST_PATIENCE) >= 0 && outlasted.compareTo(LAST_RESORT) < 0;
+        return Collections.min(List.of(needed.multipliedBy(2), onlyMoreWillDo ? LAST_RESORT : LONGEST_PATIENCE));
     }
 
     private Duration outlast(List<Holder> holders, long stepBegan) throws InterruptedException {

@@ -47,6 +47,17 @@ class PatientStepTest {
                 .isEqualTo(first);
     }
 
+    @Test
+    void onlyASlowMachineWhoseTransactionsSoonEndGetsMoreThanTheUsualLimit() {
+        Duration limit = Duration.ofMillis(800);
+        Duration second = Duration.ofSeconds(1);
+        Duration slow = Duration.ofSeconds(4);
+        assertThat(PatientStep.next(limit, 3, slow, second, second)).hasMillis(2_000);
+        assertThat(PatientStep.next(limit, 3, second, second, second)).isEqualTo(limit);
+        assertThat(PatientStep.next(limit, 3, slow, Duration.ofMinutes(1), second))
+                .isEqualTo(limit);
+    }
+
     /** Each figure fails one try, with a holder that is seen for so many looks. */
     private static List<Duration> patienceOfTries(int... looks) throws InterruptedException {
         Lingering server = new Lingering();

@@ -33,6 +33,10 @@ final class Server implements AutoCloseable {
     private static final int COURIER_CONNECTIONS = 8;
     static final int MOST_CONNECTIONS = FOREGROUND_CONNECTIONS + BACKGROUND_CONNECTIONS + COURIER_CONNECTIONS;
     private static final int WAITS_FOR_A_CONNECTION = 12;
+
+    /** A pool logs in once at a time, which on a busy machine is slow. A look that gave up would call the server unreachable. */
+    private static final int WAITS_IN_A_QUEUE = 48;
+
     private static final Duration WAIT_FOR_A_TURN = Duration.ofSeconds(3);
 
     // Separate pools, so that traffic and couriers keep the sessions that have their plans cached, and never wait for
@@ -154,7 +158,8 @@ final class Server implements AutoCloseable {
                 Throwable reason = Objects.requireNonNullElse(e.getCause(), e);
                 // A pool that is merely busy gives no cause.
                 refusing.set(reason instanceof PSQLException failed && isNoServer(failed));
-                if (waits == WAITS_FOR_A_CONNECTION) {
+                boolean isQueueing = e.getCause() == null && pool.equals(background);
+                if (waits >= (isQueueing ? WAITS_IN_A_QUEUE : WAITS_FOR_A_CONNECTION)) {
                     throw unreachable(reason);
                 }
             }

@@ -50,6 +50,32 @@ class ServerTest {
     }
 
     @Test
+    void backgroundWorkThatQueuesForAConnectionOutwaitsARequest() throws Exception {
+        List<Session> held = new ArrayList<>();
+        try (Database database = new Database("");
+                Server server = new Server(database.url())) {
+            while (held.size() < 16) {
+                held.add(server.background());
+            }
+            CompletableFuture<Session> look =
+                    CompletableFuture.supplyAsync(server::background, Thread::startVirtualThread);
+            // Two requests in a row give up meanwhile.
+            for (int requests = 0; requests < 2; requests++) {
+                assertThatThrownBy(() -> {
+                            while (true) {
+                                held.add(server.foreground());
+                            }
+                        })
+                        .isInstanceOf(StoreException.class);
+            }
+
+            held.forEach(Session::close);
+
+            look.join().close();
+        }
+    }
+
+    @Test
     void aPoolWhoseFirstConnectionBreaksStillWorks() throws Exception {
         try (Database database = new Database("");
                 Cable cable = new Cable(URI.create(database.url()));
