@@ -36,6 +36,9 @@ final class Inbox implements Progress {
     /** Longer, because a look that comes later is too late, but well within the time that a command waits for its reply. */
     private static final Duration CONTRACT_LOOK_WAIT = Duration.ofSeconds(3);
 
+    /** For a machine so slow that two looks never fit. The client may have to send its command again. */
+    private static final Duration LAST_LOOK_WAIT = Duration.ofSeconds(4);
+
     private final LongSupplier clockNanos;
     private final IndexInbox indexes;
     private final TrialDesk trials;
@@ -166,7 +169,7 @@ final class Inbox implements Progress {
         if (reversible
                 && input instanceof Input.Operate operate
                 && operate.request().command() instanceof Command.Contract) {
-            List<Integer> unseen = await(gauges, CONTRACT_LOOK_WAIT);
+            List<Integer> unseen = await(gauges, CONTRACT_LOOK_WAIT, LAST_LOOK_WAIT);
             return unseen.isEmpty() ? input : new Input.OperateUnseen(operate, unseen);
         }
         await(gauges.stream().filter(Gauge::answering).toList(), LOOK_WAIT);
@@ -185,14 +188,26 @@ final class Inbox implements Progress {
 
     /** Waits until each has been looked at since this call, and returns the shards that it waited for in vain. */
     synchronized List<Integer> await(List<Gauge> gauges, Duration limit) throws InterruptedException {
+        return await(gauges, limit, Duration.ZERO);
+    }
+
+    /** It waits for {@code more} if by the limit each lacks only its last look. */
+    synchronized List<Integer> await(List<Gauge> gauges, Duration limit, Duration more) throws InterruptedException {
         long deadline = nanos() + limit.toNanos();
         Map<Gauge, Long> wanted = new HashMap<>();
         gauges.forEach(gauge -> wanted.put(gauge, gauge.looks().getAsLong() + FRESH_LOOKS));
+        awaitLooks(wanted, deadline);
+        if (wanted.entrySet().stream().allMatch(entry -> entry.getKey().looks().getAsLong() == entry.getValue() - 1)) {
+            awaitLooks(wanted, deadline + more.toNanos());
+        }
+        return wanted.keySet().stream().map(Gauge::shard).distinct().sorted().toList();
+    }
+
+    private synchronized void awaitLooks(Map<Gauge, Long> wanted, long deadline) throws InterruptedException {
         while (!wanted.isEmpty() && deadline - nanos() > 0) {
             TimeUnit.NANOSECONDS.timedWait(this, deadline - nanos());
             wanted.entrySet().removeIf(entry -> entry.getKey().looks().getAsLong() >= entry.getValue());
         }
-        return wanted.keySet().stream().map(Gauge::shard).distinct().sorted().toList();
     }
 
     synchronized boolean heardWithin(String agent, Duration span) {

@@ -1,6 +1,7 @@
 package dev.switchback.controller;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.switchback.protocol.Blocker;
 import dev.switchback.protocol.Epoch;
@@ -13,6 +14,9 @@ import dev.switchback.protocol.orders.ShardReport;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 
@@ -84,6 +88,29 @@ class InboxTest {
 
         take("boot", 3, 1);
         assertThat(gate.join(Trio.PATIENCE)).isTrue();
+    }
+
+    @Test
+    void aGateWaitsLongerOnlyForAShardWhoseLooksAreSlowButComing() throws Exception {
+        take("boot", 1, 1);
+        FutureTask<List<Integer>> slow = gate();
+        nanos.addAndGet(Duration.ofSeconds(3).toNanos());
+        take("boot", 2, 1);
+        assertThatThrownBy(() -> slow.get(100, TimeUnit.MILLISECONDS)).isInstanceOf(TimeoutException.class);
+        take("boot", 3, 1);
+        assertThat(slow.get()).isEmpty();
+
+        FutureTask<List<Integer>> hung = gate();
+        nanos.addAndGet(Duration.ofSeconds(3).toNanos());
+        take("boot", 3, 1);
+        assertThat(hung.get()).containsExactly(0);
+    }
+
+    private FutureTask<List<Integer>> gate() {
+        var unseen = new FutureTask<>(
+                () -> inbox.await(inbox.gaugesOf("people", 1), Duration.ofSeconds(3), Duration.ofDays(1)));
+        Trio.eventually(Thread.ofPlatform().daemon().start(unseen)::getState, Thread.State.TIMED_WAITING::equals);
+        return unseen;
     }
 
     @Test
