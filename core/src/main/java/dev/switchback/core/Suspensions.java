@@ -173,16 +173,20 @@ public final class Suspensions {
     /** For a link that is suspended. */
     static Blocker blocker(Dataset dataset, Shard link) {
         String store = "store " + dataset.running().plan().store();
+        int newShard = dataset.slicing().link(link.number()).to();
+        String cause = awaitsNewStore(link)
+                ? "; " + dataset.running().move().store().shardName(newShard) + " is out of reach"
+                : "";
         if (Detaches.isHeld(dataset, link)) {
             return Blocker.of(
                     WhenDown.SUSPENDED,
                     store + " is suspended, and the old server has restarted since; it serves nothing until both have"
-                            + " been compared, because its disk may be old",
+                            + " been compared, because its disk may be old" + cause,
                     "bring " + store + " back; the rest needs no command");
         }
         return Blocker.of(
                 WhenDown.SUSPENDED,
-                store + " is suspended, so " + Detaches.oneCopy(dataset),
+                store + " is suspended, so " + Detaches.oneCopy(dataset) + cause,
                 awaitsNewStore(link)
                         ? "bring it back; it then catches up and is verified again, unaided"
                         : "wait while it catches up; that needs no command");

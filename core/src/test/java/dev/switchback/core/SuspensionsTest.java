@@ -37,6 +37,7 @@ class SuspensionsTest {
                 .tick();
         assertThat(suspended(move)).isEqualTo(LINKS_OF_X);
         assertThat(Scenario.codes(move.status().blockers())).containsExactly("suspended");
+        assertThat(move.status().blockers().getFirst().message()).endsWith("; leave-0 is out of reach");
         assertThat(move.status().notes()).singleElement().asString().contains("each write has one copy");
         assertThat(Scenario.codes(Troubles.of(move.rules.state, move.rules.progress(), _ -> false)))
                 .containsExactly("suspended");
