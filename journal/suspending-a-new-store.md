@@ -33,6 +33,11 @@ Raising a fence waits for every open writing transaction, so one batch job would
 So the first step only notes the epoch in the link's row, in the run that the controllers named. Any agent's courier makes it, and then
 answers clients. It still fails a drain, because a sweep or a verification would take an answer to mean that the records had arrived.
 
+## Slow is not down
+At first any delivery that hung for 2 s was enough. On a starved machine torture then saw a healthy store suspended four times in a minute, each time
+holding up the copy. A limit that doubles would make a second real pause cost writers more than the first. So a delivery gets 4 s only while the store
+still answers looks. That has not been tried on the starved machine.
+
 ## What still waits
 - A read of a record whose write is in flight waits with that write. Showing the write at once could show what a restore then takes back.
 - An old server that restarts during a suspension stays closed until the new one is back, since it cannot tell that its disk is current.

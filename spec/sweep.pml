@@ -18,6 +18,9 @@
 #ifndef DETACHES
 #define DETACHES 0
 #endif
+#ifndef SUSPENDS
+#define SUSPENDS 0    /* 1: the old store sweeps alone during a suspension; with no handoff and no journal */
+#endif
 #ifndef BEFORE
 #define BEFORE 0      /* 1: it begins before the move, and not after the copy */
 #endif
@@ -33,7 +36,7 @@
 mtype:mutant = {
   NONE, NO_FLOOR, NO_DRAIN, NO_SAME_READMIT, NO_LATE_GUARD, NO_RECALL, NO_LEVEL_FLOORS,
   NO_FIRST_MARK, SPENT_UNCOPIED, NO_PASS_ON,
-  NO_NOTE_CLEAR, NO_NOTE_LAND, NO_NOTE_COPY, NO_NOTE_RECALL, LATER_MARK
+  NO_NOTE_CLEAR, NO_NOTE_LAND, NO_NOTE_COPY, NO_NOTE_RECALL, LATER_MARK, LATE_HORIZON
 };
 #ifndef MUTANT
 #define MUTANT NONE
@@ -63,10 +66,11 @@ typedef Parcel { bit present; byte version; byte write; byte stamp; bit to };
 Disk st[2];
 Disk blank;
 byte n;
+byte away;    /* the epoch of the suspension, while it named no run of the new store */
 Parcel parcel;
 bit authority, ackedPresent, suspect[2];
 byte epoch = 1, readmit = 1, layout = 1, writes, acked, ackedVersion;
-mtype:phase = { STARTING, ALONE, OPEN, RESTORED, RECALLING, RECONCILING };
+mtype:phase = { STARTING, ALONE, SUSPENDED, OPEN, RESTORED, RECALLING, RECONCILING };
 mtype:phase phase = STARTING;
 bool lost_write, went_back, stores_differ, false_intact;
 
@@ -173,11 +177,11 @@ active proctype Traffic() {
   }
   do
   :: d_step {
-       (phase == OPEN || phase == ALONE) && writes < WRITES; writes++;
+       (phase == OPEN || phase == ALONE || phase == SUSPENDED) && writes < WRITES; writes++;
        st[authority].present = 1 - st[authority].present; st[authority].write = writes;
        st[authority].version = VERSION(epoch, MAX(COUNTER(st[authority].version), st[authority].floor) + 1);
        went_back = st[authority].version <= ackedVersion; assert(!went_back);
-       if :: phase == ALONE -> acknowledge(OLD) :: else -> st[authority].outbox = 1 fi
+       if :: phase != OPEN -> acknowledge(OLD) :: else -> st[authority].outbox = 1 fi
      }
   :: d_step { phase == OPEN; drain(authority) }
   :: d_step { phase == OPEN && st[NEW].copied && handoffs < HANDOFFS; handoffs++; drain(authority); epoch++; authority = 1 - authority }
@@ -231,6 +235,27 @@ active proctype Sweep() {
   do
   :: d_step { SPENT(OLD, st[OLD].version) && !st[OLD].outbox; st[OLD].version = 0 }
   :: d_step { SPENT(NEW, st[NEW].version) && !st[NEW].outbox; st[NEW].version = 0 }
+  od
+}
+#endif
+
+#if SUSPENDS
+active proctype Suspension() {
+  d_step { phase == OPEN; epoch++; readmit = epoch; st[OLD].outbox = 0; acknowledge(OLD); phase = SUSPENDED }
+  d_step { away = epoch }
+  d_step { epoch++; readmit = epoch; levelFloors(NO_LEVEL_FLOORS) }
+  d_step { findSuspects(); recall(OLD); recall(NEW); suspect[OLD] = 0; suspect[NEW] = 0 }
+  d_step { send(OLD) }
+  d_step { if :: EPOCH(st[OLD].version) == epoch -> land(NEW, st[OLD]) :: else fi; phase = OPEN }
+}
+
+/* The horizon rises only until a catch-up has begun, which must find every delete either behind it or as a tombstone. */
+active proctype SweepAlone() {
+  byte floor;
+  d_step { away; floor = st[OLD].floor + FLOOR_STEP; st[OLD].floor = floor }
+  d_step { readmit == away || BROKEN(LATE_HORIZON); st[OLD].horizon = VERSION(away, floor) }
+  do
+  :: d_step { SPENT(OLD, st[OLD].version) && !st[OLD].outbox; st[OLD].version = 0 }
   od
 }
 #endif

@@ -59,7 +59,12 @@ final class Courier {
 
     /** Why the mirror is not taking records, if it is not. */
     Optional<String> trouble() {
-        return rounds.trouble().or(() -> Optional.ofNullable(notUndone));
+        return trouble(Rounds.HANGING);
+    }
+
+    /** The same, where a delivery may take this long. */
+    Optional<String> trouble(Duration patience) {
+        return rounds.trouble(patience).or(() -> Optional.ofNullable(notUndone));
     }
 
     /** Until the sender's fences have reached this epoch, clients no longer wait for the receiver. */

@@ -49,6 +49,7 @@ final class LinkWork implements Workplace {
     private final LinkMarks marks;
     private final CatchUp catchUp;
     private volatile @Nullable Long lookingAtNewSinceNanos;
+    private volatile long newAnsweredNanos = System.nanoTime();
     private volatile boolean suspended;
     private volatile boolean maySweepAlone;
     private final boolean detached;
@@ -122,6 +123,7 @@ final class LinkWork implements Workplace {
         try {
             Optional<Look> look =
                     ends.next().side().look(orders, old.fingerprint()).flatMap(next -> joined(old, next));
+            newAnsweredNanos = System.nanoTime();
             return new Sighting(own.epoch(), look, false, old.boot(), null);
         } catch (StoreException e) {
             return new Sighting(
@@ -328,7 +330,16 @@ final class LinkWork implements Workplace {
                 .courier()
                 .trouble()
                 .map(LinkWork::oldStoreRefuses)
-                .or(() -> ends.old().courier().trouble().or(this::silence).map(this::mirrorUnavailable));
+                .or(() -> ends.old()
+                        .courier()
+                        .trouble(patience())
+                        .or(this::silence)
+                        .map(this::mirrorUnavailable));
+    }
+
+    /** A store that still answers looks is only slow, and on a busy machine a suspension would cost more than the wait. */
+    private Duration patience() {
+        return System.nanoTime() - newAnsweredNanos < Rounds.HANGING.toNanos() ? Pending.PATIENCE : Rounds.HANGING;
     }
 
     private Optional<String> silence() {

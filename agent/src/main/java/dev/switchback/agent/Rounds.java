@@ -25,7 +25,7 @@ final class Rounds<T> {
 
     private static final Logger LOG = LoggerFactory.getLogger(Rounds.class);
     private static final Duration LONGEST_PAUSE = Duration.ofMillis(50);
-    private static final Duration HANGING = Duration.ofSeconds(1);
+    static final Duration HANGING = Duration.ofSeconds(1);
 
     private final String receiver;
     private final Executor threads;
@@ -121,9 +121,14 @@ final class Rounds<T> {
 
     /** Why the receiver is not taking deliveries, if it is not. */
     Optional<String> trouble() {
+        return trouble(HANGING);
+    }
+
+    /** The same, where a delivery may take this long. */
+    Optional<String> trouble(Duration patience) {
         Long since = deliveringSinceNanos;
         return Optional.ofNullable(failure)
-                .or(() -> since != null && System.nanoTime() - since > HANGING.toNanos()
+                .or(() -> since != null && System.nanoTime() - since > patience.toNanos()
                         ? Optional.of(receiver + " does not answer")
                         : Optional.empty());
     }
