@@ -242,8 +242,8 @@
   test: core GatesTest#contractListsEveryGateThatFails
 - name: gate-routers
   rule: Contract needs every router's confirmation
-  file: core/Gates.java
-  text: 'subject.toConfirm().isAfter(confirmed)'
+  file: core/Roll.java
+  text: 'needed.isAfter(router.getValue().confirmedOf(dataset.name()))'
   replacement: 'false'
 - name: gate-verified
   rule: Contract needs a verification since the cutover
@@ -284,7 +284,7 @@
 - name: search-fence
   rule: A search that overlapped a switch runs again
   file: agent/Searches.java
-  text: '(request.layout() != null || after.equals(fence))'
+  text: 'after.equals(fence)'
   replacement: 'true'
   test: lab SearchSwitchIT#aSearchThatOverlapsASwitchRunsAgain
 - name: search-refresh
