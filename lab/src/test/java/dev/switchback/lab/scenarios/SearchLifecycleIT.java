@@ -55,6 +55,7 @@ class SearchLifecycleIT extends SearchScenario {
 
     @Test
     void whileTheIndexIsDownWrappedSqlReadsAndAllButItsFirstWriteCanBeRunAgain() {
+        forbidSuspension();
         SearchRelay relay = relay();
         buildIndex();
         WrappedSql wrapped = closedAtTheEnd(new WrappedSql(cluster, DATASET, Side.OLD));

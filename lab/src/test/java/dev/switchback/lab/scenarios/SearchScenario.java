@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.switchback.fleet.FleetSpec;
 import dev.switchback.lab.data.SearchServer;
 import dev.switchback.lab.data.Web;
+import dev.switchback.lab.history.Exchange;
 import dev.switchback.lab.history.Snapshot.Layouts;
 import dev.switchback.lab.load.SearchLoad;
 import dev.switchback.protocol.operator.MigrationStatus;
@@ -103,8 +104,11 @@ abstract class SearchScenario extends QuillmarkScenario {
         assertThat(load.failures()).isEmpty();
     }
 
-    final void expectOnlySearchesFailed() {
-        assertThat(load.failures().keySet()).allMatch(failure -> failure.contains("search, 503"));
+    final void expectNoReadOrWriteFailedSince(long nanos) {
+        assertThat(load.exchanges())
+                .filteredOn(each -> each.sent() - nanos >= 0)
+                .isNotEmpty()
+                .noneMatch(Exchange::failed);
     }
 
     /** The concrete indexes that a name or a pattern stands for. */
@@ -149,10 +153,14 @@ abstract class SearchScenario extends QuillmarkScenario {
     /** Of this record of shard 0 alone, in place of a day's wait for the next epoch, and the agent's ten minutes after it. */
     final void collectTombstoneOf(long id) {
         await("the tombstone has gone", () -> {
+            // It gives way to writers, and an agent tries again too.
             sql.run("""
-                    BEGIN; UPDATE switchback_employees.fences SET epoch = epoch + 1;
-                    SELECT switchbackfn_employees.collect_tombstones('{%d}', 1);
-                    UPDATE switchback_employees.fences SET epoch = epoch - 1; COMMIT""".formatted(id - 1));
+                    DO $$ BEGIN
+                      UPDATE switchback_employees.fences SET epoch = epoch + 1;
+                      PERFORM switchbackfn_employees.collect_tombstones('{%d}', 1);
+                      UPDATE switchback_employees.fences SET epoch = epoch - 1;
+                    EXCEPTION WHEN lock_not_available THEN NULL;
+                    END $$""".formatted(id - 1));
             return sql.texts("SELECT k1 FROM switchback_employees.versions WHERE k1 = " + id)
                     .isEmpty();
         });

@@ -25,8 +25,9 @@ class SearchSuspensionIT extends SearchScenario {
         buildIndex();
         startLoad();
         start("--max-rate", "50");
-        awaitStatus("it copies", status -> status.copiedRecords() > 0);
+        awaitStatus("every shard copies", status -> status.phase() == Phase.BACKFILL && status.copiedRecords() > 0);
 
+        long outage = System.nanoTime();
         if (dies) {
             cluster.kill(SERVER);
         } else {
@@ -47,7 +48,7 @@ class SearchSuspensionIT extends SearchScenario {
         awaitRestAt(Phase.VERIFIED);
         run("cutover");
         expectPromisesKeptBy(first, migration);
-        expectOnlySearchesFailed();
+        expectNoReadOrWriteFailedSince(outage);
     }
 
     @Test
@@ -56,6 +57,7 @@ class SearchSuspensionIT extends SearchScenario {
         startLoad();
         startAndCutOver();
 
+        long outage = System.nanoTime();
         blockWrites(first, true);
         records.put(ANN, named("Anna")).expect(200);
         expectSuspended(first);
@@ -77,7 +79,7 @@ class SearchSuspensionIT extends SearchScenario {
         assertThat(firstAnswer("?layout=" + migration)).containsExactly("Anne");
         awaitRestAt(Phase.VERIFIED);
         expectPromisesKeptBy(first, migration);
-        expectOnlySearchesFailed();
+        expectNoReadOrWriteFailedSince(outage);
     }
 
     @Test
@@ -143,8 +145,9 @@ class SearchSuspensionIT extends SearchScenario {
         SearchRelay relay = relay();
         buildIndex();
         String index = concreteIndex(first);
+        WrappedSql wrapped = closedAtTheEnd(new WrappedSql(cluster, DATASET, Side.OLD));
         blockWrites(first, true);
-        records.put(ANN, named("Anna")).expect(200);
+        wrapped.inTransaction(ANN, "UPDATE employees SET name = 'Anna' WHERE id = " + ANN);
         expectSuspended(first);
 
         try (Rule _ = relay.answer(call -> call.is(index, "_refresh"), _ -> SearchRelay.UNAVAILABLE)) {
