@@ -32,7 +32,7 @@ Medians of 31 calls, three rounds, in ms, on PostgreSQL 15 and a shared, busy ma
 | Reading the facts, as every look would without the hash | 8.8 to 12 | 74 to 86 |
 | A look with a verdict, asking each catalog for every object | 0.7 to 1.6 | 38 to 41 |
 | The same, asking each only for those it could hold (chosen) | 0.8 to 1.5 | 11 to 21 |
-| A look with no migration: earlier; now | 0.4 to 1.4; 0.8 to 1.7 | 0.2 to 0.4; 12 to 16 |
+| A look with no migration: earlier; now | 0.4 to 1.5; 0.8 to 1.7 | 0.2 to 0.4; 12 to 16 |
 
 The last figure is a real cost for heavily partitioned tables. Nothing was added to a write.
 

@@ -113,15 +113,21 @@ record Changes(Session session, Names names) {
                 + (changes.size() > NAMED ? "; and " + (changes.size() - NAMED) + " more" : "");
     }
 
-    /** The latest change of the fingerprint since the functions were made, in words. */
-    Optional<String> lastChange() {
-        return Facts.areKept(session, names)
-                ? session
-                        .texts(names.scope()
-                                .fill("SELECT last_change FROM ${code}.reading WHERE last_change IS NOT NULL"))
-                        .stream()
-                        .findFirst()
-                : Optional.empty();
+    /**
+     * The latest change of the fingerprint since the functions were made, in words. It may have come since the look
+     * began, so the facts are noted again unless they were noted for the digest that the look has seen.
+     */
+    Optional<String> lastChange(@Nullable String seen) {
+        if (!Facts.areKept(session, names)) {
+            return Optional.empty();
+        }
+        String read = names.scope().fill("SELECT coalesce(last_change, '') FROM ${code}.reading");
+        List<String> words = session.texts(read + " WHERE fingerprint = ?", seen);
+        if (words.isEmpty()) {
+            Facts.note(session, names);
+            words = session.texts(read);
+        }
+        return words.stream().filter(each -> !each.isEmpty()).findFirst();
     }
 
     /** With no change to name, the verdict was struck out or its functions were replaced. */

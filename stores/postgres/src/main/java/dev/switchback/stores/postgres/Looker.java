@@ -112,7 +112,7 @@ record Looker(Site site) {
         return !seen.verdictVoid()
                 ? Optional.empty()
                 : Optional.of(Changes.voidAfter(
-                        seen.verdictStruck() ? Optional.empty() : new Changes(session, site.names()).lastChange()));
+                        seen.verdictStruck() ? Optional.empty() : new Changes(session, site.names()).lastChange(null)));
     }
 
     /** Notices a restart, and draws the look's number. Empty if the server holds nothing of ours. */

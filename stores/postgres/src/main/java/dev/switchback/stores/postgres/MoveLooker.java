@@ -64,7 +64,8 @@ record MoveLooker(Site site, Move move, int link) {
                             Seen.class)
                     .getFirst();
             Stamp stamp = Stamp.read(session, site.names());
-            Fingerprint own = new Fingerprint(seen.fingerprint(), new Changes(session, site.names()).lastChange());
+            Fingerprint own = new Fingerprint(
+                    seen.fingerprint(), new Changes(session, site.names()).lastChange(seen.fingerprint()));
             boolean cutOver = move.isOld() && seen.standing().fences().stream().noneMatch(Standing.Fence::authority);
             return Optional.of(new SideLook(
                     number.getAsLong(),
