@@ -12,6 +12,10 @@ operator to run `verify` and `repair`. A renamed enum value, a detached partitio
 | Each shard's worker notices at its next look, and bars searches on shard 0 | A search just after the `ALTER` is answered wrongly for up to 200 ms. The bar is state on one server about another, and a restore of either can strand it or drop it. |
 | Each round of searches asks every shard, beside its refresh (built) | One catalog query on each shard for each round. A shard that is down cannot be asked, and searches must go on, so after a second its last answer counts. |
 
+**A wrong guess** was that this query would be cheap because it reads so little. It took 14 ms, and a fleet test of searches began to fail on four cores. With
+sequential scans turned off, the planner had priced one catalog scan high enough to start a parallel worker for it, at every call. With
+parallel plans off too it takes 0.8 ms (200 calls each, on a shared machine).
+
 ## How much is compared
 
 A server cannot tell a crash from an old disk, so every restart is suspect. To compare a whole index after each would stop searches for minutes.

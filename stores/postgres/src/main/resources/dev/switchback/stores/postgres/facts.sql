@@ -25,7 +25,7 @@ CREATE VIEW ${code}.circumstances(holder, kind, name, mark) AS
 CREATE FUNCTION ${code}.read_facts(OUT facts ${code}.fact[], OUT objects oid[], OUT words name[]) LANGUAGE plpgsql STABLE
 SET search_path = pg_catalog, pg_temp SET timezone = 'UTC' SET datestyle = 'ISO, YMD' SET intervalstyle = 'postgres' SET extra_float_digits = 1
 SET bytea_output = 'hex' SET standard_conforming_strings = on SET quote_all_identifiers = off
-SET plan_cache_mode = force_generic_plan SET enable_seqscan = off SET jit = off AS $switchback$
+SET plan_cache_mode = force_generic_plan SET enable_seqscan = off SET jit = off SET max_parallel_workers_per_gather = 0 AS $switchback$
 #variable_conflict use_column
 DECLARE
   _top oid[] := ARRAY(SELECT to_regclass(name) FROM unnest(${tables}) name WHERE to_regclass(name) IS NOT NULL);
@@ -74,7 +74,7 @@ END $switchback$;
 
 -- Moves whenever read_facts could give something else, and unlike that takes no lock and prints nothing.
 CREATE FUNCTION ${code}.catalog_mark(_objects oid[], _words name[]) RETURNS text LANGUAGE plpgsql STABLE
-SET plan_cache_mode = force_generic_plan SET enable_seqscan = off SET jit = off AS $switchback$
+SET plan_cache_mode = force_generic_plan SET enable_seqscan = off SET jit = off SET max_parallel_workers_per_gather = 0 AS $switchback$
 DECLARE
   _top oid[] := ARRAY(SELECT to_regclass(name)::oid FROM unnest(${tables}) name);
   _tables oid[];
