@@ -29,9 +29,9 @@ record Redefinition(Kind kind, String statement, String probe) {
             case INDEX ->
                 new Redefinition(
                         kind,
-                        "CREATE INDEX IF NOT EXISTS added_index_%d ON %s (%s)"
+                        "CREATE INDEX IF NOT EXISTS %2$s_%1$d ON %2$s (%3$s)"
                                 .formatted(number, table.name(), table.textColumn()),
-                        "SELECT count(*) FROM pg_indexes WHERE indexname = 'added_index_%d'".formatted(number));
+                        "SELECT count(*) FROM pg_indexes WHERE indexname = '%s_%d'".formatted(table.name(), number));
             case GRANT -> {
                 String granted = "has_table_privilege('public', '%s', 'SELECT')".formatted(table.name());
                 yield now.sum("SELECT " + granted + "::int") == 0
