@@ -63,3 +63,25 @@ which looks inside the stores.
 Of seeds 1000 to 1099, run as above, 49 ended, with 5,429,064 operations and 1,253 faults. Four failed: 1009 and 1017 broke P1 (1017 also P2), and 1013 and 1042 stalled.
 We then stopped the other 51, of which one had not begun, to spend the machines on the fixed code. None of those had logged a violation yet.
 [The manual](../docs/torture.md#latest-results) has the runs after the fixes, on fresh seeds.
+
+## Widening it to the database's everyday life
+
+Every seed passed while `bf7bdb2` lost writes, because nothing altered a table, swept, copied afresh or published.
+
+| Need | Chosen | Why not otherwise |
+|---|---|---|
+| Sweeps, which are a day apart | The agents' clocks skip days. What left the version tables is counted. | A setting would ship a hook, and a count of calls would not show that anything was deleted. |
+| A standby at another address | The relays answer at a second loopback address, and refuse at the first. | The applications and the checker keep theirs, so only the product has to follow. |
+| An asynchronous standby | An old disk is started as a standby, and promoted. | It is what such a standby holds, and the move's other store accounts for the loss. |
+| Lost writes under an index | A few records outside every history are written after the backup. A search must then agree with a read by key. | Excusing lost writes in the histories would excuse real losses too. |
+| An old disk during a suspension | The server is killed, and keeps its own disk if `status` then shows one. | The same. So a restore while the old store has the only copy is not dealt. |
+
+**It has teeth.** On `2c34f8f`, whose product behaves as `bf7bdb2` does, three runs found: a search that showed writes which a restored shard had lost; a deleted record that
+came back after a recopy and a restore; a grant that contract undid; a move that a publication stopped; and an index that did not follow `readdress`. None of them caught a rewritten
+table being read as empty, though one dealt six rewrites, so that rests on its own tests.
+
+**On the mended product** it found that an old store on the disk of a removed move stayed closed for good (`RemovedMoveRestoreTest`), and that `status` did not name the server
+for which a store was suspended.
+
+**Not explained.** In seed 113 of `bd6e04c`, one record had a new version and the same content after `main` was restored. Only an index that holds a later version causes that.
+The record had a write with an unknown outcome 23 s before the backup, which may have landed after it. The checker still reports such a version.

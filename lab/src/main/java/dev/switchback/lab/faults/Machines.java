@@ -61,6 +61,7 @@ public final class Machines implements AutoCloseable {
         }
         Runtime.getRuntime().addShutdownHook(onExit);
         machines.values().forEach(Machine::supervise);
+        supervisor.setUncaughtExceptionHandler((_, error) -> diary.failed(error));
         supervisor.start();
     }
 

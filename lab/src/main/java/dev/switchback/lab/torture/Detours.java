@@ -98,7 +98,8 @@ final class Detours {
 
     private void redefine(Tour tour, Subject.Table table, String store, Consumer<String> count) {
         Shards shards = Shards.of(fleet, store);
-        var kind = Redefinition.Kind.values()[random.nextInt(Redefinition.Kind.values().length)];
+        var kinds = List.of(Redefinition.Kind.values());
+        var kind = kinds.get(random.nextInt(kinds.size()));
         long number = ++redefinitions;
         Redefinition change =
                 setting.patience().get(store + " answers", () -> Redefinition.of(kind, table, shards, number));

@@ -1,0 +1,36 @@
+# Work on a busy machine
+
+**The problem.** Seeds 977438653 and 1002001656 of `bf7bdb2` had reported that work did not resume 90 s after the last fault, on 8 cores at a load average near 40.
+
+We ran them on virtual machines of 8 cores, beside spinning processes, and sampled each thread's processor time, the agents' stacks and `pg_stat_activity`.
+The machines share their hosts, and each figure is from a few runs.
+
+## Where the time went
+
+| Spinning processes | Cores left to the fleet | Runs of `bf7bdb2` that stalled |
+|---|---|---|
+| 3 | About 5 | 0 of 2 |
+| 5 | 3.7 | 1 of 5 |
+| 8 or 16 | 2.4 to 3.4 | In the runs that we let go on, nothing started. The harness ran out of open files in one. |
+
+With 5, the agents had 18% of the fleet's time, OpenSearch 16%, the routers 15%, the harness 15%, the controllers 15% and PostgreSQL 19%. Java's compilers had 15%
+in all. No thread spun. Linux shares the cores by session, so the harness got 0.6 of one, and its relays are the fleet's network. The agents' looks were nearly always
+waiting for a reply. So the fleet was starved, but that was not all.
+
+| Found | Evidence | Change |
+|---|---|---|
+| Torture counted from too early | One question can block across several faults. The one stall above came 74 s after its last fault, and later ones after 55 and 56 s. | It counts from the end of the last fault. The 90 s are unchanged. |
+| Each repeat of a `start` began another rehearsal | They locked each other out, and the command was refused with `held_up` or unanswered for over a minute. | An agent inspects once for a command's id. |
+| A lock took 7 to 12 tries, of 2 to 5 s each | The servers' logs. The application's transactions took up to 1.2 s, against a limit of 800 ms. | Patience follows what the holders and the try took. Only where tries take seconds may it reach 2.4 s. |
+| A look that queued 3 s for a connection called the server unreachable | "Connection is not available", with no failed login. | Background work queues for 12 s. |
+| Contract needs two looks in 3 s | It was refused with `not_seen` for 90 s. | It waits 4 s more if only the last look is missing. |
+
+**Wrong guesses.** The throttle's floor plays no part, since torture turns the latency target off. Agents were seldom taken for dead. And our first sharing of
+inspections made things worse: after a silent crash of a new store every repeat joined a rehearsal that hung, and nothing opened the connection that would have
+broken it. A repeat now begins another after 15 s, then 30 s, and so on.
+
+## What is left
+
+With all but the last change, and the wider faults, runs stalled in 0 of 2 with no spinning process, 2 of 5 with 3, and 3 of 3 with 5. Two of those five also ran out of open files.
+**That is worse than `bf7bdb2`.** A look now makes about twice the round trips. And a delivery that takes 2 s suspends a healthy store, again and again, while each
+return takes 20 to 60 s on such a machine. Fewer round trips, and a longer wait before suspending a store that keeps coming back, are the next things to try.
