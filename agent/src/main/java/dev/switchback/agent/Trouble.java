@@ -102,7 +102,12 @@ final class Trouble {
         wasOutage = outage;
         Blocker next = switch (kind) {
             case UNREACHABLE, LOST ->
-                Blocker.of("store_unreachable", message, "bring the server back; the work resumes by itself");
+                Blocker.of(
+                        "store_unreachable",
+                        message,
+                        failure instanceof StoreException store && store.code().equals(StoreException.WRONG_SHARD)
+                                ? "run: switchback readdress SHARD URL, or mend the name or pooler that the URL names"
+                                : "bring the server back; the work resumes by itself");
             case CONTENDED, NOT_READY ->
                 failures >= FAILURES_THAT_COUNT
                                 && failure instanceof StoreException store

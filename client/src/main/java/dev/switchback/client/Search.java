@@ -114,6 +114,13 @@ final class Search {
             if (session != null && session.isBroken() && sessions.remove(server) != null) {
                 session.retire();
             }
+            if (SqlFailures.is(refused, SqlTicket.WRONG_SHARD) && !pointsAwayFrom(server)) {
+                throw SqlFailures.misuse(
+                        "a data source of " + server.store()
+                                + " leads to the wrong shard, so give one for each shard, in the"
+                                + " order of the store's definition: " + refused.getMessage(),
+                        "08004");
+            }
             // Bad data, credentials, rights or settings: waiting would change nothing.
             if (SqlFailures.is(refused, "22", "28", "42501", "0A", "25") && !pointsAwayFrom(server)) {
                 throw refused;

@@ -3,6 +3,7 @@ package dev.switchback.core;
 import dev.switchback.core.state.Agent;
 import dev.switchback.core.state.Dataset;
 import dev.switchback.core.state.Index;
+import dev.switchback.core.state.Shard;
 import dev.switchback.core.state.State;
 import dev.switchback.protocol.Blocker;
 import dev.switchback.protocol.orders.ShardFacts;
@@ -58,6 +59,17 @@ public final class Troubles {
                         .toList());
     }
 
+    private static Blocker suspension(Progress progress, Dataset dataset, Shard link) {
+        Blocker suspended = Suspensions.blocker(dataset, link);
+        return progress.of(dataset.name(), link.number())
+                .filter(Progress.Heard::recent)
+                .map(heard -> heard.figures().waiting())
+                .filter(cause -> cause.code().equals(Detaches.MIRROR_UNAVAILABLE))
+                .map(cause ->
+                        Blocker.of(suspended.code(), suspended.message() + "; " + cause.message(), suspended.next()))
+                .orElse(suspended);
+    }
+
     private static List<Blocker> agents(State state) {
         List<Blocker> troubles = new ArrayList<>();
         List<String> silent = state.agents().values().stream()
@@ -107,7 +119,7 @@ public final class Troubles {
             return Stream.concat(outage, restart).limit(1).toList();
         }));
         troubles.addAll(ShardBlockers.of(
-                dataset, Suspensions::isSuspended, link -> List.of(Suspensions.blocker(dataset, link))));
+                dataset, Suspensions::isSuspended, link -> List.of(suspension(progress, dataset, link))));
         state.search().indexesOf(dataset.name()).forEach(index -> {
             troubles.addAll(IndexSuspensions.blockers(index));
             troubles.addAll(index(progress, dataset, index));

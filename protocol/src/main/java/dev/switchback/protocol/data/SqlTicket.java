@@ -21,6 +21,9 @@ public record SqlTicket(LayoutId layout, long mark, List<Part> parts, boolean un
     /** An SQLSTATE. The transaction had no effect, and may be tried again, perhaps on the other store. */
     public static final String NOT_AUTHORITY = "SB421";
 
+    /** An SQLSTATE of {@link #beginStatement}: the placement value belongs on another shard of this store. */
+    public static final String WRONG_SHARD = "SB400";
+
     /**
      * One link.
      *

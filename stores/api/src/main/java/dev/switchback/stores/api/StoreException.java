@@ -20,6 +20,9 @@ public final class StoreException extends RuntimeException {
     /** The code of a {@code NOT_READY} step that waits for the readmits of the server's other links. */
     public static final String OTHER_LINKS = "other_links";
 
+    /** The code of an {@code UNREACHABLE} shard whose address leads to another shard. */
+    public static final String WRONG_SHARD = "wrong_shard";
+
     /** Only {@code LOST} may have taken effect. */
     public enum Kind {
         /** No connection could be had. */

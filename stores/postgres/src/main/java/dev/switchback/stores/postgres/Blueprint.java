@@ -183,7 +183,7 @@ record Blueprint(
                 layouts.form().types(),
                 pins().views(),
                 new Facts(this).functions(session),
-                scope().render("fences#shared"),
+                scope().with("shardOfPlacement", keys.shardOfText("placement")).render("fences#shared"),
                 moving == null ? scope().render("fences#in_one_database") : moving.fences(),
                 layouts.functions(),
                 new RoutedCode(this, layouts).functions()));

@@ -17,7 +17,6 @@ import org.slf4j.LoggerFactory;
  */
 final class Connections {
     private static final Logger LOG = LoggerFactory.getLogger(Connections.class);
-    private static final Duration REPLY_LIMIT = Duration.ofSeconds(10);
     /** Longer than a busy server keeps a new connection waiting. */
     private static final Duration SILENCE = Duration.ofSeconds(10);
 
@@ -33,11 +32,8 @@ final class Connections {
                 return;
             }
         }
-        int usualLimit = pooled.getNetworkTimeout();
-        session.awaitRepliesFor(REPLY_LIMIT);
-        String run = session.texts("SELECT extract(epoch FROM pg_postmaster_start_time())")
+        String run = session.promptly(() -> session.texts("SELECT extract(epoch FROM pg_postmaster_start_time())"))
                 .getFirst();
-        session.awaitRepliesFor(Duration.ofMillis(usualLimit));
         breakAllBut(run);
         synchronized (this) {
             runs.put(connection, run);

@@ -1,5 +1,6 @@
 package dev.switchback.stores.postgres;
 
+import dev.switchback.protocol.data.SqlTicket;
 import dev.switchback.stores.api.StoreException;
 import dev.switchback.stores.api.StoreException.Kind;
 import java.sql.SQLException;
@@ -65,6 +66,13 @@ final class Errors {
         }
         return switch (state) {
             case "55P03", "40001", "40P01" -> new StoreException(Kind.CONTENDED, "contended", message, error);
+            case SqlTicket.WRONG_SHARD ->
+                new StoreException(
+                        Kind.UNREACHABLE,
+                        StoreException.WRONG_SHARD,
+                        "a shard's URL leads to the wrong place: " + message
+                                + "; put it right with switchback readdress",
+                        error);
             case "SB410" -> new StoreException(Kind.NOT_READY, CODE_REPLACED, message, error);
             case "SB503" -> new StoreException(Kind.NOT_READY, "shard_not_ready", message, error);
             case "SB425" -> new StoreException(Kind.NOT_READY, StoreException.OTHER_LINKS, message, error);

@@ -143,7 +143,8 @@ final class Installer {
                     site.names(),
                     site.slicing(),
                     dataset.layout().tables().getFirst());
-            session.execute(createState(keys, dataset.layout().id()));
+            session.execute(
+                    createState(keys, dataset.layout().id()) + site.server().mark());
             Blueprint blueprint = Blueprint.single(session, keys, 1, dataset.layout(), List.of(), List.of());
             blueprint.createFunctions(session);
             session.commit(site.lock(blueprint.tableNames(), LockMode.WRITERS, attempt)

@@ -124,7 +124,8 @@ record MoveInstaller(Site site, Move move, LockAttempt attempt) {
                     "",
                     transplant.create() + "\n;" + transplant.createOnShard().get(move.shard()));
             Keys keys = new Keys(site.names(), site.slicing(), transplant.keyColumns());
-            session.execute(Installer.createState(keys, move.layout().id()));
+            session.execute(Installer.createState(keys, move.layout().id())
+                    + site.server().mark());
             createState(session, keys, created.objects(), "false");
             Blueprint blueprint = Blueprint.transplanted(session, keys, 1, move.layout(), transplant)
                     .in(move);

@@ -1,5 +1,6 @@
 package dev.switchback.stores.postgres;
 
+import dev.switchback.protocol.LayoutId;
 import dev.switchback.protocol.ProblemException;
 import dev.switchback.protocol.doctor.Finding;
 import dev.switchback.protocol.operator.Misfits;
@@ -29,11 +30,12 @@ import org.jspecify.annotations.Nullable;
 /** The entry to PostgreSQL stores. It keeps the connections to each server for all the datasets on it. */
 public final class PostgresDriver implements StoreDriver {
     private final Map<String, Server> servers = new ConcurrentHashMap<>();
-    private final Inspector inspector = new Inspector(this::server);
 
     @Override
     public Slicing inspect(Inspection.OfDataset request) {
         StoreSpec store = request.store();
+        Inspector inspector = new Inspector(this::server);
+        inspector.requireDistinctShards(store);
         DatasetCheck check = new DatasetCheck(request.dataset(), store);
         List<DatasetCheck.Shape> shapes = inspector.onEveryShard(store, check::check);
         for (int shard = 1; shard < shapes.size(); shard++) {
@@ -50,6 +52,7 @@ public final class PostgresDriver implements StoreDriver {
     @Override
     public PlanPreview rehearse(Inspection.OfPlan request) {
         StoreSpec target = request.target();
+        Inspector inspector = inspector(request.plan().dataset(), target);
         ReplicationCheck replication = new ReplicationCheck(inspector, request);
         if (target != null) {
             replication.ofMove(target);
@@ -97,6 +100,7 @@ public final class PostgresDriver implements StoreDriver {
 
     @Override
     public PlanDraft draft(PlanDraft.Question question) {
+        Inspector inspector = inspector(question.request().dataset(), null);
         return inspector.onShard(
                 question.store(),
                 0,
@@ -107,7 +111,12 @@ public final class PostgresDriver implements StoreDriver {
 
     @Override
     public Misfits misfits(Misfits.OfPlan question) {
-        return new LookAhead(inspector, question).run();
+        return new LookAhead(
+                        inspector(
+                                question.plan().plan().dataset(),
+                                question.plan().target()),
+                        question)
+                .run();
     }
 
     @Override
@@ -117,7 +126,7 @@ public final class PostgresDriver implements StoreDriver {
 
     @Override
     public Misfits misfits(Misfits.Noted question) {
-        return MisfitList.noted(inspector, question);
+        return MisfitList.noted(inspector(question.dataset(), null), question);
     }
 
     @Override
@@ -127,6 +136,7 @@ public final class PostgresDriver implements StoreDriver {
 
     @Override
     public Inspection.Amended inspect(Inspection.OfAmendment request) {
+        Inspector inspector = inspector(request.plan().dataset(), null);
         ReplicationCheck.ofOurOwnTables(inspector, request.store());
         MoveOrders move = request.move();
         if (move != null) {
@@ -137,17 +147,18 @@ public final class PostgresDriver implements StoreDriver {
 
     @Override
     public Shard open(DatasetOrders dataset, int shard) {
-        return new PostgresShard(site(dataset, dataset.store(), shard));
+        return new PostgresShard(site(dataset, dataset.store(), shard, null));
     }
 
     @Override
     public Feed openFeed(DatasetOrders dataset, int shard, String index) {
-        return new PostgresFeed(site(dataset, dataset.store(), shard), index);
+        return new PostgresFeed(site(dataset, dataset.store(), shard, null), index);
     }
 
     @Override
     public Feed.Sample sampleDocuments(IndexInspection request) {
         StoreSpec store = request.tables();
+        Inspector inspector = inspector(request.plan().dataset(), null);
         ReplicationCheck.ofOurOwnTables(inspector, store);
         List<Feed.Sample> samples = inspector.onSomeShards(
                 store,
@@ -168,7 +179,13 @@ public final class PostgresDriver implements StoreDriver {
         Move move = Move.of(dataset, link, old);
         MoveOrders orders = Objects.requireNonNull(
                 Objects.requireNonNull(dataset.migration()).move());
-        Server server = server(old ? dataset.store() : orders.store(), move.shard());
+        Server server = old
+                ? server(dataset.name(), dataset.store(), move.shard(), null)
+                : server(
+                        dataset.name(),
+                        orders.store(),
+                        move.shard(),
+                        move.layout().id());
         Slicing own = old ? dataset.slicing().towards(null) : move.design().slicing();
         return new PostgresSide(new Site(server, Names.of(dataset.name()), own, move.shard()), move, link);
     }
@@ -177,13 +194,30 @@ public final class PostgresDriver implements StoreDriver {
     public Remnant openRemnant(DatasetOrders dataset, int shard) {
         Leftovers leftovers = Objects.requireNonNull(dataset.leftovers());
         return new PostgresRemnant(
-                site(dataset, leftovers.store(), shard),
+                site(
+                        dataset,
+                        leftovers.store(),
+                        shard,
+                        leftovers.contracted()
+                                ? null
+                                : new LayoutId(leftovers.move().value() + 1)),
                 moving -> moving.isOld() == leftovers.contracted()
                         && moving.layout().value() <= leftovers.move().value());
     }
 
-    private Site site(DatasetOrders dataset, StoreSpec store, int shard) {
-        return new Site(server(store, shard), Names.of(dataset.name()), dataset.slicing(), shard);
+    private Site site(DatasetOrders dataset, StoreSpec store, int shard, @Nullable LayoutId replacing) {
+        return new Site(
+                server(dataset.name(), store, shard, replacing), Names.of(dataset.name()), dataset.slicing(), shard);
+    }
+
+    /** A store that the dataset has yet to move to is not asked which of its shards it is. */
+    private Inspector inspector(String dataset, @Nullable StoreSpec target) {
+        return new Inspector(
+                (store, shard) -> store.equals(target) ? server(store, shard) : server(dataset, store, shard, null));
+    }
+
+    private Server server(String dataset, StoreSpec store, int shard, @Nullable LayoutId replacing) {
+        return server(store, shard).at(new Place(Names.of(dataset), store, shard, replacing));
     }
 
     private Server server(StoreSpec store, int shard) {

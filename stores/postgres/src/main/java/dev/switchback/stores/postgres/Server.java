@@ -11,14 +11,18 @@ import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Properties;
+import java.util.WeakHashMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import org.postgresql.PGConnection;
 import org.postgresql.jdbcurlresolver.PgPassParser;
 import org.postgresql.util.PSQLException;
 import org.postgresql.util.PSQLState;
@@ -47,11 +51,19 @@ final class Server implements AutoCloseable {
     private final Connections connections;
     private final Standbys standbys;
     private final Warming warming;
-    private final Standstill standstill = new Standstill();
+    private final Standstill standstill;
     private final AtomicBoolean refusing;
     private final Map<Names, Server> byDataset;
+    private final Map<Place, Server> byPlace;
+    private final @Nullable Place place;
+
+    /** The connections that have been seen to lead to {@link #place}, each with the settings that it then has. */
+    private final Map<PGConnection, SessionSettings> confirmed = Collections.synchronizedMap(new WeakHashMap<>());
 
     Server(String url) {
+        place = null;
+        standstill = new Standstill();
+        byPlace = new ConcurrentHashMap<>();
         connections = new Connections();
         standbys = new Standbys();
         warming = new Warming();
@@ -62,7 +74,10 @@ final class Server implements AutoCloseable {
         background = pool(url, BACKGROUND_CONNECTIONS, Duration.ZERO, Duration.ofSeconds(30));
     }
 
-    private Server(Server whole) {
+    private Server(Server whole, Standstill standstill, @Nullable Place place) {
+        this.standstill = standstill;
+        this.place = place;
+        byPlace = whole.byPlace;
         foreground = whole.foreground;
         courier = whole.courier;
         background = whole.background;
@@ -75,7 +90,17 @@ final class Server implements AutoCloseable {
 
     /** The same connections, taken in this dataset's own {@link Turns}. */
     Server of(Names dataset) {
-        return byDataset.computeIfAbsent(dataset, _ -> new Server(this));
+        return place != null ? this : byDataset.computeIfAbsent(dataset, _ -> new Server(this, new Standstill(), null));
+    }
+
+    /** The dataset's connections, but only those that lead to no other shard's database. */
+    Server at(Place meant) {
+        return byPlace.computeIfAbsent(meant, _ -> new Server(this, standstill(meant.names()), meant));
+    }
+
+    /** The statement by which a database that is being given the dataset says which shard it is. */
+    String mark() {
+        return place == null ? "" : place.mark();
     }
 
     Session foreground() {
@@ -136,13 +161,14 @@ final class Server implements AutoCloseable {
         if (pool.equals(background)) {
             return connect(pool);
         }
-        if (!pool.takeTurn(this, WAIT_FOR_A_TURN)) {
+        Object dataset = place == null ? this : Objects.requireNonNull(byDataset.get(place.names()));
+        if (!pool.takeTurn(dataset, WAIT_FOR_A_TURN)) {
             throw unreachable(new SQLException("all of the dataset's connections to the server are busy"));
         }
         try {
-            return connect(pool).afterClose(() -> pool.endTurn(this));
+            return connect(pool).afterClose(() -> pool.endTurn(dataset));
         } catch (RuntimeException e) {
-            pool.endTurn(this);
+            pool.endTurn(dataset);
             throw e;
         }
     }
@@ -153,7 +179,7 @@ final class Server implements AutoCloseable {
                 knock(pool);
             }
             try {
-                return open(pool.connection());
+                return open(pool.connection(), pool.equals(background));
             } catch (SQLException e) {
                 Throwable reason = Objects.requireNonNullElse(e.getCause(), e);
                 // A pool that is merely busy gives no cause.
@@ -171,16 +197,39 @@ final class Server implements AutoCloseable {
         return PSQLState.CONNECTION_UNABLE_TO_CONNECT.getState().equals(failure.getSQLState());
     }
 
-    private Session open(Connection connection) throws SQLException {
+    private Session open(Connection connection, boolean inBackground) throws SQLException {
         try {
-            Session session = new Session(connection, SessionSettings.of(connection), standbys);
+            SessionSettings settings = SessionSettings.of(connection);
+            Session session = new Session(connection, settings, standbys);
             connections.opened(connection, session);
-            return session;
+            return place == null
+                    ? session
+                    : new Session(connection, confirm(place, connection, settings, inBackground), standbys);
         } catch (StoreException | SQLException e) {
             try (connection) {
-                throw unreachable(e);
+                throw e instanceof StoreException known && known.code().equals(StoreException.WRONG_SHARD)
+                        ? known
+                        : unreachable(e);
             }
         }
+    }
+
+    /**
+     * A connection of our own is asked once. A pooler may lead elsewhere at any time, so there each transaction begins by
+     * asking. Background work may drop the mark, and asks before each session instead.
+     */
+    private SessionSettings confirm(Place meant, Connection connection, SessionSettings settings, boolean inBackground)
+            throws SQLException {
+        PGConnection driver = connection.unwrap(PGConnection.class);
+        SessionSettings known = confirmed.get(driver);
+        if (known != null) {
+            return known;
+        }
+        Session session = new Session(connection, settings, standbys);
+        if (!session.promptly(() -> meant.confirm(session)) || (inBackground && settings.isPooled())) {
+            return settings;
+        }
+        return confirmed.computeIfAbsent(driver, _ -> settings.requiring(meant.requirement()));
     }
 
     /** A pool would keep its callers waiting for a server that is down, and back off for seconds past its return. */

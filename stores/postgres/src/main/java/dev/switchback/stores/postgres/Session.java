@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -76,6 +77,15 @@ final class Session implements AutoCloseable {
         } catch (SQLException e) {
             throw Errors.translate(e);
         }
+    }
+
+    /** For the first questions to a connection, which must not wait hours for TCP to miss a dead host. */
+    <T> T promptly(Supplier<T> questions) throws SQLException {
+        int usualLimit = connection.getNetworkTimeout();
+        awaitRepliesFor(Duration.ofSeconds(10));
+        T answer = questions.get();
+        awaitRepliesFor(Duration.ofMillis(usualLimit));
+        return answer;
     }
 
     boolean isPooled() {

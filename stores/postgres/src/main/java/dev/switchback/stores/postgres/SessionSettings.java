@@ -2,7 +2,6 @@ package dev.switchback.stores.postgres;
 
 import java.sql.Connection;
 import java.sql.SQLException;
-import java.time.Duration;
 import java.util.Collections;
 import java.util.Map;
 import java.util.WeakHashMap;
@@ -17,7 +16,6 @@ import org.postgresql.PGConnection;
  */
 record SessionSettings(String eachTransaction) {
     private static final SessionSettings OWN_SESSION = new SessionSettings("");
-    private static final Duration REPLY_LIMIT = Duration.ofSeconds(10);
     static final int RUNS_BEFORE_PREPARING = 5;
     private static final Map<PGConnection, SessionSettings> KNOWN = Collections.synchronizedMap(new WeakHashMap<>());
 
@@ -27,11 +25,8 @@ record SessionSettings(String eachTransaction) {
         PGConnection driver = connection.unwrap(PGConnection.class);
         SessionSettings settings = KNOWN.get(driver);
         if (settings == null) {
-            int usualLimit = connection.getNetworkTimeout();
             Session session = new Session(connection, OWN_SESSION);
-            session.awaitRepliesFor(REPLY_LIMIT);
-            settings = establish(session, driver);
-            session.awaitRepliesFor(Duration.ofMillis(usualLimit));
+            settings = session.promptly(() -> establish(session, driver));
             KNOWN.put(driver, settings);
         }
         return settings;
@@ -39,6 +34,13 @@ record SessionSettings(String eachTransaction) {
 
     boolean isPooled() {
         return !eachTransaction.isEmpty();
+    }
+
+    /** Behind a pooler, each transaction also begins with this expression. */
+    SessionSettings requiring(String expression) {
+        return isPooled()
+                ? new SessionSettings("SELECT " + expression + "," + eachTransaction.substring("SELECT".length()))
+                : this;
     }
 
     private static SessionSettings establish(Session session, PGConnection driver) {

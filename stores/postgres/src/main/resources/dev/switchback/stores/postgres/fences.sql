@@ -10,9 +10,13 @@ CREATE VIEW ${code}.triggers AS
 CREATE SCHEMA IF NOT EXISTS ${sql};
 GRANT USAGE ON SCHEMA ${sql} TO PUBLIC;
 CREATE OR REPLACE FUNCTION ${sql}.begin(placement text) RETURNS text LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $switchback$
+DECLARE
+  _here boolean;
 BEGIN
   -- Before any other lock, or the transaction would hold our tables and want the user's, against a step that ends a move.
   PERFORM pg_advisory_xact_lock_shared(${structureLock});
+  -- An assignment, because it needs no executor.
+  _here := ${state}.require_shard((${shardOfPlacement})::integer);
   RETURN ${code}.begin_sql(placement);
 END $switchback$;
 GRANT EXECUTE ON FUNCTION ${sql}.begin TO PUBLIC;

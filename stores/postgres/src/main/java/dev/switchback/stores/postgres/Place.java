@@ -1,0 +1,65 @@
+package dev.switchback.stores.postgres;
+
+import dev.switchback.protocol.LayoutId;
+import dev.switchback.protocol.spec.StoreSpec;
+import dev.switchback.stores.api.StoreException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The shard of a dataset that a URL is meant to lead to. Its database carries the mark of place.sql.
+ *
+ * @param replacing a move that may clear away what earlier ones left in this new store, whose servers may have been
+ *     listed anew since
+ */
+record Place(
+        Names names, StoreSpec store, int shard, @Nullable LayoutId replacing) {
+
+    /** The statement that marks a database which is being given the dataset. */
+    String mark() {
+        return scope().render("place#mark");
+    }
+
+    /** An expression that fails in any other shard's database. */
+    String requirement() {
+        return scope().render("place#require");
+    }
+
+    /** Fails in another shard's database. False if nothing there says yet that it is this one's. */
+    boolean confirm(Session session) {
+        List<Boolean> marked = session.query(scope().render("place#is_marked"), row -> row.getBoolean(1));
+        if (marked.isEmpty()) {
+            return false;
+        }
+        if (!marked.getFirst()) {
+            session.execute(scope().with("mark", mark()).render("place#mark_late"));
+            if (!session.isTrue(scope().render("place#is_marked"))) {
+                return false;
+            }
+        }
+        try {
+            return session.isTrue("SELECT " + requirement());
+        } catch (StoreException e) {
+            if (e.code().equals(StoreException.WRONG_SHARD) && holdsLeftovers(session)) {
+                return false;
+            }
+            throw e;
+        }
+    }
+
+    private boolean holdsLeftovers(Session session) {
+        LayoutId later = replacing;
+        return later != null
+                && Moving.read(session, names)
+                        .filter(moving -> moving.isLeftOverBefore(later))
+                        .isPresent();
+    }
+
+    private Scope scope() {
+        return names.scope()
+                .with("stateName", Sql.literal(names.state()))
+                .with("store", Sql.literal(store.name()))
+                .with("shardName", Sql.literal(store.shardName(shard)))
+                .with("shard", shard);
+    }
+}
