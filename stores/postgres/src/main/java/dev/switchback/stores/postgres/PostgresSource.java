@@ -7,6 +7,7 @@ import dev.switchback.stores.api.SearchStore.Mark;
 import dev.switchback.stores.api.Source;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -49,10 +50,12 @@ record PostgresSource(Site site, LayoutId layout) implements Source {
     }
 
     private State judge(Session session, Seen seen, IndexPlan plan) {
-        String fields = seen.fields() == null || seen.has("fields") ? fieldsRead(session, plan) : seen.fields();
+        boolean stale = seen.fields() == null || seen.has("fields") || seen.has("column");
+        List<Table.Column> read = stale ? fieldsRead(session, plan) : List.of();
+        String fields = stale ? Sql.list(read, Table.Column::definition) : Objects.requireNonNull(seen.fields());
+        boolean readsOtherFields = seen.fields() != null && !fields.equals(seen.fields());
         Optional<String> all = seen.changes().stream()
-                .flatMap(change ->
-                        inWords(session, change, seen.fields() != null && !fields.equals(seen.fields())).stream())
+                .flatMap(change -> inWords(session, change, read, readsOtherFields).stream())
                 .findFirst();
         Change change = !seen.known()
                 ? Change.UNKNOWN
@@ -66,7 +69,8 @@ record PostgresSource(Site site, LayoutId layout) implements Source {
     }
 
     /** Empty if it cannot have changed a document. */
-    private static Optional<String> inWords(Session session, Difference change, boolean readsOtherFields) {
+    private static Optional<String> inWords(
+            Session session, Difference change, List<Table.Column> read, boolean readsOtherFields) {
         return switch (change.kind()) {
             case "storage" -> Optional.of(change.subject() + " has been rewritten");
             case "shape" -> Optional.of("the columns of " + change.subject() + " have changed");
@@ -76,6 +80,10 @@ record PostgresSource(Site site, LayoutId layout) implements Source {
             case "trigger", "disabled" -> Optional.of("one of our triggers has been disabled");
             case "fields" ->
                 Optional.of("a column that the document reads has changed").filter(_ -> readsOtherFields);
+            case "column" ->
+                Optional.of("another column has taken the name " + change.subject())
+                        .filter(_ ->
+                                read.stream().anyMatch(field -> field.name().equals(change.subject())));
             case "new partition" ->
                 Optional.of("the partition " + change.subject() + " has come with rows")
                         .filter(_ -> session.isTrue("SELECT EXISTS (SELECT FROM " + change.subject() + ")"));
@@ -90,14 +98,14 @@ record PostgresSource(Site site, LayoutId layout) implements Source {
         return session.isTrue(statement("ready")) ? null : "the shard waits for its readmit, or for its new functions";
     }
 
-    private String fieldsRead(Session session, IndexPlan plan) {
+    private List<Table.Column> fieldsRead(Session session, IndexPlan plan) {
         // The functions of the release before show records as they hold them.
         String shown = site.names().code() + ".shown";
         List<Table.Column> fields = Table.require(
                         session,
                         session.hasRelation(shown) ? shown : site.names().code() + ".record")
                 .columns();
-        return Sql.list(Probe.fieldsRead(session, fields, plan.document()), Table.Column::definition);
+        return Probe.fieldsRead(session, fields, plan.document());
     }
 
     private void keep(String source, String fields, Mark mark) {

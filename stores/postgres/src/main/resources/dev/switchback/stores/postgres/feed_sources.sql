@@ -9,7 +9,8 @@ ALTER TABLE ${feed}.layouts
 
 -- A verdict is voided by whatever might have changed a record. Searches are refused for less: not for a VACUUM FULL, a new
 -- enum value, an empty partition or a contract. They wait for this, so it reads only the catalog.
-CREATE FUNCTION ${feed}.source(_layout bigint) RETURNS jsonb LANGUAGE plpgsql STABLE SET jit = off SET plan_cache_mode = force_generic_plan SET enable_seqscan = off AS $source$
+CREATE FUNCTION ${feed}.source(_layout bigint) RETURNS jsonb LANGUAGE plpgsql STABLE SET jit = off SET plan_cache_mode = force_generic_plan SET enable_seqscan = off
+SET max_parallel_workers_per_gather = 0 AS $source$
 DECLARE
   _code jsonb;
 BEGIN
@@ -39,8 +40,12 @@ BEGIN
     UNION ALL
     SELECT 'table ' || oid, '' FROM listed WHERE oid IS NOT NULL
     UNION ALL
-    SELECT name, (SELECT md5(string_agg(concat_ws(' ', attname, atttypid, atttypmod), ',' ORDER BY attnum))
+    SELECT name, (SELECT md5(string_agg(concat_ws(' ', attnum, attname, atttypid, atttypmod), ',' ORDER BY attnum))
                   FROM pg_attribute WHERE attrelid = s.oid AND attnum > 0 AND NOT attisdropped) FROM shaped s WHERE name IS NOT NULL
+    UNION ALL
+    -- Another column can take a field's name and type between two looks.
+    SELECT concat_ws(' ', 'column', attrelid, attname), attnum::text FROM pg_attribute
+    WHERE attrelid = (SELECT oid FROM listed WHERE n = 1) AND attnum > 0 AND NOT attisdropped
     UNION ALL
     SELECT 'storage ' || c.oid, concat_ws(' ', c.relfilenode, (SELECT string_agg(concat(attnum, ':', a.xmin), ' ') FROM pg_attribute a WHERE attrelid = c.oid AND attnum > 0 AND NOT attisdropped))
     FROM pg_class c WHERE c.oid = ANY (ARRAY(SELECT oid FROM listed UNION ALL SELECT oid FROM partitions)) AND c.relkind = 'r'
@@ -58,7 +63,8 @@ CREATE FUNCTION ${feed}.source_changes(_was jsonb, _now jsonb) RETURNS TABLE (ki
 BEGIN
   RETURN QUERY
     SELECT CASE WHEN now.value IN ('D', 'R') THEN 'disabled' WHEN sort = 'partition' AND was.value IS NULL THEN 'new partition' ELSE sort END,
-           CASE WHEN sort IN ('storage', 'shape', 'partition') THEN split_part(key, ' ', 2)::oid::regclass::text END
+           CASE WHEN sort IN ('storage', 'shape', 'partition') THEN split_part(key, ' ', 2)::oid::regclass::text
+                WHEN sort = 'column' THEN substring(key FROM '^column \d+ (.*)') END
     FROM jsonb_each_text(_was) was FULL JOIN jsonb_each_text(_now) now USING (key), split_part(key, ' ', 1) sort,
          LATERAL (SELECT string_to_array(was.value, ' ') AS before, string_to_array(now.value, ' ') AS after) words
     WHERE CASE sort

@@ -1,0 +1,45 @@
+package dev.switchback.stores.postgres;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.switchback.protocol.Json;
+import dev.switchback.protocol.search.IndexPlan;
+import dev.switchback.stores.api.SearchStore.Mark;
+import dev.switchback.stores.api.Source;
+import dev.switchback.stores.api.Source.Change;
+import java.sql.SQLException;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A column can take another's name in one transaction, which changes every record and leaves their fields as they were. */
+class SourceTest {
+    private static final String SCHEMA = """
+            CREATE TYPE size AS (width integer, height integer);
+            CREATE TABLE boxes (id integer PRIMARY KEY, size size, label text, note text, remark text, cents integer);
+            CREATE TABLE lids (id integer PRIMARY KEY, colour text);
+            INSERT INTO boxes VALUES (1, (2, 3), 'label', 'note', 'remark', 5);
+            INSERT INTO lids VALUES (1, 'red')""";
+    private static final IndexPlan PLAN = FeedTest.plan("SELECT label, cents, size, lids FROM record");
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            ALL  | ALTER TABLE boxes DROP cents, ADD cents integer DEFAULT 500
+            ALL  | ALTER TABLE boxes RENAME label TO spare; ALTER TABLE boxes RENAME note TO label; ALTER TABLE boxes RENAME spare TO note
+            ALL  | ALTER TABLE lids DROP colour, ADD colour text
+            ALL  | ALTER TYPE size DROP ATTRIBUTE height, ADD ATTRIBUTE height integer
+            NONE | ALTER TABLE boxes DROP remark, ADD remark text
+            """)
+    void aColumnThatTakesTheNameOfOneThatTheDocumentReadsChangesIt(Change change, String statement)
+            throws SQLException {
+        try (Rig rig = new Rig(SCHEMA, Json.MAPPER.readTree("{\"boxes\": [\"id\"], \"lids\": [\"id\"]}")).adopt()) {
+            Source source = Indexed.feed(rig).source(Indexed.LAYOUT);
+            source.look(PLAN).orElseThrow().keeper().keep(new Mark("history", List.of(0L)));
+            assertThat(source.unchanged()).isTrue();
+
+            rig.database.alter(statement);
+            assertThat(source.unchanged()).isFalse();
+            assertThat(source.look(PLAN).orElseThrow().change()).isEqualTo(change);
+        }
+    }
+}
