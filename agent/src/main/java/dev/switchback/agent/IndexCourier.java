@@ -32,7 +32,7 @@ final class IndexCourier {
     /** Each try has the shard make documents, and nobody waits for a suspended layout. */
     private static final Duration REST_WHILE_SUSPENDED = Duration.ofMillis(400);
 
-    private static final Duration CURRENT_FOR = Duration.ofSeconds(1);
+    private static final Duration RETRY_FOR = Duration.ofSeconds(1);
 
     private final Index index;
     private final Feed feed;
@@ -43,6 +43,7 @@ final class IndexCourier {
     private final Outage outage;
     private final Compaction compaction;
     private final Thinning thinning = new Thinning();
+    private final Leeway leeway = new Leeway(System::nanoTime);
     private volatile boolean detached;
     private volatile boolean backlog;
     private volatile @Nullable Long drainedAsOfNanos;
@@ -89,7 +90,7 @@ final class IndexCourier {
                         || outage.lasting(Pending.PATIENCE).isPresent());
         if (why.isPresent()) {
             // On an agent that does not tend this shard, nothing else would find that the documents can be made again.
-            var _ = rounds.next(CURRENT_FOR);
+            var _ = rounds.next(RETRY_FOR);
         }
         return why;
     }
@@ -98,10 +99,14 @@ final class IndexCourier {
         return outage;
     }
 
-    /** Whether the layout has all but the last moment's writes. */
-    boolean isCurrent() {
+    Leeway leeway() {
+        return leeway;
+    }
+
+    /** Whether the layout has all but the writes of the last {@code moment}. */
+    boolean isCurrent(Duration moment) {
         Long asOf = drainedAsOfNanos;
-        return asOf != null && System.nanoTime() - asOf < CURRENT_FOR.toNanos() && !outage.hasFailed();
+        return asOf != null && System.nanoTime() - asOf < moment.toNanos() && !outage.hasFailed();
     }
 
     void takeSuspension() {
@@ -203,6 +208,7 @@ final class IndexCourier {
         backlog = taken.size() >= DOCUMENTS_AT_ONCE;
         boolean landed = taken.isEmpty() || deliver(round, taken);
         outage.end();
+        leeway.noteCall(began);
         if (landed && !backlog) {
             drainedAsOfNanos = began;
             round.answer(new Done());

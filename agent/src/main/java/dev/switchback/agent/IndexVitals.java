@@ -4,7 +4,6 @@ import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.search.IndexLayout;
 import dev.switchback.protocol.search.IndexReport;
 import dev.switchback.protocol.search.IndexSuspension;
-import dev.switchback.protocol.spec.WhenDown;
 import dev.switchback.stores.api.Suspensions;
 import java.time.Duration;
 import java.util.Collections;
@@ -41,15 +40,18 @@ final class IndexVitals {
         follow(index.orders().suspension(layout.id()).orElse(null));
         boolean suspended = step != null && !step.lifted();
         List<Outage> outages = outages(suspended);
+        Leeway leeway = index.courier(shard, layout).leeway();
+        leeway.noteSuspended(suspended);
+        Duration patience = leeway.patience();
         // Two looks must agree, because after a pause of this process every call under way seems to have hung.
-        Optional<String> lasting = suspect ? lasting(outages, WhenDown.SUSPEND_AFTER) : Optional.empty();
-        suspect = lasting(outages, WhenDown.SUSPEND_AFTER.dividedBy(2)).isPresent();
+        Optional<String> lasting = suspect ? lasting(outages, patience) : Optional.empty();
+        suspect = lasting(outages, patience.dividedBy(2)).isPresent();
         // The first words stay, since each change of them would enter the controllers' log.
         failure = lasting.map(why -> failure == null ? why : failure).orElse(null);
 
         Suspensions.Standing standing =
                 index.feed(shard).suspensions(layout.id()).standing().orElse(null);
-        if (!suspended || suspect || standing == null || standing.overflows() > 0 || !isWell()) {
+        if (!suspended || suspect || standing == null || standing.overflows() > 0 || !isWell(patience)) {
             unwellNanos = System.nanoTime();
         }
         return new IndexReport.Condition(
@@ -85,8 +87,9 @@ final class IndexVitals {
         return List.of(writes, pulse.outage());
     }
 
-    private boolean isWell() {
-        return index.courier(shard, layout).isCurrent() && index.pulse(layout).answers();
+    private boolean isWell(Duration patience) {
+        return index.courier(shard, layout).isCurrent(patience.dividedBy(2))
+                && index.pulse(layout).answers();
     }
 
     private static Optional<String> lasting(List<Outage> outages, Duration time) {

@@ -56,6 +56,7 @@ final class LinkWork implements Workplace {
     private final IntFunction<Fences> oldFencesOfLink;
     private volatile boolean sequencesGathered;
     private final Thinning thinning = new Thinning();
+    private final Leeway leeway = new Leeway(System::nanoTime);
 
     LinkWork(DatasetOrders orders, Ends ends, IntFunction<Fences> oldFencesOfLink) {
         this.oldFencesOfLink = oldFencesOfLink;
@@ -95,6 +96,7 @@ final class LinkWork implements Workplace {
                         null);
             }
         }
+        long began = System.nanoTime();
         SideLook old;
         try {
             old = ends.old().side().look(orders, "").orElse(null);
@@ -119,11 +121,13 @@ final class LinkWork implements Workplace {
         }
         suspended = ofOld != null && ofOld.valid() && ofOld.alone() && ofOld.suspended();
         maySweepAlone = suspended && !old.outdated();
+        leeway.noteSuspended(ofOld != null && ofOld.suspended());
         lookingAtNewSinceNanos = System.nanoTime();
         try {
             Optional<Look> look =
                     ends.next().side().look(orders, old.fingerprint()).flatMap(next -> joined(old, next));
             newAnsweredNanos = System.nanoTime();
+            leeway.noteCall(began);
             return new Sighting(own.epoch(), look, false, old.boot(), null);
         } catch (StoreException e) {
             return new Sighting(
@@ -326,15 +330,13 @@ final class LinkWork implements Workplace {
 
     @Override
     public Optional<Blocker> trouble() {
+        Optional<String> ofNew = ends.old().courier().trouble(patience()).or(this::silence);
+        boolean lasting = leeway.isUsedUp(ofNew.isPresent());
         return ends.next()
                 .courier()
                 .trouble()
                 .map(LinkWork::oldStoreRefuses)
-                .or(() -> ends.old()
-                        .courier()
-                        .trouble(patience())
-                        .or(this::silence)
-                        .map(this::mirrorUnavailable));
+                .or(() -> ofNew.filter(_ -> lasting).map(this::mirrorUnavailable));
     }
 
     /** A store that still answers looks is only slow, and on a busy machine a suspension would cost more than the wait. */
