@@ -153,6 +153,9 @@ FROM used u JOIN pg_sequence ON u.class = 'pg_class'::regclass AND seqrelid = u.
 -- MAINTAIN is left out, because the other store may be of a release that lacks it.
 SELECT holder, root, 'owner', '', role, format('ALTER %s %s OWNER TO %s;', keyword, holder, role), NULL::text
 FROM owned, LATERAL (SELECT CASE pg_get_userbyid(owner) WHEN current_user THEN 'CURRENT_USER' ELSE owner::regrole::text END) who(role)
+-- A table's own sequence follows it, and cannot be given an owner by itself.
+WHERE keyword <> 'SEQUENCE' OR NOT EXISTS (
+  SELECT FROM pg_depend WHERE (classid, objid, refclassid) = (class, id, class) AND refobjid = ANY (_tables) AND deptype IN ('a', 'i'))
 UNION ALL
 SELECT holder, root, 'rights for', role, granted, revoking || granted, revoking FROM (
   SELECT o.holder, o.root, who.role, format('REVOKE ALL ON %s %s FROM %s CASCADE;', o.keyword, o.holder, who.role) AS revoking,

@@ -83,6 +83,28 @@ class RedefinitionTest {
     }
 
     @Test
+    void aNewOwnerTakesTheTablesSequencesAlong() throws SQLException {
+        String schema = "CREATE TABLE boxes (id serial PRIMARY KEY, n integer GENERATED ALWAYS AS IDENTITY)";
+        try (MoveRig rig =
+                new MoveRig(schema, Json.MAPPER.readTree(TABLES)).start().fill()) {
+            Database next = rig.next.getFirst();
+            String makeRole = """
+                    CREATE ROLE packer;
+                    GRANT CREATE ON SCHEMA public TO packer;
+                    DO $$ BEGIN EXECUTE format('GRANT packer TO %s', (SELECT relowner::regrole FROM pg_class WHERE oid = 'boxes'::regclass)); END $$""";
+            rig.old.alterAsSuperuser(makeRole);
+            next.alterAsSuperuser(makeRole);
+            rig.old.alter("ALTER TABLE boxes OWNER TO packer");
+            rig.awaitFault("schema_changed");
+
+            assertThat(rig.amend().faults()).isEmpty();
+            rig.cutOver().verify().contract();
+            assertThat(next.texts("SELECT DISTINCT relowner::regrole FROM pg_class WHERE relname ~ '^boxes'"))
+                    .containsExactly("packer");
+        }
+    }
+
+    @Test
     void eachChangeIsNamedUntilItIsTakenBack() throws SQLException {
         List<List<String>> changes = List.of(
                 List.of(
