@@ -2,10 +2,12 @@ package dev.switchback.stores.postgres;
 
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +35,7 @@ final class Unpacker {
         Definitions here = new Definitions(session, List.of(), List.of());
         cargo.objects().forEach(object -> compare(object, here.namesake(object).orElse(null), refusals));
         here.restoreSearchPath();
+        requireOwnersMayCreate(session, refusals);
         for (Attachment policy : cargo.beforeCopy()) {
             policy.roles().stream()
                     .filter(role -> !roles.containsKey(role))
@@ -94,6 +97,26 @@ final class Unpacker {
                     "name_taken",
                     "the " + object.label() + " exists here already, with another definition",
                     "make the two the same, or drop or rename one");
+        }
+    }
+
+    /** The server gives an object only to a role that could have made it. A schema that is carried brings its own rights. */
+    private void requireOwnersMayCreate(Session session, Refusals refusals) {
+        Set<List<String>> asked = new HashSet<>();
+        for (Definition object : missing) {
+            String owner = object.owner();
+            String schema = object.schema();
+            if (owner != null
+                    && schema != null
+                    && roles.getOrDefault(owner, false)
+                    && asked.add(List.of(owner, schema))
+                    && session.isTrue(new Scope().render("survey#may_not_create"), owner, schema)) {
+                refusals.add(
+                        "missing_object",
+                        "the " + object.label() + " belongs to " + owner + ", which may not create in its schema here",
+                        "run GRANT CREATE ON SCHEMA %s TO %s on each new shard"
+                                .formatted(Sql.identifier(schema), Sql.identifier(owner)));
+            }
         }
     }
 

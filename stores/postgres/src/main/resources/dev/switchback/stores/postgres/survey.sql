@@ -18,6 +18,10 @@ SELECT attname FROM pg_attribute WHERE attrelid = ?::regclass AND attcollation =
 -- name: roles
 SELECT rolname AS name, pg_has_role(oid, 'USAGE') AS ours FROM pg_roles
 
+-- name: may_not_create
+SELECT EXISTS (SELECT FROM pg_namespace WHERE NOT has_schema_privilege(?::name, oid, 'CREATE') AND nspname = ?::name
+               AND current_setting('is_superuser') = 'off')
+
 -- name: sequence
 SELECT s.seqincrement AS increment, s.seqmin AS min, s.seqmax AS max, s.seqcache AS cache, s.seqcycle AS cycles,
        pg_has_role(c.relowner, 'USAGE') AS ours

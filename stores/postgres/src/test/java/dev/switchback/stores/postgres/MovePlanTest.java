@@ -102,6 +102,29 @@ class MovePlanTest {
     }
 
     @Test
+    void anOwnerThatMayNotCreateInTheNewStoreIsNamedWithTheGrantThatItNeeds() throws SQLException {
+        try (PlanningRig rig = new PlanningRig(FILE.get("base"))) {
+            Database old = rig.old.getFirst();
+            String us = old.texts("SELECT relowner::regrole FROM pg_class WHERE relname = 'things'")
+                    .getFirst();
+            old.alterAsSuperuser("CREATE ROLE keeper; GRANT keeper TO " + us + "; ALTER TABLE things OWNER TO keeper");
+            String grant = "GRANT CREATE ON SCHEMA \"public\" TO \"keeper\"";
+            assertThatThrownBy(rig::plan)
+                    .isInstanceOfSatisfying(
+                            ProblemException.class,
+                            refused -> assertThat(refused.problem()
+                                            .blockers()
+                                            .getFirst()
+                                            .next())
+                                    .contains(grant));
+            for (Database next : rig.next) {
+                next.alter(grant);
+            }
+            rig.plan();
+        }
+    }
+
+    @Test
     void aRoleThatTheNewServerLacksCostsItsGrantsAndStopsItsPolicies() throws SQLException {
         try (PlanningRig rig = new PlanningRig(FILE.get("base"));
                 Database elsewhere = Database.elsewhere()) {
