@@ -15,6 +15,9 @@ import java.util.stream.Stream;
 /** Finds what a {@link Handover} would lose or stumble on. {@code plan} refuses that, and contract's gate asks again. */
 record HandoverCheck(Handover handover, Expansion expansion) {
     private static final String CODE = "not_carried";
+    private static final String ABOUT_REPLICATION =
+            "the subscriber misses every write while the table is out of replication, so either"
+                    + " use ALTER TABLE instead, or take it out now and have the subscriber copy it afresh after contract";
 
     /** It must be in a transaction. */
     static HandoverCheck of(Session session, List<Replacement> replacements, Expansion expansion) {
@@ -38,12 +41,15 @@ record HandoverCheck(Handover handover, Expansion expansion) {
                                 .filter(each -> each.column() == null)
                                 .map(Doomed::table))
                 .toArray(String[]::new);
-        session()
-                .texts(Replacement.SCOPE.render("replace#uncarried"), tables, going)
-                .forEach(object -> blockers.add(Blocker.of(
-                        CODE,
-                        object + " cannot be carried to the new table",
-                        "drop it, and make it again after contract")));
+        blockers.addAll(session()
+                .query(
+                        Replacement.SCOPE.render("replace#uncarried"),
+                        row -> Blocker.of(
+                                CODE,
+                                row.getString(1) + " cannot be carried to the new table",
+                                row.getBoolean(2) ? ABOUT_REPLICATION : "drop it, and make it again after contract"),
+                        tables,
+                        going));
         session()
                 .texts(Replacement.SCOPE.render("replace#beyond_our_rights"), tables)
                 .forEach(fact -> blockers.add(Blocker.of(

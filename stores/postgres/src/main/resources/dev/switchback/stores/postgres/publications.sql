@@ -24,8 +24,7 @@ WHERE ours OR published
 -- which publication, so each slot that could be a subscriber's counts. The parameters: tables to be made, and tables to be widened.
 WITH given AS (SELECT ?::text[] AS made, ?::text[] AS widened),
 read AS (
-  SELECT p.*, slots FROM pg_publication p,
-    (SELECT string_agg(slot_name, ', ' ORDER BY slot_name) AS slots FROM pg_replication_slots WHERE database = current_database() AND plugin = 'pgoutput') s
+  SELECT p.*, slots FROM pg_publication p, (${slots}) s
   WHERE slots IS NOT NULL AND (pubinsert OR pubupdate OR pubdelete OR pubtruncate)),
 made AS (
   SELECT name, coalesce((SELECT relnamespace FROM pg_class WHERE oid = to_regclass(name)),
@@ -54,3 +53,13 @@ FROM read p, given, unnest(widened) name, pg_get_publication_tables(pubname::tex
 WHERE NOT puballtables AND coalesce(pg_partition_root(sent.relid), sent.relid) = to_regclass(name)
   AND NOT EXISTS (SELECT FROM pg_publication_rel WHERE (prpubid, prrelid) = (p.oid, sent.relid) AND prattrs IS NOT NULL)
 ORDER BY 1
+
+-- name: sending
+-- Dropping a table takes it out of its publications, and nothing tells their subscribers.
+SELECT DISTINCT format('the publication %I sends %s, and its subscribers would get no more of it after contract (slots: %s)', pubname, name, slots),
+       format('have them subscribe to the new layout, and then run ALTER PUBLICATION %I DROP TABLE %s', pubname, prrelid::regclass)
+FROM pg_publication p JOIN pg_publication_rel ON prpubid = p.oid, unnest(?::text[]) name, (${slots}) s
+WHERE slots IS NOT NULL AND coalesce(pg_partition_root(prrelid), prrelid) = to_regclass(name) ORDER BY 1
+
+-- name: slots
+SELECT string_agg(slot_name, ', ' ORDER BY slot_name) AS slots FROM pg_replication_slots WHERE database = current_database() AND plugin = 'pgoutput'

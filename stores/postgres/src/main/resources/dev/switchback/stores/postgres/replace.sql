@@ -201,7 +201,8 @@ needed(class, id) AS (
   UNION SELECT 'pg_type'::regclass, unnest(ARRAY[t.oid, t.typarray]) FROM reach JOIN pg_type t ON t.typrelid = reach.id
   UNION SELECT d.classid, d.objid FROM reach JOIN pg_depend d ON (d.refclassid, d.refobjid, d.deptype) = ('pg_class'::regclass, reach.id, 'i')
         JOIN pg_sequence s ON d.classid = 'pg_class'::regclass AND s.seqrelid = d.objid)
-SELECT CASE WHEN r.rulename = '_RETURN' THEN pg_describe_object('pg_class'::regclass, r.ev_class, 0) ELSE pg_describe_object(d.classid, d.objid, d.objsubid) END
+SELECT CASE WHEN r.rulename = '_RETURN' THEN pg_describe_object('pg_class'::regclass, r.ev_class, 0) ELSE pg_describe_object(d.classid, d.objid, d.objsubid) END,
+       d.classid = 'pg_publication_rel'::regclass AS replicates
 FROM needed JOIN pg_depend d ON (d.refclassid, d.refobjid) = (needed.class, needed.id)
 LEFT JOIN pg_rewrite r ON (r.tableoid, r.oid) = (d.classid, d.objid)
 WHERE CASE d.deptype
@@ -210,9 +211,9 @@ WHERE CASE d.deptype
             AND NOT EXISTS (SELECT FROM pg_constraint k WHERE (k.tableoid, k.oid) = (d.classid, d.objid) AND k.contype = 'f')
             AND NOT EXISTS (SELECT FROM pg_class v JOIN pg_namespace n ON n.oid = v.relnamespace WHERE v.oid = r.ev_class AND n.nspname ~ ${ours})
   WHEN 'a' THEN d.classid <> ALL ('{pg_class,pg_constraint,pg_trigger,pg_policy,pg_attrdef,pg_statistic_ext}'::regclass[]) END
-UNION SELECT format('the %s security label of %s', provider, id::regclass) FROM reach JOIN pg_seclabel ON (classoid, objoid) = ('pg_class'::regclass, id)
-UNION SELECT format('the subscription that writes %s', id::regclass) FROM reach JOIN pg_subscription_rel ON srrelid = id
-UNION SELECT format('the place of %s in an extension', id::regclass) FROM reach JOIN pg_depend ON (classid, objid, deptype) = ('pg_class'::regclass, id, 'e')
+UNION SELECT format('the %s security label of %s', provider, id::regclass), false FROM reach JOIN pg_seclabel ON (classoid, objoid) = ('pg_class'::regclass, id)
+UNION SELECT format('the subscription that writes %s', id::regclass), true FROM reach JOIN pg_subscription_rel ON srrelid = id
+UNION SELECT format('the place of %s in an extension', id::regclass), false FROM reach JOIN pg_depend ON (classid, objid, deptype) = ('pg_class'::regclass, id, 'e')
 ORDER BY 1
 
 -- name: beyond_our_rights

@@ -517,7 +517,7 @@ final class MoveRig implements AutoCloseable {
         return awaitFacts(facts -> facts.routes().stream().allMatch(new Route(epoch, authority)::equals));
     }
 
-    private MoveRig awaitFacts(Predicate<ShardFacts> holds) {
+    MoveRig awaitFacts(Predicate<ShardFacts> holds) {
         await(report -> report.facts() != null && holds.test(report.facts()));
         return this;
     }

@@ -140,6 +140,24 @@ class PublicationTest {
         });
     }
 
+    @Test
+    void contractWaitsWhileASubscriberIsSentATableThatItWouldDrop() throws Throwable {
+        OwnServers.run(() -> {
+            try (MoveRig rig = new MoveRig(ITEMS, TABLES)) {
+                rig.start().fill().cutOver();
+                rig.old.alterAsSuperuser("CREATE PUBLICATION reports FOR TABLE items");
+                rig.old.alterAsSuperuser("SELECT pg_create_logical_replication_slot('follower', 'pgoutput')");
+                rig.awaitFacts(facts -> facts.mirror()
+                        .contractBlockers()
+                        .toString()
+                        .contains("the publication reports sends public.items"));
+
+                rig.old.alterAsSuperuser("ALTER PUBLICATION reports DROP TABLE items");
+                rig.awaitFacts(facts -> facts.mirror().contractBlockers().isEmpty());
+            }
+        });
+    }
+
     private static Plan plan(String to) {
         return Fixtures.plan(Json.MAPPER.readTree(to));
     }
