@@ -80,6 +80,7 @@ record PostgresSource(Site site, LayoutId layout) implements Source {
             case "trigger", "disabled" -> Optional.of("one of our triggers has been disabled");
             case "fields" ->
                 Optional.of("a column that the document reads has changed").filter(_ -> readsOtherFields);
+            case "name" -> Optional.of("another table has taken the name " + change.subject());
             case "column" ->
                 Optional.of("another column has taken the name " + change.subject())
                         .filter(_ ->

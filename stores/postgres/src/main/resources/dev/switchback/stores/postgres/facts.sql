@@ -158,7 +158,9 @@ CREATE VIEW ${code}.redefined AS
     SELECT holder, kind, name, coalesce(p.root, a.root) AS root, a.definition AS was, p.definition AS now, CASE WHEN p.definition IS NULL THEN a.unmake ELSE p.make END AS make,
            coalesce(a.unmake, p.unmake) AS unmake,
            CASE WHEN a.definition IS NULL THEN holder NOT IN (SELECT holder FROM ${code}.agreed) ELSE holder NOT IN (SELECT holder FROM present) END AS with_holder
-    FROM ${code}.agreed a FULL JOIN present p USING (holder, kind, name) WHERE a.definition IS DISTINCT FROM p.definition)
+    FROM ${code}.agreed a FULL JOIN present p USING (holder, kind, name)
+    -- Two columns of one type can swap their names.
+    WHERE a.definition IS DISTINCT FROM p.definition OR a.place <> p.place)
   -- What comes into use or goes out of it does so through another definition that has changed.
   SELECT *, (kind IN ('column', 'blind spots') OR NOT with_holder AND (${matters})) IS TRUE AS unsettled FROM changed;
 

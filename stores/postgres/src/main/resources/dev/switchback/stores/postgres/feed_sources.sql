@@ -20,7 +20,7 @@ BEGIN
               WHERE purpose IN ('record', _layout::text) AND kind IN ('function', 'aggregate', 'operator', 'cast'));
   END IF;
   RETURN coalesce(_code, '{}') || (
-  WITH RECURSIVE listed AS (SELECT to_regclass(name)::oid AS oid, n FROM ${state}.state s, unnest(s.tables) WITH ORDINALITY t(name, n)),
+  WITH RECURSIVE listed AS (SELECT to_regclass(name)::oid AS oid, name, n, expansion IS NOT NULL AS migrating FROM ${state}.state s, unnest(s.tables) WITH ORDINALITY t(name, n)),
   partitions AS (SELECT root, oid FROM (${members}) m),
   types(oid) AS (
     SELECT atttypid FROM pg_attribute WHERE attrelid = ANY (ARRAY(SELECT oid FROM listed)) AND attnum > 0 AND atttypid >= 16384
@@ -39,6 +39,9 @@ BEGIN
     SELECT 'run', coalesce((SELECT token FROM ${state}.boot WHERE started_at = pg_postmaster_start_time()), '')
     UNION ALL
     SELECT 'table ' || oid, '' FROM listed WHERE oid IS NOT NULL
+    UNION ALL
+    -- A migration's contract gives a name to a table with the same records, which nothing else need do.
+    SELECT 'name ' || name, oid::text FROM listed WHERE NOT migrating
     UNION ALL
     SELECT name, (SELECT md5(string_agg(concat_ws(' ', attnum, attname, atttypid, atttypmod), ',' ORDER BY attnum))
                   FROM pg_attribute WHERE attrelid = s.oid AND attnum > 0 AND NOT attisdropped) FROM shaped s WHERE name IS NOT NULL
@@ -64,6 +67,7 @@ BEGIN
   RETURN QUERY
     SELECT CASE WHEN now.value IN ('D', 'R') THEN 'disabled' WHEN sort = 'partition' AND was.value IS NULL THEN 'new partition' ELSE sort END,
            CASE WHEN sort IN ('storage', 'shape', 'partition') THEN split_part(key, ' ', 2)::oid::regclass::text
+                WHEN sort = 'name' THEN substring(key FROM '^name (.*)')
                 WHEN sort = 'column' THEN substring(key FROM '^column \d+ (.*)') END
     FROM jsonb_each_text(_was) was FULL JOIN jsonb_each_text(_now) now USING (key), split_part(key, ' ', 1) sort,
          LATERAL (SELECT string_to_array(was.value, ' ') AS before, string_to_array(now.value, ' ') AS after) words

@@ -122,6 +122,21 @@ class AlteredTablesTest {
         }
     }
 
+    @Test
+    void twoColumnsThatSwapTheirNamesAreNamedToo() throws SQLException {
+        String schema = "CREATE TABLE boxes (id integer PRIMARY KEY, label text, note text)";
+        String swap =
+                "ALTER TABLE boxes RENAME label TO x; ALTER TABLE boxes RENAME note TO label; ALTER TABLE boxes RENAME x TO note";
+        try (MoveRig rig = new MoveRig(schema, Json.MAPPER.readTree("{\"boxes\": [\"id\"]}"))) {
+            rig.start().fill().old.alter(swap);
+            assertThat(rig.verify().faults())
+                    .extracting(Blocker::message)
+                    .containsExactly("public.boxes.label was renamed to note; public.boxes.note was renamed to label");
+            rig.old.alter(swap);
+            rig.awaitNoFault();
+        }
+    }
+
     private static Rig migrated(String name) throws SQLException {
         return Rig.ofCase(name)
                 .adopt()

@@ -12,7 +12,7 @@ import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** A column can take another's name in one transaction, which changes every record and leaves their fields as they were. */
+/** A column or a table can take another's name in one transaction, which changes every record and leaves their fields as they were. */
 class SourceTest {
     private static final String SCHEMA = """
             CREATE TYPE size AS (width integer, height integer);
@@ -28,10 +28,10 @@ class SourceTest {
             ALL  | ALTER TABLE boxes RENAME label TO spare; ALTER TABLE boxes RENAME note TO label; ALTER TABLE boxes RENAME spare TO note
             ALL  | ALTER TABLE lids DROP colour, ADD colour text
             ALL  | ALTER TYPE size DROP ATTRIBUTE height, ADD ATTRIBUTE height integer
+            ALL  | CREATE TABLE tops (LIKE lids INCLUDING ALL); ALTER TABLE lids RENAME TO old_lids; ALTER TABLE tops RENAME TO lids
             NONE | ALTER TABLE boxes DROP remark, ADD remark text
             """)
-    void aColumnThatTakesTheNameOfOneThatTheDocumentReadsChangesIt(Change change, String statement)
-            throws SQLException {
+    void whatTakesTheNameOfSomethingThatTheDocumentReadsChangesIt(Change change, String statement) throws SQLException {
         try (Rig rig = new Rig(SCHEMA, Json.MAPPER.readTree("{\"boxes\": [\"id\"], \"lids\": [\"id\"]}")).adopt()) {
             Source source = Indexed.feed(rig).source(Indexed.LAYOUT);
             source.look(PLAN).orElseThrow().keeper().keep(new Mark("history", List.of(0L)));
