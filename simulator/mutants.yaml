@@ -110,6 +110,12 @@
   replacement: 'false'
   model: {file: MemoryTombstones.java, text: '(swept || beforeTheCopy)', replacement: 'swept'}
   sequences: true
+- name: unfenced-settled
+  rule: What plain SQL wrote on a disk from before the move gets a later version
+  file: postgres/unfenced.sql
+  text: 'PERFORM ${code}.bump(_kept, 1);'
+  replacement: ''
+  test: stores/postgres UnfencedWritesTest#writesThatMeetNoLaterOneReachTheNewStore
 - name: recall
   rule: A readmit makes the tombstones again that an old disk lacks
   file: agent/LinkSteps.java

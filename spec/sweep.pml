@@ -30,13 +30,17 @@
 #ifndef ABSENT
 #define ABSENT 0      /* 1: the first write is a put */
 #endif
+#ifndef UNFENCED
+#define UNFENCED 0    /* 1: plain SQL writes an old store that was restored to before the move; with BEFORE and no detach */
+#endif
 #define FLOOR_STEP 3
 #define EPOCHS (3 + BEFORE * 2 + RESTORES + HANDOFFS + DETACHES * 2)
 
 mtype:mutant = {
   NONE, NO_FLOOR, NO_DRAIN, NO_SAME_READMIT, NO_LATE_GUARD, NO_RECALL, NO_LEVEL_FLOORS,
   NO_FIRST_MARK, SPENT_UNCOPIED, NO_PASS_ON,
-  NO_NOTE_CLEAR, NO_NOTE_LAND, NO_NOTE_COPY, NO_NOTE_RECALL, LATER_MARK, LATE_HORIZON
+  NO_NOTE_CLEAR, NO_NOTE_LAND, NO_NOTE_COPY, NO_NOTE_RECALL, LATER_MARK, LATE_HORIZON,
+  NO_SETTLE, NO_VERSION_BACK, NO_ABSENT_RIVAL
 };
 #ifndef MUTANT
 #define MUTANT NONE
@@ -267,13 +271,39 @@ active proctype SweepAlone() {
 #define INTACT st[OLD].last >= st[NEW].first && st[NEW].horizon > 0 && \
                COUNTER(ackedVersion) <= COUNTER(st[NEW].horizon) && VERSION(EPOCH(st[NEW].horizon), COUNTER(ackedVersion)) <= st[OLD].horizon
 
+/* The new store's record is not the one that the write was made on. What stands is then the authority's, and the other is saved. */
+#define CONTESTED ((st[NEW].copied || st[NEW].version) && \
+                   (st[NEW].present != base.present && !BROKEN(NO_ABSENT_RIVAL) || st[NEW].present && st[NEW].version > base.version))
+
+inline settleUnfenced() {
+  if
+  :: BROKEN(NO_SETTLE) -> acknowledge(OLD)
+  :: !BROKEN(NO_SETTLE) && CONTESTED && authority == NEW && (st[NEW].present || st[OLD].present) ->
+     if :: !BROKEN(NO_VERSION_BACK) -> st[OLD].version = base.version :: else fi
+  :: else ->
+     /* Unless it is saved, what it replaces must be what it was made on, or absent as it is itself. */
+     lost_write = !CONTESTED && st[NEW].copied && (st[NEW].present || st[OLD].present) &&
+                  (st[NEW].present != base.present || st[NEW].present && st[NEW].write > base.write);
+     assert(!lost_write);
+     st[OLD].version = VERSION(epoch, MAX(MAX(COUNTER(st[OLD].version), COUNTER(st[NEW].version)), st[OLD].floor) + 1);
+     st[OLD].outbox = 1; acknowledge(OLD)
+  fi
+}
+
 #if RESTORES
 /* No restore destroys the only copy, so until the copy has passed, the old store's takes back no write. */
 active [RESTORES] proctype Restore() {
   Disk snapshot;
   bit s;
+#if UNFENCED
+  Parcel base;
+  byte unfencedAt;    /* the disk's epoch, if it is from before the move */
+#endif
   atomic {
     phase != STARTING;
+#if UNFENCED
+    unfencedAt = (phase == ALONE -> epoch : 0);
+#endif
     if :: s = OLD; d_step { copy(snapshot, st[OLD]) } :: s = NEW; d_step { copy(snapshot, st[NEW]) } :: s = NEW fi
   }
   d_step {
@@ -282,7 +312,18 @@ active [RESTORES] proctype Restore() {
     copy(st[s], snapshot); copy(snapshot, blank); phase = RESTORED;
     false_intact = s == OLD && INTACT && LACKS(OLD); assert(!false_intact)
   }
+#if UNFENCED
+  atomic {
+    s == OLD && unfencedAt;
+    base.present = st[OLD].present; base.version = st[OLD].version; base.write = st[OLD].write;
+    if :: st[OLD].present = 1 :: base.present -> st[OLD].present = 0 fi;
+    writes++; st[OLD].write = writes; st[OLD].version = VERSION(unfencedAt, COUNTER(base.version) + 1)
+  }
+  /* Nothing lands in the old store until its unfenced writes are settled. */
+  d_step { epoch++; readmit = epoch; levelFloors(NO_LEVEL_FLOORS); settleUnfenced(); phase = RECALLING }
+#else
   d_step { epoch++; readmit = epoch; levelFloors(NO_LEVEL_FLOORS); phase = RECALLING }
+#endif
   d_step { drain(OLD); drain(NEW) }
   d_step { findSuspects(); recall(OLD); recall(NEW); suspect[OLD] = 0; suspect[NEW] = 0; phase = RECONCILING }
   d_step { send(OLD) }

@@ -113,8 +113,9 @@ final class LinkSteps {
         if (ofOld.reconciling() && ofNew.reconciling()) {
             requireReadmit(ofOld);
             LinkSweep.levelFloors(ends);
-            old.courier().drain();
             Reconciler reconciler = new Reconciler(ends, epoch);
+            reconciler.settleUnfenced(orders.routes());
+            old.courier().drain();
             reconciler.takeBack(next.courier()::drain);
             reconciler.recallDeletes();
             reconciler.send(old);

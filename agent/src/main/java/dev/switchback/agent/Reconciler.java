@@ -1,7 +1,9 @@
 package dev.switchback.agent;
 
 import dev.switchback.protocol.Epoch;
+import dev.switchback.protocol.Route;
 import dev.switchback.protocol.Version;
+import dev.switchback.stores.api.Journal;
 import dev.switchback.stores.api.Parcel;
 import dev.switchback.stores.api.StoreException;
 import java.util.List;
@@ -21,6 +23,17 @@ final class Reconciler {
         this.ends = ends;
         this.epoch = epoch;
         this.suspects = new Suspects(ends, epoch);
+    }
+
+    /** Decides on what plain SQL wrote in an old store whose disk is from before the move. Nothing lands there until then. */
+    void settleUnfenced(List<Route> routes) {
+        Journal old = ends.old().side().journal();
+        List<Boolean> isAuthority = routes.stream()
+                .map(route -> route.authority().equals(ends.old().layout()))
+                .toList();
+        for (List<List<String>> keys = old.unfenced(); !keys.isEmpty(); keys = old.unfenced()) {
+            old.settleUnfenced(epoch, keys, ends.next().side().journal().packRivals(epoch, keys), isAuthority);
+        }
     }
 
     /** Gives each store back the tombstones that the other one's disk is too old to have taken. Both outboxes must be drained. */

@@ -67,7 +67,14 @@ abstract class MigrationVerb extends ChangingVerb {
         }
         return doneIf(!status.paused()
                 && !SHORT_OF_A_VERDICT.contains(status.phase())
-                && !isBlockedBy(status, "misfits", "suspended", "verdict_void", "schema_changed", "hidden_dependency")
+                && !isBlockedBy(
+                        status,
+                        "misfits",
+                        "displaced_writes",
+                        "suspended",
+                        "verdict_void",
+                        "schema_changed",
+                        "hidden_dependency")
                 && !isHalted(status));
     }
 }

@@ -67,6 +67,22 @@ record MemoryJournal(MemorySide side) implements Journal {
         return Cargo.pack(side, keys).parcel();
     }
 
+    /** The simulator's SQL is all wrapped, and so is fenced on any disk. */
+    @Override
+    public List<List<String>> unfenced() {
+        return List.of();
+    }
+
+    @Override
+    public Parcel packRivals(Epoch readmit, List<List<String>> keys) {
+        throw new AssertionError("no write is unfenced");
+    }
+
+    @Override
+    public void settleUnfenced(Epoch readmit, List<List<String>> keys, Parcel rivals, List<Boolean> isAuthority) {
+        throw new AssertionError("no write is unfenced");
+    }
+
     void noteChanged(List<Integer> keys) {
         if (!keys.isEmpty()) {
             side.link().journal.put(side.move().places += keys.size(), keys);

@@ -48,4 +48,18 @@ public interface Journal {
 
     /** The versions of those of a page's records that this store has. */
     Parcel recordsAmong(Epoch readmit, Parcel page);
+
+    /** Some of the keys that plain SQL wrote in the old store, on a disk that knew nothing of the move. None once all are settled. */
+    List<List<String>> unfenced();
+
+    /** The new store's records for those keys, where it can tell. */
+    Parcel packRivals(Epoch readmit, List<List<String>> keys);
+
+    /**
+     * Posts those writes at the readmit's epoch. Where the new store's record has changed too, the authority's stands, and the other
+     * is saved and reported.
+     *
+     * @param isAuthority for each slice, whether the old store is to open for it
+     */
+    void settleUnfenced(Epoch readmit, List<List<String>> keys, Parcel rivals, List<Boolean> isAuthority);
 }

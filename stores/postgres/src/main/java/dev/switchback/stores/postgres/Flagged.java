@@ -47,7 +47,7 @@ record Flagged(int count, List<String> keys, List<String> reasons) {
         return faults;
     }
 
-    private Optional<Blocker> blocker(String code, String what, String next) {
+    Optional<Blocker> blocker(String code, String what, String next) {
         String number = count == 1 ? "1 record" : count + (count == COUNT_LIMIT ? " or more" : "") + " records";
         return count == 0
                 ? Optional.empty()

@@ -140,7 +140,8 @@ record MoveCode(Blueprint blueprint, Move move, LayoutCode layouts) {
                         "fieldsAsText", Sql.list(blueprint.old().fields(), field -> field.quoted() + " text"))
                 .render("move_unread#functions");
         return unread + "\n" + scope.render("move_ranges#functions") + "\n" + scope.render("move_tombstones#functions")
-                + "\n" + scope.render("move_journal#functions");
+                + "\n" + scope.render("move_journal#functions") + "\n" + scope.render("unfenced#table") + "\n"
+                + scope.with("keyWidth", keys.parts().size()).render("unfenced#in_a_move");
     }
 
     /** Where a record is one row of one table as it stands, the rows cannot differ from the records. */

@@ -1,6 +1,7 @@
 package dev.switchback.stores.postgres;
 
 import dev.switchback.protocol.Blocker;
+import dev.switchback.protocol.Json;
 import dev.switchback.protocol.orders.DatasetOrders;
 import dev.switchback.protocol.orders.MirrorFacts;
 import dev.switchback.stores.api.SideLook;
@@ -11,6 +12,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -78,7 +80,7 @@ record MoveLooker(Site site, Move move, int link) {
                             seen.built(),
                             false,
                             seen.verifiedRound(),
-                            withSubscriptions(
+                            withObstacles(
                                     session,
                                     Flagged.faults(
                                             seen.misfits(),
@@ -103,10 +105,32 @@ record MoveLooker(Site site, Move move, int link) {
         }
     }
 
-    /** The fence would stop one that writes the old store at cutover. */
-    private List<Blocker> withSubscriptions(Session session, List<Blocker> faults) {
-        return Stream.concat(faults.stream(), Subscriptions.inTheWay(session, site.names()).stream())
+    /** The fence would stop a subscription that writes the old store at cutover, and contract would drop a displaced write. */
+    private List<Blocker> withObstacles(Session session, List<Blocker> faults) {
+        return Stream.of(
+                        faults.stream(),
+                        Subscriptions.inTheWay(session, site.names()).stream(),
+                        displaced(session).stream())
+                .flatMap(Function.identity())
                 .toList();
+    }
+
+    private Optional<Blocker> displaced(Session session) {
+        String displaced = site.names().move() + ".displaced";
+        String repairs = site.names().state() + ".repairs";
+        if (!move.isOld() || !session.hasRelation(displaced)) {
+            return Optional.empty();
+        }
+        String query = Flagged.query(
+                displaced + " JOIN " + repairs + " ON id = repair WHERE link = " + link,
+                "'the ' || (rows ->> 'displaced_from') || ' store''s write gave way'",
+                "id");
+        return Json.read(session.texts("SELECT " + query).getFirst(), Flagged.class)
+                .blocker(
+                        "displaced_writes",
+                        "had a write by plain SQL on a restored disk, and another that the disk lacked",
+                        "read what gave way in the old store's table " + repairs
+                                + ", write again what you need of it, and then delete those rows");
     }
 
     private static Optional<Blocker> voided(@Nullable String verdict, Fingerprint own, Fingerprint ofOld) {

@@ -7,10 +7,11 @@ import dev.switchback.stores.api.Ranges;
 import java.util.List;
 import java.util.Optional;
 
-/** Calls the functions of move_journal.sql. An earlier release's may still be there, and they keep no journal. */
+/** Calls the functions of move_journal.sql and unfenced.sql. An earlier release's may still be there, and they keep no journal. */
 record PostgresJournal(LinkCalls calls) implements Journal {
 
     private static final int LISTED_AT_ONCE = 20_000;
+    private static final int SETTLED_AT_ONCE = 500;
 
     @Override
     public Past past() {
@@ -51,9 +52,36 @@ record PostgresJournal(LinkCalls calls) implements Journal {
                 "versions_of(?, ?, (" + Parcels.ARGUMENT + ").keys, true)", calls.link(), readmit.value(), page);
     }
 
+    @Override
+    public List<List<String>> unfenced() {
+        return has("displaced")
+                ? calls.call("SELECT * FROM ${code}.list_unfenced(?, ?)", Parcels::key, calls.link(), SETTLED_AT_ONCE)
+                : List.of();
+    }
+
+    @Override
+    public Parcel packRivals(Epoch readmit, List<List<String>> keys) {
+        return calls.parcel("pack_rivals(?, ?, ?::text[])", calls.link(), readmit.value(), Parcels.parts(keys));
+    }
+
+    @Override
+    public void settleUnfenced(Epoch readmit, List<List<String>> keys, Parcel rivals, List<Boolean> isAuthority) {
+        calls.run(
+                "settle_unfenced(?, ?, ?::text[], " + Parcels.ARGUMENT + ", ?::text[]::boolean[])",
+                calls.link(),
+                readmit.value(),
+                Parcels.parts(keys),
+                rivals,
+                isAuthority);
+    }
+
     boolean isKept() {
+        return has("marks");
+    }
+
+    private boolean has(String table) {
         try (Session session = calls.session()) {
-            return session.hasRelation(names().move() + ".marks");
+            return session.hasRelation(names().move() + "." + table);
         }
     }
 

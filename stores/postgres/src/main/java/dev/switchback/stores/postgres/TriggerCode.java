@@ -25,6 +25,10 @@ final class TriggerCode {
 
     String functions(Session session, LayoutCode layouts) {
         List<String> parts = new ArrayList<>(List.of(scope.render("subscriptions#functions")));
+        if (blueprint.move() == null) {
+            parts.add(scope.render("unfenced#table"));
+            parts.add(noting(scope, "unfenced#outside_a_move"));
+        }
         for (MappedTable table : blueprint.old().tables()) {
             String body = migration != null
                     ? oldTableWritten(table)
@@ -205,10 +209,17 @@ final class TriggerCode {
         Scope keyed = scopeOf(table)
                 .with("key", blueprint.keys().of("t.", table.key()))
                 .with("belongs", belongs);
-        Scope filled = keyed.with(
-                "updatedKeys",
-                keyed.render(
-                        blueprint.keys().haveOneSpelling() ? "keys#updated_keys" : "keys#updated_keys_as_they_were"));
+        // A move fences plain SQL until the server is readmitted.
+        String noting = blueprint.move() == null
+                ? noting(keyed.with("isRoot", table.equals(blueprint.old().root())), "unfenced#written")
+                : "";
+        Scope filled = keyed.with("noting", noting)
+                .with(
+                        "updatedKeys",
+                        keyed.render(
+                                blueprint.keys().haveOneSpelling()
+                                        ? "keys#updated_keys"
+                                        : "keys#updated_keys_as_they_were"));
         String forStatements = filled.with("level", "")
                 .with("body", body)
                 .render("triggers#written")
@@ -221,6 +232,10 @@ final class TriggerCode {
                         .render("triggers#written")
                         .replace("FROM new_rows t", "FROM " + blueprint.pins().rows(table, "(SELECT NEW.*)") + " t")
                         .replace("FROM old_rows t", "FROM " + blueprint.pins().rows(table, "(SELECT OLD.*)") + " t");
+    }
+
+    private static String noting(Scope values, String template) {
+        return values.with("unadmitted", values.render("unfenced#unadmitted")).render(template);
     }
 
     /** The three conditions say whether the statement wrote something that only the old layout has. */

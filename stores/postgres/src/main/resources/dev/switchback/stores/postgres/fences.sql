@@ -73,6 +73,9 @@ BEGIN
   END IF;
   UPDATE ${state}.boot SET admitted = true
   WHERE token = _boot AND started_at = pg_postmaster_start_time() AND NOT admitted;
+  IF FOUND THEN
+    DELETE FROM ${state}.unfenced;
+  END IF;
 END $switchback$;
 
 -- The fence check of plain SQL. Returns whether the new tables are open.

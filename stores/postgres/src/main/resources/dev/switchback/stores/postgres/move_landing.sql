@@ -170,8 +170,12 @@ BEGIN
        -- A late courier must not take the undoing's higher version for its own success.
        OR ${isOld} AND EXISTS (SELECT FROM ${move}.refused t WHERE ${versionMatches} AND (t.epoch, t.counter) >= (i.epoch, i.counter) OFFSET 0));
   IF cardinality(_items) > 0 THEN
-    -- A disk from before the move fences no SQL. What that inserted since the restore looks like a record whose delete was forgotten.
+    -- A disk from before the move fences no SQL.
     IF ${isOld} AND NOT EXISTS (SELECT FROM ${move}.marks WHERE link = _link) THEN
+      IF EXISTS (SELECT FROM ${code}.list_unfenced(_link, 1)) THEN
+        RAISE SQLSTATE 'SB503' USING MESSAGE = 'what SQL has written since its restart has yet to be compared';
+      END IF;
+      -- The triggers of an earlier release noted nothing, and what SQL inserted then looks like a record whose delete was forgotten.
       PERFORM ${code}.save_rows(ARRAY(
         SELECT unnest(${code}.parts_of(i.key)) FROM unnest(_items) i, LATERAL (SELECT (i.key).*) k
         WHERE i.epoch = (SELECT readmit FROM ${move}.links WHERE link = _link AND reconciling)

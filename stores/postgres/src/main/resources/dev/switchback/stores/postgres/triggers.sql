@@ -27,6 +27,7 @@ BEGIN
   ELSE
     _keys := ARRAY(SELECT DISTINCT ${key} FROM old_rows t WHERE ${belongs} ORDER BY 1);
   END IF;
+${noting}
 ${body}
   RETURN NULL;
 END $switchback$;

@@ -28,7 +28,16 @@ final class Database implements AutoCloseable {
     /** The database as it once was. */
     interface Backup {
         /** Ends every session, as a restart does. */
-        void restore() throws SQLException;
+        /** Runs that SQL on the restored disk before anyone else can reach it. */
+        void restore(String firstSql) throws SQLException;
+
+        default void restore() throws SQLException {
+            restore("");
+        }
+
+        default Backup writtenAtOnce(String sql) {
+            return firstSql -> restore(sql + ";" + firstSql);
+        }
     }
 
     Database(String schema) throws SQLException {
@@ -86,7 +95,7 @@ final class Database implements AutoCloseable {
     Backup backUp() throws SQLException {
         String copy = "backup_" + COUNT.incrementAndGet();
         whileClosed("CREATE DATABASE " + copy + " TEMPLATE " + name);
-        return () -> {
+        return firstSql -> {
             String restored = "restored_" + COUNT.incrementAndGet();
             asSuperuser(server, "CREATE DATABASE " + restored + " TEMPLATE " + copy + " OWNER " + server.owner());
             try (Connection connection = connect(server, restored, server.owner(), server.ownerPassword())) {
@@ -94,6 +103,7 @@ final class Database implements AutoCloseable {
                 // Recovery would empty it, since it is unlogged.
                 execute(connection, Names.of(Fixtures.DATASET).scope().fill("""
                         DO 'BEGIN DELETE FROM ${state}.boot; EXCEPTION WHEN undefined_table THEN NULL; END'"""));
+                execute(connection, firstSql);
             }
             whileClosed("ALTER DATABASE %s RENAME TO lost_%d; ALTER DATABASE %s RENAME TO %1$s"
                     .formatted(name, COUNT.incrementAndGet(), restored));
