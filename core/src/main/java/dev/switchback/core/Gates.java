@@ -51,7 +51,9 @@ final class Gates {
                 Blocker.of(
                         "schema_lost",
                         "the store no longer holds the fences and versions of " + dataset.name(),
-                        "restore the shard, or release the dataset and adopt it again")));
+                        dataset.moving()
+                                ? "restore a later backup of it; the move's other store may hold the only copy of its writes"
+                                : "restore the shard, or release the dataset and adopt it again")));
         return blockers;
     }
 

@@ -50,7 +50,7 @@ final class Work {
                                 heard.recent() && !subject.intent(shard).isAfter(heard.ordersEpoch()))
                         .map(heard -> heard.figures().waiting())
                         .filter(Work::isHalt)
-                        .map(this::withoutRollbackAfterContract)
+                        .map(this::withSafeAdvice)
                         .stream()
                         .toList()));
         return halts;
@@ -60,12 +60,19 @@ final class Work {
         return blocker.code().equals(STEP_FAILED) || AliasCodes.ALL.contains(blocker.code());
     }
 
-    private Blocker withoutRollbackAfterContract(Blocker failed) {
-        return dataset.isIn(MigrationOrders.Stage.CONTRACTING)
+    /** An agent advises a rollback, which is refused after contract, and would lose what a restored old store lacks. */
+    private Blocker withSafeAdvice(Blocker failed) {
+        String retry = "remove the cause, and the step is tried again; ";
+        if (dataset.isIn(MigrationOrders.Stage.CONTRACTING)) {
+            return Blocker.of(
+                    failed.code(), failed.message(), retry + "a store that has lost records needs a later disk");
+        }
+        return dataset.moving() && !Detaches.gate(dataset).isEmpty()
                 ? Blocker.of(
                         failed.code(),
                         failed.message(),
-                        "remove the cause, and the step is tried again; a store that has lost records needs a later disk")
+                        retry
+                                + "or restore a later backup of the old server, which has yet to get back what only the new store holds")
                 : failed;
     }
 

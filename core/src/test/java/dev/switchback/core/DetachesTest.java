@@ -11,6 +11,7 @@ import static dev.switchback.core.MoveScenario.VOUCH;
 import static dev.switchback.core.Scenario.codes;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.switchback.protocol.Blocker;
 import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.Route;
 import dev.switchback.protocol.operator.Command;
@@ -19,6 +20,7 @@ import dev.switchback.protocol.operator.MigrationStatus.Phase;
 import dev.switchback.protocol.orders.DatasetOrders;
 import dev.switchback.protocol.orders.MigrationOrders;
 import dev.switchback.protocol.orders.ShardOrders;
+import dev.switchback.protocol.orders.ShardProgress;
 import dev.switchback.protocol.orders.ShardReport;
 import dev.switchback.protocol.spec.StoreSpec;
 import java.time.Duration;
@@ -122,6 +124,26 @@ class DetachesTest {
     }
 
     @Test
+    void anOldDiskThatCannotBeReadmittedIsNoReasonToRemoveTheMove() {
+        MoveScenario move = MoveScenario.cutOver();
+        move.restart(move.main.getFirst()).report();
+        ShardProgress failed = new ShardProgress(
+                0, 0, 0, 0, 0, null, Blocker.of("step_failed", "it holds another layout", "run rollback --all"));
+        move.rules.heard.put(
+                0,
+                new Progress.Heard(
+                        move.rules.orders().shards().getFirst().epoch(),
+                        failed,
+                        true,
+                        Progress.Reach.ALL,
+                        Duration.ZERO));
+
+        assertThat(move.status().toString())
+                .contains("another layout", "later backup")
+                .doesNotContain("rollback --all");
+    }
+
+    @Test
     void aLateLookAtAPastRunDoesNotOutlastTheReadmitOfALaterOne() {
         MoveScenario move = MoveScenario.cutOver();
         ModelServer old = move.main.getFirst();
@@ -165,6 +187,9 @@ class DetachesTest {
         reportWiped.run();
         assertThat(move.rules.orders().leftovers()).isNull();
         assertThat(codes(move.status().blockers())).containsExactly("schema_lost", "old_store_restarted");
+        assertThat(move.status().blockers().getFirst().next())
+                .contains("later backup")
+                .doesNotContain("release");
 
         move.run(VOUCH);
         reportWiped.run();

@@ -24,4 +24,46 @@ class RestoreFromBeforeTheMoveIT extends MoveScenario {
         firstAnswer(() -> records.get(ANN)).expect(200);
         assertThat(application.inTransaction(ANN, selectPay(ANN))).containsExactly("2");
     }
+
+    @Test
+    void whatPlainSqlWritesMeanwhileIsKept() {
+        records.put(ANN, employee(history(1))).expect(201);
+        Runnable restore = cluster.snapshotDisk(Side.OLD.server);
+        startWithAuthority(Side.NEW);
+        records.put(ANN, employee(history(2))).expect(200);
+
+        cluster.freeze("agent-0", "agent-1");
+        restore.run();
+        cluster.restartWhatIsDown();
+        session(0).run(insert(BOB, history(3)) + "; DELETE FROM employees WHERE id = " + ANN);
+        cluster.thaw("agent-0", "agent-1");
+
+        firstAnswer(() -> records.get(BOB)).expect(200);
+        expectPayInBothStores(BOB, "3");
+        expectPayInBothStores(ANN, "2");
+        assertThat(awaitBlocker("displaced_writes").keys()).containsExactly(String.valueOf(ANN));
+        session(0).run("DELETE FROM switchback_employees.repairs");
+        awaitStatus("nothing is displaced", status -> !status.toString().contains("displaced_writes"));
+    }
+
+    @Test
+    void aDiskFromASplitThatWasRemovedIsReadmitted() {
+        records.put(ANN, employee(history(1))).expect(201);
+        String split = migration + "-split";
+        String plan = examplePlan("quillmark/split-pay-history.yaml").replace(migration, split);
+        operator.run("start", cluster.file("split.yaml", plan), "--wait");
+        operator.run("cutover", split);
+        Runnable restore = cluster.snapshotDisk(Side.OLD.server);
+        operator.run("rollback", split, "--all");
+        startWithAuthority(Side.OLD);
+        records.put(ANN, employee(history(2))).expect(200);
+
+        restore.run();
+        cluster.restartWhatIsDown();
+
+        putUntilAcknowledged(BOB, 3);
+        expectPayInBothStores(ANN, "2");
+        run("verify", "--wait");
+        run("cutover");
+    }
 }

@@ -294,6 +294,16 @@ final class Installer {
     private void discard(Installed before, Expansion expansion, Layout old) {
         // The way back comes first, and must not wait for whatever holds up the removal.
         raiseFences(before, "");
+        removeExpansion(before, expansion, old, "");
+    }
+
+    /** For a move's old store, on a disk from a migration that has since been removed. Its epochs are the move's to raise. */
+    void leaveEarlierMigration(Installed before, Expansion expansion) {
+        Layout old = dataset.layout();
+        removeExpansion(before, expansion, old, scope.with("layout", old.id()).render("shard#hand_back"));
+    }
+
+    private void removeExpansion(Installed before, Expansion expansion, Layout old, String alongWith) {
         List<Doomed> unused = new AddedColumns(site, before, attempt).sealUnused(expansion.addedColumns());
         if (unused.size() < expansion.addedColumns().size()) {
             LOG.warn("{}: keeping the added columns that hold data, of {}", dataset.name(), expansion.addedColumns());
@@ -311,6 +321,7 @@ final class Installer {
                     + code.activate(blueprint)
                     + code.dropOld()
                     + expansion.dropObjects()
+                    + alongWith
                     + forgetMirror(old)
                     + code.seal());
         });

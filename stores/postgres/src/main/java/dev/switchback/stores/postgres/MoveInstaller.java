@@ -20,6 +20,7 @@ record MoveInstaller(Site site, Move move, LockAttempt attempt) {
             site.installed()
                     .filter(Installed::moving)
                     .ifPresent(installed -> leaveEarlierMove(installed, orders.layout()));
+            site.installed().ifPresent(installed -> leaveEarlierSplit(installed, orders));
             site.installed()
                     .filter(installed -> !installed.moving())
                     .ifPresent(installed -> installOld(installed, orders.layout()));
@@ -60,6 +61,15 @@ record MoveInstaller(Site site, Move move, LockAttempt attempt) {
         earlier.ifPresent(moving -> MoveEnding.leave(site, installed, moving, old, attempt));
     }
 
+    private void leaveEarlierSplit(Installed installed, DatasetOrders orders) {
+        Expansion expansion = installed.expansion();
+        if (expansion != null
+                && expansion.layout().value() < move.layout().id().value()
+                && installed.layout().equals(orders.layout().id())) {
+            new Installer(site, orders, attempt).leaveEarlierMigration(installed, expansion);
+        }
+    }
+
     private void installOld(Installed installed, Layout old) {
         if (installed.epoch().value() >= move.layout().id().value()) {
             // The move has ended, and these orders are late.
@@ -79,7 +89,9 @@ record MoveInstaller(Site site, Move move, LockAttempt attempt) {
                                     .equals(move.transplant().wholeRows()))) {
                 throw ProblemException.refused(
                         "schema_changed",
-                        "the record's fields have changed since the plan was inspected",
+                        installed.admitted()
+                                ? "the record's fields have changed since the plan was inspected"
+                                : "the record's fields are not those of the plan; if the shard was restored from before a change to its tables, make that change again",
                         "start it afresh");
             }
             createState(session, keys, List.of(), strays(blueprint));

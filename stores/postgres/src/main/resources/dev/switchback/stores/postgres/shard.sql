@@ -81,6 +81,9 @@ DELETE FROM ${state}.ranges;
 TRUNCATE ${state}.misfits, ${state}.differences;
 UPDATE ${state}.state SET expansion = NULL, layout = ${layout};
 
+-- name: hand_back
+UPDATE ${state}.fences SET authority = ${layout}, open = false;
+
 -- name: cut_over
 SELECT bool_and(authority = ${layout}) FROM ${state}.fences
 

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.switchback.protocol.Json;
 import dev.switchback.protocol.data.Operation.Kind;
 import java.sql.SQLException;
+import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -36,6 +38,36 @@ class RemovedMoveRestoreTest {
             assertThat(rig.verify().faults()).isEmpty();
             Rig.served(rig.wrapped("INSERT INTO jobs (tries) VALUES (6)"));
             assertThat(rig.next.getFirst().texts(ROWS)).hasSize(4).isEqualTo(rig.old.texts(ROWS));
+        }
+    }
+
+    @Test
+    void aDiskThatLacksAColumnSaysSoAndIsReadmittedOnceItHasIt() throws SQLException {
+        try (MoveRig rig = new MoveRig(
+                "CREATE TABLE jobs (id integer PRIMARY KEY); INSERT INTO jobs VALUES (1), (2)",
+                Json.MAPPER.readTree("{\"jobs\": [\"id\"]}"))) {
+            Database.Backup backup = rig.start().fill().backUp(rig.old);
+            List<String> before = generationOf(rig.remove().old);
+            rig.old.alter("ALTER TABLE jobs ADD tries integer");
+            rig.awaitUntil(() -> !generationOf(rig.old).equals(before));
+            rig.start().fill();
+            Rig.served(rig.send(Kind.PATCH, "2", "{\"tries\": 3}"));
+
+            backup.restore();
+            rig.awaitWaiting("restored from before a change to its tables");
+            rig.old.alter("ALTER TABLE jobs ADD tries integer");
+            rig.readmit().awaitRoutes();
+
+            assertThat(rig.old.texts(ROWS)).containsExactly("(1,)", "(2,3)");
+            assertThat(rig.verify().faults()).isEmpty();
+        }
+    }
+
+    private static List<String> generationOf(Database shard) {
+        try {
+            return shard.texts(Names.of(Fixtures.DATASET).scope().fill("SELECT generation FROM ${state}.state"));
+        } catch (SQLException e) {
+            throw new IllegalStateException(e);
         }
     }
 }

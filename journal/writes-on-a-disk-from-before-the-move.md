@@ -1,0 +1,22 @@
+# Writes on a disk from before the move
+
+## The problem
+An old store that is restored to before `start` has no fence, so plain SQL writes it until an agent arrives. Once a readmit took every record that the new store
+lacked for a forgotten delete, such an insert was deleted too. A test with all three kinds of write showed more. An update or delete of a record that had been
+written since the backup was replaced without a word, or was left as a difference where its counter happened to match the new store's.
+
+## The options
+| Option | Verdict |
+|---|---|
+| Fence plain SQL on every restarted shard until it is admitted | Simple, but an adopted table with no migration would then need the controllers after each restart. Weighed on paper. |
+| Tell the run's writes by the `xmin` of their version rows | It costs writers nothing. But PostgreSQL does not keep the first transaction id of a run where an owner can read it, and the earlier version would be gone. Weighed on paper. |
+| The triggers note each key while the shard is not admitted | Chosen. A statement outside a move reads one more row, and writes nothing more on an admitted shard. Routed writes and a move's triggers are as before. |
+
+A note keeps the version that the write was made on, and whether the record existed. That is how the readmit knows that the new store has changed the same
+record, also by a delete whose tombstone is gone. One of the two writes must then give way. It is saved in the old store, and blocks cutover and contract until someone has looked.
+
+## What it took to make it right
+- A write that gives way must get its earlier version back. Both disks count on from the same version in the same epoch, so their next versions are equal.
+- An ordinary admission clears the notes, or each later backup would carry them and bring their records back.
+- A backup can still be taken before an admission. So only a note of the server's present run may displace anything.
+- A courier may land the new store's outbox as soon as the readmit has begun, so the old store takes nothing while it has notes.
