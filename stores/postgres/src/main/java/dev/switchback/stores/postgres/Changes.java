@@ -82,6 +82,16 @@ record Changes(Session session, Names names) {
 
     /** What stands against the verdict, if anything does. */
     Optional<Blocker> fault(boolean amending, boolean shapeChanged, Optional<Blocker> voided) {
+        return fault(
+                amending,
+                shapeChanged,
+                amending || shapeChanged
+                        ? List.of()
+                        : session.texts(names.scope().render("changes#disabled_triggers")),
+                voided);
+    }
+
+    Optional<Blocker> fault(boolean amending, boolean shapeChanged, List<String> disabled, Optional<Blocker> voided) {
         if (amending) {
             return Optional.of(Blocker.of(
                     "schema_changed",
@@ -97,7 +107,6 @@ record Changes(Session session, Names names) {
                             changes.isEmpty() ? "a migrating table has been altered" : some(changes),
                             "run amend, or undo the change and run verify")));
         }
-        List<String> disabled = session.texts(names.scope().render("changes#disabled_triggers"));
         if (!disabled.isEmpty()) {
             return Optional.of(Blocker.of(
                     "verdict_void",

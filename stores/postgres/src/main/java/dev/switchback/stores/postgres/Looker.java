@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
 
 /** Reads what a shard holds. */
 record Looker(Site site) {
@@ -24,7 +25,7 @@ record Looker(Site site) {
     private static final Duration LONGEST_QUIET = Duration.ofHours(1);
 
     /** Every step starts from a look, the readmit after a failover too, and TCP may take hours to miss a dead host. */
-    private static final Duration REPLY_LIMIT = Duration.ofSeconds(10);
+    static final Duration REPLY_LIMIT = Duration.ofSeconds(10);
 
     private record Seen(
             Installed installed,
@@ -45,7 +46,9 @@ record Looker(Site site) {
             Flagged misfits,
             Flagged differences,
             long oldLayoutQuietMillis,
-            long replicaLagMillis) {}
+            long replicaLagMillis,
+            @Nullable String stamp,
+            List<String> disabledTriggers) {}
 
     Optional<Look> look(DatasetOrders orders) {
         Scope scope = site.names().scope();
@@ -60,10 +63,14 @@ record Looker(Site site) {
                     .with("replicaLag", scope.render("shard#replica_lag"))
                     .with("outdated", scope.render("shard#outdated"))
                     .render("shard#look");
-            Seen seen = session.records(look, Seen.class).getFirst();
+            Seen seen = session.records(
+                            LookStart.withStampAndTriggers(
+                                    site.names(), look, "look.installed ->> 'mirror' IS NOT NULL"),
+                            Seen.class)
+                    .getFirst();
             Installed installed = seen.installed();
             MigrationOrders migration = orders.migration();
-            Stamp stamp = Stamp.read(session, site.names());
+            Stamp stamp = Stamp.parse(seen.stamp(), site.names());
             Amendment amendment = migration == null ? null : migration.amendment();
             MirrorFacts mirror = installed.mirror() == null
                     ? null
@@ -80,6 +87,7 @@ record Looker(Site site) {
                                             .fault(
                                                     stamp.hasYetToFinish(amendment),
                                                     seen.shapeChanged(),
+                                                    seen.disabledTriggers(),
                                                     voided(session, seen))),
                             seen.open() && migration != null
                                     ? contractBlockers(session, seen, migration.plan())
@@ -117,17 +125,9 @@ record Looker(Site site) {
 
     /** Notices a restart, and draws the look's number. Empty if the server holds nothing of ours. */
     static OptionalLong begin(Session session, Names names) {
-        session.awaitRepliesFor(REPLY_LIMIT);
-        if (!Installed.exists(session, names)) {
-            return OptionalLong.empty();
-        }
-        Installed.requireKnownFormat(session, names);
-        new Neighbours(session, names).follow();
-        Partitions.follow(session, names);
-        Facts.note(session, names);
-        return OptionalLong.of(session.number(names.scope()
-                .with("looks", Sql.literal(names.state() + ".looks"))
-                .render("shard#begin_look")));
+        return LookStart.of(session, names).stream()
+                .mapToLong(LookStart::number)
+                .findFirst();
     }
 
     private List<Blocker> contractBlockers(Session session, Seen seen, Plan plan) {

@@ -45,14 +45,16 @@ record Neighbours(Session session, Names names) {
         runEach(installed().render("backups#grants_on_new_tables"));
     }
 
+    /** A condition: there is something to {@link #follow}. */
+    String behind() {
+        Scope scope = installed();
+        return "EXISTS (\n%s\n) OR EXISTS (\n%s\n)"
+                .formatted(scope.render("publications#identities"), scope.render("backups#grants"));
+    }
+
     /** Catches up with later publications, and with tables that an earlier release made. What is busy waits for the next look. */
     void follow() {
         Scope scope = installed();
-        // Nearly every look finds nothing, and on a busy machine each round trip of a look delays every step.
-        if (!session.isTrue("SELECT EXISTS (\n%s\n) OR EXISTS (\n%s\n)"
-                .formatted(scope.render("publications#identities"), scope.render("backups#grants")))) {
-            return;
-        }
         for (Identity identity : identities(scope)) {
             try {
                 session.execute("SELECT set_config('lock_timeout', '%s', true); %s"

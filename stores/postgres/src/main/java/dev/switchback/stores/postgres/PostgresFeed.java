@@ -105,9 +105,10 @@ final class PostgresFeed implements Feed {
     @Override
     public Seen look() {
         try (Session session = site.server().background()) {
-            OptionalLong number = Looker.begin(session, site.names());
-            if (number.isEmpty() || !FeedInstaller.exists(session, site.names())) {
-                return new Seen(number.orElse(0), Epoch.NONE, Epoch.NONE, false, List.of(), Duration.ZERO);
+            Optional<LookStart> start = LookStart.of(session, site.names());
+            Optional<Long> number = start.map(LookStart::number);
+            if (start.isEmpty() || !(start.get().present().feed() || FeedInstaller.exists(session, site.names()))) {
+                return new Seen(number.orElse(0L), Epoch.NONE, Epoch.NONE, false, List.of(), Duration.ZERO);
             }
             FeedFormat.upgrade(session, site);
             session.execute(scope.render("feed_rounds#void_if_tampered"));
@@ -136,7 +137,7 @@ final class PostgresFeed implements Feed {
                                     + scope.render("shard#replica_lag")
                                     + scope.fill(" FROM ${state}.state"),
                             row -> new Seen(
-                                    number.getAsLong(),
+                                    number.orElseThrow(),
                                     epoch,
                                     new Epoch(row.getLong(1)),
                                     row.getBoolean(2) && !layouts.isEmpty(),

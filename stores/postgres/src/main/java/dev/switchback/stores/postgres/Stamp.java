@@ -21,7 +21,14 @@ record Stamp(int format, int amendment, boolean rulesOwed, boolean valuesOwed) {
     private static final Stamp FIRST_RELEASE = new Stamp(1, 0, false, false);
 
     static Stamp read(Session session, Names names) {
-        String comment = session.texts(scope(names).render("amend#stamp")).getFirst();
+        return parse(session.texts(query(names)).getFirst(), names);
+    }
+
+    static String query(Names names) {
+        return scope(names).render("amend#stamp");
+    }
+
+    static Stamp parse(@Nullable String comment, Names names) {
         Stamp stamp = comment == null ? FIRST_RELEASE : Json.read(comment, Stamp.class);
         Installed.requireFormat("the schema " + names.code(), stamp.format(), 1, FORMAT);
         return stamp;

@@ -1,0 +1,58 @@
+package dev.switchback.stores.postgres;
+
+import java.util.Optional;
+
+/**
+ * What every look begins with. Each round trip of a look delays every step on a busy machine, so the questions go out
+ * together, and what nearly never has anything to do runs only when their answers call for it.
+ *
+ * @param number drawn before anything that the look reports is read
+ */
+record LookStart(long number, Present present) {
+
+    /** As of just before the number was drawn. */
+    record Present(boolean state, boolean facts, boolean move, boolean feed) {}
+
+    private record Due(long format, boolean neighbours, boolean partitions) {}
+
+    /** Notices a restart, follows the catalog, and draws the look's number. Empty if the server holds nothing of ours. */
+    static Optional<LookStart> of(Session session, Names names) {
+        session.awaitRepliesFor(Looker.REPLY_LIMIT);
+        Present present = session.records(
+                        names.scope().render("looks#present"),
+                        Present.class,
+                        names.state(),
+                        names.code() + ".agreed",
+                        names.move(),
+                        names.feed())
+                .getFirst();
+        if (!present.state()) {
+            return Optional.empty();
+        }
+        Neighbours neighbours = new Neighbours(session, names);
+        Scope scope = names.scope()
+                .with("neighbours", neighbours.behind())
+                .with("partitions", names.scope().render("partitions#any"))
+                .with("looks", Sql.literal(names.state() + ".looks"));
+        Due due = session.records(scope.render("looks#due"), Due.class).getFirst();
+        Installed.requireFormat("the schema " + names.state(), due.format(), Installed.FORMAT, Installed.FORMAT);
+        if (due.neighbours()) {
+            neighbours.follow();
+        }
+        if (due.partitions()) {
+            Partitions.follow(session, names);
+        }
+        String noting = present.facts() ? scope.fill(" FROM ${code}.note_facts()") : "";
+        return Optional.of(new LookStart(session.number(scope.render("shard#begin_look") + noting), present));
+    }
+
+    /** The query, which has a {@code shape_changed}, with the columns of {@link Stamp#parse} and {@link Changes#fault}. */
+    static String withStampAndTriggers(Names names, String look, String mirroring) {
+        return names.scope()
+                .with("look", look)
+                .with("mirroring", mirroring)
+                .with("stamp", Stamp.query(names))
+                .with("disabledTriggers", names.scope().render("changes#disabled_triggers"))
+                .render("looks#with_stamp_and_triggers");
+    }
+}
