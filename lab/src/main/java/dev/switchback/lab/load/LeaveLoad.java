@@ -30,6 +30,8 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -44,6 +46,10 @@ public final class LeaveLoad extends Traffic {
     /** Half of the changes and reads go to this many of the newest requests, so that they race each other. */
     private static final int RECENT = 20;
 
+    /** Behind torture's relays each takes six open files, and 30 s of requests would be more than a process may have. */
+    private static final int CONNECTIONS = 512;
+
+    private final Semaphore connections = new Semaphore(CONNECTIONS, true);
     private final FleetInfo fleet;
     private final String token;
     private final List<LeaveRow> seeded;
@@ -165,6 +171,17 @@ public final class LeaveLoad extends Traffic {
         return new Request(Kind.DELETE, row.employeeId(), row.ticket(), "DELETE", "/" + row.id(), null, Content.ABSENT);
     }
 
+    private HttpResponse<byte[]> send(HttpRequest message) throws IOException, InterruptedException {
+        if (!connections.tryAcquire(TIMEOUT.toSeconds(), TimeUnit.SECONDS)) {
+            throw new ConnectException("no connection came free");
+        }
+        try {
+            return http.send(message, HttpResponse.BodyHandlers.ofByteArray());
+        } finally {
+            connections.release();
+        }
+    }
+
     private LeaveCall call(Request request, String router, long due) {
         HttpRequest message = HttpRequest.newBuilder(
                         URI.create(router + "/employees/" + request.employee() + "/leave" + request.path()))
@@ -180,7 +197,7 @@ public final class LeaveLoad extends Traffic {
         int status;
         List<LeaveRow> rows = List.of();
         try {
-            HttpResponse<byte[]> reply = http.send(message, HttpResponse.BodyHandlers.ofByteArray());
+            HttpResponse<byte[]> reply = send(message);
             status = reply.statusCode();
             if (Exchange.isFailure(status)) {
                 noteFailure(

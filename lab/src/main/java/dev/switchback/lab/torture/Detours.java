@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SplittableRandom;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 
@@ -174,9 +175,9 @@ final class Detours {
                                 levers.backUp(loss.server());
                             }
                         },
-                        () -> {
+                        backupSuffices -> {
                             sinceBackup.run();
-                            replaceOnceHarmless(loss, tour, levers);
+                            replaceOnceHarmless(loss, tour, levers, backupSuffices);
                         });
         tour.verify();
         return true;
@@ -186,9 +187,14 @@ final class Detours {
      * While the new store is suspended, the old one has the only copy of some writes. No checker could tell their loss from
      * a real one, so it keeps its disk for that long. It is dead when the question is put, and acknowledges no more.
      */
-    private void replaceOnceHarmless(Subject.Loss loss, Tour tour, Faults.Levers levers) {
-        while (!levers.replace(
-                loss.server(), loss.kind(), loss.part(), () -> !loss.ofOldStore() || !tour.pilot.isSuspended())) {
+    private void replaceOnceHarmless(
+            Subject.Loss loss, Tour tour, Faults.Levers levers, BooleanSupplier backupSuffices) {
+        while (backupSuffices.getAsBoolean()
+                && !levers.replace(
+                        loss.server(),
+                        loss.kind(),
+                        loss.part(),
+                        () -> !loss.ofOldStore() || !tour.pilot.isSuspended())) {
             tour.verify();
         }
     }

@@ -2,9 +2,12 @@ package dev.switchback.lab.torture;
 
 import dev.switchback.lab.load.Traffic;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 
 /**
  * The store that has the only copy of the employees, and is one end of the leave requests' move. The move is promised to
@@ -36,21 +39,35 @@ final class MainStore {
     }
 
     /** Only spare records are written meanwhile. The restore takes those writes back, and then so must the index. */
-    void whileEmployeesRest(Runnable backUp, Runnable untilRestored) {
+    void whileEmployeesRest(Runnable backUp, Consumer<BooleanSupplier> untilRestored) {
         holding(turns.writeLock(), () -> {
             int rate = employees.rate();
             try {
                 drainInCalm();
+                Set<String> backedUp = versions();
                 backUp.run();
                 int turn = ++losses;
                 patience.retry("the spare records are written", () -> spares.write("Turn " + turn, turn));
-                untilRestored.run();
+                untilRestored.accept(() -> hasTakenNoWriteSince(backedUp));
                 patience.get("the spare records can be searched", spares::searchesAgainstRecords)
                         .forEach(patience.diary()::violated);
             } finally {
                 employees.setRate(rate);
             }
         });
+    }
+
+    /** One whose outcome was unknown may land at any later time, and the restore would then destroy its only copy. */
+    private boolean hasTakenNoWriteSince(Set<String> backedUp) {
+        boolean none = backedUp.containsAll(versions());
+        if (!none) {
+            patience.diary().note("main keeps its disk, since a late write of an employee is not in the backup");
+        }
+        return none;
+    }
+
+    private Set<String> versions() {
+        return patience.get("the employees' versions can be read", spares::versionsOfTheOthers);
     }
 
     /** A write that a fault holds back could land after the backup, reach the index, and then be lost. */

@@ -16,6 +16,7 @@ import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.LongStream;
 import tools.jackson.databind.JsonNode;
@@ -57,6 +58,14 @@ record SpareRecords(FleetInfo fleet) {
                 ? List.of()
                 : List.of(new Violation(
                         Violation.Promise.P1, "after a shard lost writes, a search showed " + hits + " of " + records));
+    }
+
+    /** The key and version of each employee whom the load has written. */
+    Set<String> versionsOfTheOthers() {
+        return Tombstones.texts(
+                Shards.of(fleet),
+                "SELECT concat_ws(' ', k1, epoch, counter) FROM switchback_employees.versions WHERE counter > 0 AND k1 < "
+                        + QuillmarkTables.FIRST_FREE_ID);
     }
 
     List<String> addedFields() {

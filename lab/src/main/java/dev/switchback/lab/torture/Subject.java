@@ -15,6 +15,8 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.SplittableRandom;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
 
 /** Something that is migrated again and again. Each odd round leads back to where the even one before it began. */
@@ -66,10 +68,11 @@ sealed interface Subject {
     interface Around {
         Around NOTHING = (backUp, untilRestored) -> {
             backUp.run();
-            untilRestored.run();
+            untilRestored.accept(() -> true);
         };
 
-        void run(Runnable backUp, Runnable untilRestored);
+        /** {@code untilRestored} is given a way to ask whether the backup has all that has no other copy. */
+        void run(Runnable backUp, Consumer<BooleanSupplier> untilRestored);
     }
 
     /** Absent if its data has only one copy. */

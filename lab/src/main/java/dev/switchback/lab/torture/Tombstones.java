@@ -67,7 +67,11 @@ record Tombstones(FleetInfo fleet, Faults.Levers levers) {
     }
 
     private static Set<String> versionRows(Shards shards, String dataset) {
-        String query = "SELECT concat_ws('/', k1, to_jsonb(v) ->> 'k2') FROM switchback_" + dataset + ".versions v";
+        return texts(
+                shards, "SELECT concat_ws('/', k1, to_jsonb(v) ->> 'k2') FROM switchback_" + dataset + ".versions v");
+    }
+
+    static Set<String> texts(Shards shards, String query) {
         return shards
                 .inParallel(1, (connection, _, _) -> {
                     List<String> keys = new ArrayList<>();
