@@ -15,6 +15,9 @@ written since the backup was replaced without a word, or was left as a differenc
 A note keeps the version that the write was made on, and whether the record existed. That is how the readmit knows that the new store has changed the same
 record, also by a delete whose tombstone is gone. One of the two writes must then give way. It is saved in the old store, and blocks cutover and contract until someone has looked.
 
+That read took 4.3, 4.5 and 5.0 µs, beside 100, 90 and 99 µs for a whole single-row update with its trigger. Each figure is the mean of 5,000 in one loop on the
+server, taken in turn on four cores of a shared machine. Throughput under load was not measured.
+
 ## What it took to make it right
 - A write that gives way must get its earlier version back. Both disks count on from the same version in the same epoch, so their next versions are equal.
 - An ordinary admission clears the notes, or each later backup would carry them and bring their records back.

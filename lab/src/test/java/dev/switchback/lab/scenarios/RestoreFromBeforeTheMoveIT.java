@@ -9,14 +9,7 @@ import org.junit.jupiter.api.Test;
 class RestoreFromBeforeTheMoveIT extends MoveScenario {
     @Test
     void wrappedSqlWaitsUntilItHasCaughtUp() {
-        records.put(ANN, employee(history(1))).expect(201);
-        Runnable restore = cluster.snapshotDisk(Side.OLD.server);
-        startWithAuthority(Side.OLD);
-        records.put(ANN, employee(history(2))).expect(200);
-
-        cluster.freeze("agent-0", "agent-1");
-        restore.run();
-        cluster.restartWhatIsDown();
+        restoreWithTheAgentsFrozen(Side.OLD);
         WrappedSql application = wrapped(Side.values());
         assertThatThrownBy(() -> application.inTransaction(ANN, selectPay(ANN))).hasMessageContaining("readmit");
 
@@ -27,14 +20,7 @@ class RestoreFromBeforeTheMoveIT extends MoveScenario {
 
     @Test
     void whatPlainSqlWritesMeanwhileIsKept() {
-        records.put(ANN, employee(history(1))).expect(201);
-        Runnable restore = cluster.snapshotDisk(Side.OLD.server);
-        startWithAuthority(Side.NEW);
-        records.put(ANN, employee(history(2))).expect(200);
-
-        cluster.freeze("agent-0", "agent-1");
-        restore.run();
-        cluster.restartWhatIsDown();
+        restoreWithTheAgentsFrozen(Side.NEW);
         session(0).run(insert(BOB, history(3)) + "; DELETE FROM employees WHERE id = " + ANN);
         cluster.thaw("agent-0", "agent-1");
 
@@ -65,5 +51,16 @@ class RestoreFromBeforeTheMoveIT extends MoveScenario {
         expectPayInBothStores(ANN, "2");
         run("verify", "--wait");
         run("cutover");
+    }
+
+    private void restoreWithTheAgentsFrozen(Side authority) {
+        records.put(ANN, employee(history(1))).expect(201);
+        Runnable restore = cluster.snapshotDisk(Side.OLD.server);
+        startWithAuthority(authority);
+        records.put(ANN, employee(history(2))).expect(200);
+
+        cluster.freeze("agent-0", "agent-1");
+        restore.run();
+        cluster.restartWhatIsDown();
     }
 }

@@ -27,8 +27,7 @@ final class Database implements AutoCloseable {
 
     /** The database as it once was. */
     interface Backup {
-        /** Ends every session, as a restart does. */
-        /** Runs that SQL on the restored disk before anyone else can reach it. */
+        /** Ends every session, as a restart does, and runs that SQL on the restored disk before anyone else can reach it. */
         void restore(String firstSql) throws SQLException;
 
         default void restore() throws SQLException {
