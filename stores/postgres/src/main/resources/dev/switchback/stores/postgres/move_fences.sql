@@ -130,7 +130,8 @@ BEGIN
   UPDATE ${move}.fences SET epoch = _epoch, stamp = _epoch, authority = true, alone = true WHERE link = _link;
   UPDATE ${move}.links SET reconciling = false, doubt = false WHERE link = _link;
   DELETE FROM ${move}.outbox WHERE link = _link;
-  PERFORM ${code}.break_journal(_link), ${code}.forget_unfenced(_link);
+  PERFORM ${code}.break_journal(_link);
+  PERFORM ${code}.forget_unfenced(_link);
 END $switchback$;
 
 CREATE FUNCTION ${code}.detach(_wait_ms integer, _link integer, _epoch bigint, _boot text) RETURNS void LANGUAGE plpgsql AS $switchback$
