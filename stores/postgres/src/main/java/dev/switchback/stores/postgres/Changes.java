@@ -81,16 +81,6 @@ record Changes(Session session, Names names) {
     }
 
     /** What stands against the verdict, if anything does. */
-    Optional<Blocker> fault(boolean amending, boolean shapeChanged, Optional<Blocker> voided) {
-        return fault(
-                amending,
-                shapeChanged,
-                amending || shapeChanged
-                        ? List.of()
-                        : session.texts(names.scope().render("changes#disabled_triggers")),
-                voided);
-    }
-
     Optional<Blocker> fault(boolean amending, boolean shapeChanged, List<String> disabled, Optional<Blocker> voided) {
         if (amending) {
             return Optional.of(Blocker.of(

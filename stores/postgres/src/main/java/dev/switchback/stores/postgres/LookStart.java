@@ -1,5 +1,6 @@
 package dev.switchback.stores.postgres;
 
+import java.time.Duration;
 import java.util.Optional;
 
 /**
@@ -10,6 +11,9 @@ import java.util.Optional;
  */
 record LookStart(long number, Present present) {
 
+    /** Every step starts from a look, the readmit after a failover too, and TCP may take hours to miss a dead host. */
+    private static final Duration REPLY_LIMIT = Duration.ofSeconds(10);
+
     /** As of just before the number was drawn. */
     record Present(boolean state, boolean facts, boolean move, boolean feed) {}
 
@@ -17,7 +21,7 @@ record LookStart(long number, Present present) {
 
     /** Notices a restart, follows the catalog, and draws the look's number. Empty if the server holds nothing of ours. */
     static Optional<LookStart> of(Session session, Names names) {
-        session.awaitRepliesFor(Looker.REPLY_LIMIT);
+        session.awaitRepliesFor(REPLY_LIMIT);
         Present present = session.records(
                         names.scope().render("looks#present"),
                         Present.class,

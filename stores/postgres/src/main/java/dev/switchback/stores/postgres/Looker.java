@@ -15,7 +15,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /** Reads what a shard holds. */
@@ -23,9 +22,6 @@ record Looker(Site site) {
 
     private static final Duration SHORTEST_QUIET = Duration.ofSeconds(2);
     private static final Duration LONGEST_QUIET = Duration.ofHours(1);
-
-    /** Every step starts from a look, the readmit after a failover too, and TCP may take hours to miss a dead host. */
-    static final Duration REPLY_LIMIT = Duration.ofSeconds(10);
 
     private record Seen(
             Installed installed,
@@ -53,8 +49,8 @@ record Looker(Site site) {
     Optional<Look> look(DatasetOrders orders) {
         Scope scope = site.names().scope();
         try (Session session = site.server().background()) {
-            OptionalLong number = begin(session, site.names());
-            if (number.isEmpty()) {
+            Optional<LookStart> start = LookStart.of(session, site.names());
+            if (start.isEmpty()) {
                 return Optional.empty();
             }
             String look = Flagged.queries(scope, site.slicing(), site.names().state(), "true")
@@ -93,7 +89,7 @@ record Looker(Site site) {
                                     ? contractBlockers(session, seen, migration.plan())
                                     : List.of());
             return Optional.of(new Look(
-                    number.getAsLong(),
+                    start.get().number(),
                     new ShardFacts(
                             seen.boot(),
                             installed.admitted(),
@@ -121,13 +117,6 @@ record Looker(Site site) {
                 ? Optional.empty()
                 : Optional.of(Changes.voidAfter(
                         seen.verdictStruck() ? Optional.empty() : new Changes(session, site.names()).lastChange(null)));
-    }
-
-    /** Notices a restart, and draws the look's number. Empty if the server holds nothing of ours. */
-    static OptionalLong begin(Session session, Names names) {
-        return LookStart.of(session, names).stream()
-                .mapToLong(LookStart::number)
-                .findFirst();
     }
 
     private List<Blocker> contractBlockers(Session session, Seen seen, Plan plan) {

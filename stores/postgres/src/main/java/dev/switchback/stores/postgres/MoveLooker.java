@@ -8,11 +8,10 @@ import dev.switchback.stores.api.SideLook;
 import dev.switchback.stores.api.Standing;
 import dev.switchback.stores.api.StoreException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.OptionalLong;
-import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -34,18 +33,27 @@ record MoveLooker(Site site, Move move, int link) {
             Flagged misfits,
             Flagged differences,
             List<String> writers,
-            long replicaLagMillis) {}
+            long replicaLagMillis,
+            @Nullable String stamp,
+            List<String> disabledTriggers,
+            @Nullable String lastChange,
+            @Nullable Flagged displaced,
+            boolean subscribes) {}
+
+    private record Stored(String boot, String moving, long format, boolean keepsDisplaced) {}
+
+    private record Held(String boot, Optional<Moving> moving, boolean keepsDisplaced) {}
 
     Optional<SideLook> look(DatasetOrders orders, String oldFingerprint) {
         Scope scope = site.names().scope().with("link", link);
         try (Session session = site.server().background()) {
-            OptionalLong number = Looker.begin(session, site.names());
-            if (number.isEmpty()) {
+            LookStart start = LookStart.of(session, site.names()).orElse(null);
+            if (start == null) {
                 return Optional.empty();
             }
-            String boot =
-                    session.texts(scope.fill("SELECT token FROM ${state}.boot")).getFirst();
-            Optional<Moving> moving = Moving.read(session, site.names());
+            Held stored = held(session, start);
+            String boot = stored.boot();
+            Optional<Moving> moving = stored.moving();
             if (!move.isOld()
                     && moving.filter(held -> held.layout().equals(move.layout().id()))
                             .isEmpty()) {
@@ -54,23 +62,21 @@ record MoveLooker(Site site, Move move, int link) {
             if (moving.isEmpty() || moving.get().isOfAnEarlierMoveThan(move)) {
                 MirrorFacts nothing = MirrorFacts.untouched(move.layout().id());
                 return Optional.of(new SideLook(
-                        number.getAsLong(), boot, null, "", nothing, List.of(), 0, 0, 0, Duration.ZERO, false));
+                        start.number(), boot, null, "", nothing, List.of(), 0, 0, 0, Duration.ZERO, false));
             }
             requireThisMove(moving.get());
             session.execute(scope.render("move_ranges#forget_writers"));
-            Seen seen = session.records(
-                            Flagged.queries(scope, site.slicing(), site.names().move(), "link = " + link)
-                                    .with("standing", scope.render("move_fences#standing"))
-                                    .with("replicaLag", scope.render("shard#replica_lag"))
-                                    .render("move_ranges#look"),
-                            Seen.class)
+            Seen seen = session.records(query(scope, start.present().facts(), stored.keepsDisplaced()), Seen.class)
                     .getFirst();
-            Stamp stamp = Stamp.read(session, site.names());
+            Stamp stamp = Stamp.parse(seen.stamp(), site.names());
             Fingerprint own = new Fingerprint(
-                    seen.fingerprint(), new Changes(session, site.names()).lastChange(seen.fingerprint()));
+                    seen.fingerprint(),
+                    seen.lastChange() == null
+                            ? new Changes(session, site.names()).lastChange(seen.fingerprint())
+                            : Optional.of(seen.lastChange()).filter(words -> !words.isEmpty()));
             boolean cutOver = move.isOld() && seen.standing().fences().stream().noneMatch(Standing.Fence::authority);
             return Optional.of(new SideLook(
-                    number.getAsLong(),
+                    start.number(),
                     boot,
                     seen.standing(),
                     own.text(),
@@ -82,6 +88,7 @@ record MoveLooker(Site site, Move move, int link) {
                             seen.verifiedRound(),
                             withObstacles(
                                     session,
+                                    seen,
                                     Flagged.faults(
                                             seen.misfits(),
                                             seen.differences(),
@@ -89,6 +96,7 @@ record MoveLooker(Site site, Move move, int link) {
                                                     .fault(
                                                             stamp.hasYetToFinish(move.amendment()),
                                                             seen.shapeChanged(),
+                                                            seen.disabledTriggers(),
                                                             voided(
                                                                     seen.verdictFingerprint(),
                                                                     own,
@@ -105,32 +113,52 @@ record MoveLooker(Site site, Move move, int link) {
         }
     }
 
-    /** The fence would stop a subscription that writes the old store at cutover, and contract would drop a displaced write. */
-    private List<Blocker> withObstacles(Session session, List<Blocker> faults) {
-        return Stream.of(
-                        faults.stream(),
-                        Subscriptions.inTheWay(session, site.names()).stream(),
-                        displaced(session).stream())
-                .flatMap(Function.identity())
-                .toList();
+    private Held held(Session session, LookStart start) {
+        Names names = site.names();
+        if (!start.present().move() && !session.hasSchema(names.move())) {
+            return new Held(
+                    session.texts(names.scope().fill("SELECT token FROM ${state}.boot"))
+                            .getFirst(),
+                    Optional.empty(),
+                    false);
+        }
+        Stored stored = session.records(
+                        names.scope().render("looks#of_a_move"), Stored.class, names.move() + ".displaced")
+                .getFirst();
+        Installed.requireFormat("the schema " + names.move(), stored.format(), Move.FORMAT, Move.FORMAT);
+        return new Held(stored.boot(), Optional.of(Json.read(stored.moving(), Moving.class)), stored.keepsDisplaced());
     }
 
-    private Optional<Blocker> displaced(Session session) {
-        String displaced = site.names().move() + ".displaced";
-        String repairs = site.names().state() + ".repairs";
-        if (!move.isOld() || !session.hasRelation(displaced)) {
-            return Optional.empty();
-        }
-        String query = Flagged.query(
-                displaced + " JOIN " + repairs + " ON id = repair WHERE link = " + link,
+    private String query(Scope scope, boolean keepsFacts, boolean keepsDisplaced) {
+        String look = Flagged.queries(scope, site.slicing(), site.names().move(), "link = " + link)
+                .with("standing", scope.render("move_fences#standing"))
+                .with("replicaLag", scope.render("shard#replica_lag"))
+                .render("move_ranges#look");
+        String displaced = Flagged.query(
+                scope.fill("${move}.displaced JOIN ${state}.repairs ON id = repair WHERE link = ${link}"),
                 "'the ' || (rows ->> 'displaced_from') || ' store''s write gave way'",
                 "id");
-        return Json.read(session.texts("SELECT " + query).getFirst(), Flagged.class)
-                .blocker(
+        return scope.with("look", LookStart.withStampAndTriggers(site.names(), look, "true"))
+                .with("lastChange", keepsFacts ? scope.render("looks#last_change") : "NULL")
+                .with("displaced", move.isOld() && keepsDisplaced ? displaced : "NULL")
+                .render("looks#with_obstacles");
+    }
+
+    /** The fence would stop a subscription that writes the old store at cutover, and contract would drop a displaced write. */
+    private List<Blocker> withObstacles(Session session, Seen seen, List<Blocker> faults) {
+        List<Blocker> all = new ArrayList<>(faults);
+        if (seen.subscribes()) {
+            all.addAll(Subscriptions.inTheWay(session, site.names()));
+        }
+        Optional.ofNullable(seen.displaced())
+                .flatMap(displaced -> displaced.blocker(
                         "displaced_writes",
                         "had a write by plain SQL on a restored disk, and another that the disk lacked",
-                        "read what gave way in the old store's table " + repairs
-                                + ", write again what you need of it, and then delete those rows");
+                        "read what gave way in the old store's table "
+                                + site.names().state()
+                                + ".repairs, write again what you need of it, and then delete those rows"))
+                .ifPresent(all::add);
+        return List.copyOf(all);
     }
 
     private static Optional<Blocker> voided(@Nullable String verdict, Fingerprint own, Fingerprint ofOld) {

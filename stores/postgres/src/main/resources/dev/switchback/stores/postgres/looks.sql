@@ -19,3 +19,16 @@ ${disabledTriggers}
 FROM (
 ${look}
 OFFSET 0) look
+
+-- name: of_a_move
+SELECT (SELECT token FROM ${state}.boot) AS boot, (SELECT to_json(m)::text FROM ${move}.move m) AS moving, (SELECT format FROM ${move}.move) AS format,
+       to_regclass(?) IS NOT NULL AS keeps_displaced
+
+-- name: last_change
+(SELECT coalesce(last_change, '') FROM ${code}.reading WHERE fingerprint = look.fingerprint)
+
+-- name: with_obstacles
+SELECT look.*, ${lastChange} AS last_change, ${displaced} AS displaced, EXISTS (SELECT FROM pg_subscription_rel) AS subscribes
+FROM (
+${look}
+OFFSET 0) look
