@@ -36,7 +36,7 @@ answers clients. It still fails a drain, because a sweep or a verification would
 ## Slow is not down
 At first any delivery that hung for 2 s was enough. On a starved machine torture then saw a healthy store suspended four times in a minute, each time
 holding up the copy. A limit that doubles would make a second real pause cost writers more than the first. So a delivery gets 4 s only while the store
-still answers looks. That has not been tried on the starved machine.
+still answers looks. That was not enough: [a store that is slow in general gets longer](work-on-a-busy-machine.md#a-slow-store).
 
 ## What still waits
 - A read of a record whose write is in flight waits with that write. Showing the write at once could show what a restore then takes back.

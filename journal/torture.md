@@ -83,5 +83,9 @@ table being read as empty, though one dealt six rewrites, so that rests on its o
 **On the mended product** it found that an old store on the disk of a removed move stayed closed for good (`RemovedMoveRestoreTest`), and that `status` did not name the server
 for which a store was suspended.
 
-**Not explained.** In seed 113 of `bd6e04c`, one record had a new version and the same content after `main` was restored. Only an index that holds a later version causes that.
-The record had a write with an unknown outcome 23 s before the backup, which may have landed after it. The checker still reports such a version.
+**The harness was wrong once.** In seed 113 of `bd6e04c`, one record had a new version and the same content after `main` was restored. A `PATCH` of it had ended with 504, and
+its router was then killed. Two searches after the backup showed the patched record, and those after the restore did not. So the write had landed over 17 s late, which a 504
+allows, and the restore destroyed its only copy. The record then got a version above the index's, as designed. We did not find where the write had waited.
+
+To excuse such a version would weaken the checker, and to wait longer before the backup would only make it rarer. So the harness compares the employees' version rows before
+the backup and before the restore, and leaves the disk alone if one is new. The checker is unchanged.

@@ -29,8 +29,30 @@ waiting for a reply. So the fleet was starved, but that was not all.
 inspections made things worse: after a silent crash of a new store every repeat joined a rehearsal that hung, and nothing opened the connection that would have
 broken it. A repeat now begins another after 15 s, then 30 s, and so on.
 
-## What is left
+## Worse than before
 
 With all but the last change, and the wider faults, runs stalled in 0 of 2 with no spinning process, 2 of 5 with 3, and 3 of 3 with 5. Two of those five also ran out of open files.
 **That is worse than `bf7bdb2`.** A look now makes about twice the round trips. And a delivery that takes 2 s suspends a healthy store, again and again, while each
-return takes 20 to 60 s on such a machine. Fewer round trips, and a longer wait before suspending a store that keeps coming back, are the next things to try.
+return takes 20 to 60 s on such a machine.
+
+## Fewer round trips
+
+Counted from the code, a look of an unchanged shard made 11 round trips, and one of a move's old store 22. They now make 4 and 6, since the questions go out together.
+One or two would need the agent to remember which schemas a server has, which a restore can change at any time. The checks of replica identities and grants still run at
+each look, inside one of those queries: the catalog's mark does not cover publications or roles. Every function that turns sequential scans off now turns parallel plans off too.
+
+## A slow store
+
+| Option | |
+|---|---|
+| Double the limit after each suspension | The second real pause of a quick store would cost writers 4 s, and the third 8 s. |
+| Always scale the limit by how slow calls are | A hung store on a busy machine would hold writers up for long the first time. |
+| Let a verification outlive a suspension | It changes a rule between the stores, and the catch-ups would still never end. |
+| **After a suspension, 8 times an ordinary call, doubled by each further one, from 2 to 20 s** | Chosen. A call is a move's look or an index's delivery, and the fourth slowest of 32 counts, so a pause does not. At 20 ms the limit first moves with the fifth suspension in a row. |
+
+The others were weighed on paper. An index also had to stay within 1 s of its shard for up to 30 s before it came back, which a slow one may never do. That is now half of the limit.
+
+## Open files
+
+The leave requests had no bound on their connections, and each takes six files in the harness: 128 a second for their 30 s would need 23,000. That is by arithmetic, since no
+failed run listed its files. They now share 512 connections, and queue for them as the record API's clients do. The rate is the same.
