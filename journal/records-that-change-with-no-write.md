@@ -16,6 +16,9 @@ operator to run `verify` and `repair`. A renamed enum value, a detached partitio
 sequential scans turned off, the planner had priced one catalog scan high enough to start a parallel worker for it, at every call. With
 parallel plans off too it takes 0.8 ms (200 calls each, on a shared machine).
 
+The independent check then found two searches that showed lost writes, just after a restored shard had come back. A shard that has been silent is
+given only 30 ms, and its first answer was slower. Orders that name a new run now cancel the last answer, so from the readmit on no timeout decides.
+
 ## How much is compared
 
 A server cannot tell a crash from an old disk, so every restart is suspect. To compare a whole index after each would stop searches for minutes.

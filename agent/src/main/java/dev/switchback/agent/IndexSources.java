@@ -8,6 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Asks every shard whether its records can have changed with no write. One that does not answer counts as it last did,
@@ -23,6 +24,7 @@ final class IndexSources {
     private final Index index;
     private final Executor threads;
     private final Map<Id, Question> questions = new ConcurrentHashMap<>();
+    private final Map<Integer, String> runs = new ConcurrentHashMap<>();
 
     private final class Question {
         private final Rounds<Boolean> rounds;
@@ -53,6 +55,19 @@ final class IndexSources {
     IndexSources(Index index, Executor threads) {
         this.index = index;
         this.threads = threads;
+    }
+
+    /** A readmit shows that the server is back in another run, so its last answer and its silence no longer count. */
+    void noteRun(int shard, @Nullable String boot) {
+        String before = runs.put(shard, String.valueOf(boot));
+        if (before != null && !before.equals(String.valueOf(boot))) {
+            questions.forEach((id, question) -> {
+                if (id.shard() == shard) {
+                    question.lastAnswer = false;
+                    question.silent = false;
+                }
+            });
+        }
     }
 
     /** The shards that the layout may not match, by answers that are given after this call. */

@@ -86,6 +86,11 @@ final class Indexes implements AutoCloseable {
                 held = new Held(dataset, opened, new ConcurrentHashMap<>());
             }
             held.index().obey(index);
+            for (int shard = 0; shard < dataset.shards().size(); shard++) {
+                held.index()
+                        .sources()
+                        .noteRun(shard, dataset.shards().get(shard).boot());
+            }
             next.put(index.name(), held);
         }
         indexes = next;

@@ -89,6 +89,19 @@ class SearchesTest {
         return new SearchStore.Result(200, "");
     }
 
+    @Test
+    void aSilentShardCountsAsItLastDidOnlyUntilItIsReadmitted() {
+        Source silent = fake(Source.class, Map.of("unchanged", _ -> testEnded.join()));
+        Feed feed = fake(Feed.class, Map.of("source", _ -> silent));
+        IndexSources sources = IndexOutageTest.index(feed, fake(SearchStore.class, Map.of()), OLD)
+                .sources();
+        sources.noteRun(0, "first");
+        assertThat(sources.changed(OLD.id()).join()).isEmpty();
+
+        sources.noteRun(0, "restored");
+        assertThat(sources.changed(OLD.id()).join()).containsExactly(0);
+    }
+
     private FutureTask<SearchReply> waitingSearch() {
         FutureTask<SearchReply> search =
                 new FutureTask<>(() -> searches.search(new SearchRequest("staff", Map.of(), "", false, null)));

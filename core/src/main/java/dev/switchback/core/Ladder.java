@@ -60,7 +60,9 @@ final class Ladder {
 
     static Optional<String> remedy(List<Blocker> faults) {
         boolean mendable = faults.stream().map(Blocker::code).anyMatch(Set.of("misfits", "differences")::contains);
-        return faults.isEmpty() ? Optional.empty() : Optional.of(mendable ? "repair" : "verify");
+        // No command clears it: the function must be put back first.
+        boolean hidden = faults.stream().map(Blocker::code).anyMatch("hidden_dependency"::equals);
+        return faults.isEmpty() || hidden ? Optional.empty() : Optional.of(mendable ? "repair" : "verify");
     }
 
     /** The verb that leads towards contract. */

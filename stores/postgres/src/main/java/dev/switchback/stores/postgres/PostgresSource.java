@@ -57,12 +57,18 @@ record PostgresSource(Site site, LayoutId layout) implements Source {
         Optional<String> all = seen.changes().stream()
                 .flatMap(change -> inWords(session, change, read, readsOtherFields).stream())
                 .findFirst();
+        if (all.isPresent() && !seen.has("stale")) {
+            session.query(statement("note_stale"), _ -> true, layout.value());
+        }
         Change change = !seen.known()
                 ? Change.UNKNOWN
-                : all.isPresent() ? Change.ALL : seen.has("run") ? Change.LATEST : Change.NONE;
+                : all.isPresent() || seen.has("stale") ? Change.ALL : seen.has("run") ? Change.LATEST : Change.NONE;
         return new State(
                 change,
-                all.orElse("the server has restarted, and may have lost writes"),
+                all.orElse(
+                        seen.has("stale")
+                                ? "a definition was changed for a while"
+                                : "the server has restarted, and may have lost writes"),
                 change == Change.NONE ? null : obstacle(session, seen),
                 seen.mark() == null ? null : Json.read(seen.mark(), Mark.class),
                 mark -> keep(seen.source(), fields, mark));
@@ -74,7 +80,7 @@ record PostgresSource(Site site, LayoutId layout) implements Source {
         return switch (change.kind()) {
             case "storage" -> Optional.of(change.subject() + " has been rewritten");
             case "shape" -> Optional.of("the columns of " + change.subject() + " have changed");
-            case "code" -> Optional.of("a function that the document calls has been replaced");
+            case "code", "hidden" -> Optional.of("a function that the document calls has been replaced");
             case "label" -> Optional.of("a value of an enum has been renamed");
             case "partition" -> Optional.of("a partition has been detached or dropped");
             case "trigger", "disabled" -> Optional.of("one of our triggers has been disabled");
@@ -93,6 +99,9 @@ record PostgresSource(Site site, LayoutId layout) implements Source {
     }
 
     private @Nullable String obstacle(Session session, Seen seen) {
+        if (seen.has("hidden")) {
+            return "it now reads more than its arguments; put it back, or rebuild the index without it";
+        }
         if (seen.has("disabled")) {
             return "it is still disabled; enable it, or run verify";
         }

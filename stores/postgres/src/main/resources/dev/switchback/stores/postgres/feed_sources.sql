@@ -16,8 +16,10 @@ DECLARE
 BEGIN
   -- The functions of the release before know no facts.
   IF to_regclass(${codeName} || '.agreed') IS NOT NULL THEN
-    _code := (SELECT jsonb_object_agg(concat_ws(' ', 'code', kind, holder), mark) FROM ${code}.facts()
-              WHERE purpose IN ('record', _layout::text) AND kind IN ('function', 'aggregate', 'operator', 'cast'));
+    _code := (SELECT jsonb_build_object('hidden', count(*) FILTER (WHERE kind = 'hidden dependency') > 0)
+                     || coalesce(jsonb_object_agg(concat_ws(' ', 'code', kind, holder), mark) FILTER (WHERE kind <> 'hidden dependency'), '{}')
+              FROM ${code}.facts()
+              WHERE purpose IN ('record', _layout::text) AND kind IN ('function', 'aggregate', 'operator', 'cast', 'hidden dependency'));
   END IF;
   RETURN coalesce(_code, '{}') || (
   WITH RECURSIVE listed AS (SELECT to_regclass(name)::oid AS oid, name, n, expansion IS NOT NULL AS migrating FROM ${state}.state s, unnest(s.tables) WITH ORDINALITY t(name, n)),
@@ -77,6 +79,8 @@ BEGIN
         SELECT FROM unnest(before[2:]) b JOIN unnest(after[2:]) a ON split_part(a, ':', 1) = split_part(b, ':', 1) AND a <> b)
       WHEN 'partition' THEN was.value IS DISTINCT FROM now.value
         AND jsonb_exists(_was, 'table ' || coalesce(before[1], after[1])) AND jsonb_exists(_now, 'table ' || coalesce(before[1], after[1]))
+      WHEN 'hidden' THEN was.value = 'false' AND now.value = 'true'
+      WHEN 'stale' THEN true
       WHEN 'trigger' THEN now.value IN ('D', 'R') OR was.value IS NULL
       ELSE was.value <> now.value END;
 END $source$;
@@ -96,6 +100,10 @@ FROM ${feed}.layouts l, ${feed}.source(layout) now WHERE layout = ?
 -- A record that went back needs a new epoch to pass its document's version, and an altered table needs its new functions.
 SELECT EXISTS (SELECT FROM ${state}.boot WHERE admitted AND started_at = pg_postmaster_start_time())
    AND (EXISTS (SELECT FROM ${state}.mirror) OR NOT ${outdated})
+
+-- name: note_stale
+-- Taking the change back would not take back the documents that were made meanwhile.
+UPDATE ${feed}.layouts SET source = source || '{"stale": true}' WHERE layout = ? RETURNING 1
 
 -- name: keep
 -- A later run may lack writes from before the mark.

@@ -19,6 +19,10 @@ final class Indexed {
     private Indexed() {}
 
     static Feed feed(Rig rig) {
+        return feed(rig, "TABLE record");
+    }
+
+    static Feed feed(Rig rig, String document) {
         IndexPlan plan = new IndexPlan(
                 "first",
                 Fixtures.DATASET,
@@ -29,7 +33,7 @@ final class Indexed {
                 null,
                 "{}",
                 "{}",
-                "TABLE record",
+                document,
                 WhenDown.SUSPEND);
         IndexOrders.Attached attached = new IndexOrders.Attached(
                 new IndexLayout(LAYOUT, plan, new IndexDesign(null, 0)), false, Throttle.DEFAULT, 1, false);

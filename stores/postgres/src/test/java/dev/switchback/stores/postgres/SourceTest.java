@@ -9,6 +9,7 @@ import dev.switchback.stores.api.Source;
 import dev.switchback.stores.api.Source.Change;
 import java.sql.SQLException;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -40,6 +41,30 @@ class SourceTest {
             rig.database.alter(statement);
             assertThat(source.unchanged()).isFalse();
             assertThat(source.look(PLAN).orElseThrow().change()).isEqualTo(change);
+        }
+    }
+
+    @Test
+    void aFunctionThatComesToReadATableStopsSearchesAndPuttingItBackIsNotEnough() throws SQLException {
+        String pure = "CREATE OR REPLACE FUNCTION taxed(integer) RETURNS integer LANGUAGE sql IMMUTABLE AS 'SELECT $1'";
+        IndexPlan plan = FeedTest.plan("SELECT taxed(cents) FROM record");
+        try (Rig rig = new Rig(
+                        SCHEMA + "; CREATE TABLE rates (rate integer);" + pure,
+                        Json.MAPPER.readTree("{\"boxes\": [\"id\"]}"))
+                .adopt()) {
+            Source source = Indexed.feed(rig, plan.document()).source(Indexed.LAYOUT);
+            source.look(plan).orElseThrow().keeper().keep(new Mark("history", List.of(0L)));
+
+            rig.database.alter(pure.replace("SELECT $1", "SELECT $1 * rate FROM public.rates"));
+            assertThat(source.unchanged()).isFalse();
+            assertThat(source.look(plan).orElseThrow().obstacle()).contains("reads more than its arguments");
+
+            rig.database.alter(pure);
+            assertThat(source.unchanged()).isFalse();
+            Source.State state = source.look(plan).orElseThrow();
+            assertThat(state.change()).isEqualTo(Change.ALL);
+            state.keeper().keep(new Mark("history", List.of(0L)));
+            assertThat(source.unchanged()).isTrue();
         }
     }
 }
