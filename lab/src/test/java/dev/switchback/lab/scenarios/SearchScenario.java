@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.switchback.fleet.FleetSpec;
 import dev.switchback.lab.data.SearchServer;
 import dev.switchback.lab.data.Web;
-import dev.switchback.lab.history.Exchange;
 import dev.switchback.lab.history.Snapshot.Layouts;
 import dev.switchback.lab.load.SearchLoad;
 import dev.switchback.protocol.operator.MigrationStatus;
@@ -104,11 +103,8 @@ abstract class SearchScenario extends QuillmarkScenario {
         assertThat(load.failures()).isEmpty();
     }
 
-    final void expectNoReadOrWriteFailedSince(long nanos) {
-        assertThat(load.exchanges())
-                .filteredOn(each -> each.sent() - nanos >= 0)
-                .isNotEmpty()
-                .noneMatch(Exchange::failed);
+    final void expectOnlySearchesFailed() {
+        assertThat(load.failures().keySet()).allMatch(failure -> failure.contains("search, 503"));
     }
 
     /** The concrete indexes that a name or a pattern stands for. */

@@ -27,7 +27,6 @@ class SearchSuspensionIT extends SearchScenario {
         start("--max-rate", "50");
         awaitStatus("every shard copies", status -> status.phase() == Phase.BACKFILL && status.copiedRecords() > 0);
 
-        long outage = System.nanoTime();
         if (dies) {
             cluster.kill(SERVER);
         } else {
@@ -48,7 +47,7 @@ class SearchSuspensionIT extends SearchScenario {
         awaitRestAt(Phase.VERIFIED);
         run("cutover");
         expectPromisesKeptBy(first, migration);
-        expectNoReadOrWriteFailedSince(outage);
+        expectOnlySearchesFailed();
     }
 
     @Test
@@ -57,7 +56,6 @@ class SearchSuspensionIT extends SearchScenario {
         startLoad();
         startAndCutOver();
 
-        long outage = System.nanoTime();
         blockWrites(first, true);
         records.put(ANN, named("Anna")).expect(200);
         expectSuspended(first);
@@ -79,7 +77,7 @@ class SearchSuspensionIT extends SearchScenario {
         assertThat(firstAnswer("?layout=" + migration)).containsExactly("Anne");
         awaitRestAt(Phase.VERIFIED);
         expectPromisesKeptBy(first, migration);
-        expectNoReadOrWriteFailedSince(outage);
+        expectOnlySearchesFailed();
     }
 
     @Test

@@ -9,7 +9,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
-/** One store dies, or refuses writes, under load, and is then mended. The plan has writes wait for it. */
+/** One store dies, or refuses writes, under load, and is then mended. Writes wait for it. */
 class StoreOutageIT extends MoveScenario {
     enum Refusal {
         READ_ONLY(
@@ -40,16 +40,24 @@ class StoreOutageIT extends MoveScenario {
         }
     }
 
+    private String whenDown = "";
+
     @Override
     String plan() {
-        return super.plan() + "when_down: wait\n";
+        return super.plan() + whenDown;
+    }
+
+    /** After a cutover the plan says nothing, because even the default must suspend no store then. */
+    private void startWaitingFor(Side mirror) {
+        whenDown = mirror == Side.NEW ? "when_down: wait\n" : "";
+        startWithAuthority(mirror.opposite());
     }
 
     @ParameterizedTest
     @EnumSource
     void whicheverStoreIsKilledStraightAfterAnAcknowledgementTheOtherHasTheWrite(Side authority) {
         startLoad();
-        startWithAuthority(authority);
+        startWaitingFor(authority.opposite());
         WrappedSql application = wrapped(Side.values());
 
         for (Side victim : Side.values()) {
@@ -79,7 +87,7 @@ class StoreOutageIT extends MoveScenario {
     @CsvSource({"NEW, READ_ONLY", "NEW, FULL_DISK", "OLD, READ_ONLY", "OLD, FULL_DISK"})
     void aMirrorThatRefusesWritesStopsTheAcknowledgementsAndSaysWhy(Side mirror, Refusal refusal) {
         startLoad();
-        startWithAuthority(mirror.opposite());
+        startWaitingFor(mirror);
         records.put(ANN, employee(history(1))).expect(201);
         WrappedSql application = wrapped(Side.values());
 

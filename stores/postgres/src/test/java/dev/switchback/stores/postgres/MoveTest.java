@@ -154,6 +154,22 @@ class MoveTest {
         assertThat(rig.verify().faults()).isEmpty();
     }
 
+    @Test
+    void rowsWithNoRootAreMisfitsUntilTheyAreMended() throws SQLException {
+        adopt("DELETE FROM boxes WHERE id = 3");
+        rig.start().fill().old.write("DELETE FROM boxes WHERE id = 4");
+        List<String> before = rig.old.rowsOf(TABLES);
+
+        assertThat(rig.verify().faultyKeys("misfits")).containsExactly("3", "4");
+        assertThat(rig.faultyKeys("differences")).isEmpty();
+        assertThat(rig.repair(MigrationOrders.RepairSource.NEW).old.rowsOf(TABLES))
+                .isEqualTo(before);
+
+        rig.old.write("DELETE FROM parts WHERE box IN (3, 4)");
+        assertStoresAgree();
+        assertThat(rig.verify().faults()).isEmpty();
+    }
+
     @ParameterizedTest
     @ValueSource(
             strings = {
