@@ -5,34 +5,54 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.switchback.lab.scenarios.SearchRelay.Call;
 import dev.switchback.lab.scenarios.SearchRelay.Rule;
 import dev.switchback.protocol.operator.MigrationStatus.Phase;
+import dev.switchback.protocol.spec.WhenDown;
 import java.nio.file.Path;
 import java.util.List;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
-/** OpenSearch comes back without some of the writes that it had confirmed, and nobody tells Switchback. */
+/**
+ * OpenSearch comes back without some of the writes that it had confirmed, and nobody tells Switchback. A suspension refuses
+ * searches too, so only a plan that forbids it shows that a disk which has not caught up answers none.
+ */
 class SearchRestoreIT extends SearchScenario {
     private static final long CAT = BOB + 1;
 
     private SearchRelay relay;
 
-    @BeforeEach
-    void buildThroughTheRelay() {
+    private void buildThroughTheRelay(WhenDown whenDown) {
+        if (whenDown == WhenDown.WAIT) {
+            forbidSuspension();
+        }
         relay = relay();
         records.put(ANN, named("Ann")).expect(201);
         records.put(BOB, named("Bob")).expect(201);
         buildIndex();
     }
 
-    @Test
-    void anOldDiskAnswersNoSearchUntilItHasCaughtUpAndVoidsTheVerdict() {
+    /** A suspension is followed by a verification, which would scan, and replace a void verdict before it is seen. */
+    private void steerVerification(WhenDown whenDown, String pauseOrResume, String subject) {
+        if (whenDown == WhenDown.SUSPEND) {
+            operator.run(pauseOrResume, subject);
+        }
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void anOldDiskAnswersNoSearchUntilItHasCaughtUpAndVoidsTheVerdict(WhenDown whenDown) {
+        buildThroughTheRelay(whenDown);
         startLoad();
         start("--wait");
         Runnable putBack = cluster.snapshotDisk(SERVER);
         changeDeleteAndAdd();
         // Then only the index itself can tell that it ever had Bob.
         collectTombstoneOf(BOB);
+        steerVerification(whenDown, "pause", migration);
 
+        String told = whenDown == WhenDown.WAIT
+                ? "(?s).*has yet to catch up.*"
+                : "(?s).*(has yet to catch up|until it has caught up).*";
         try (Rule scan = relay.hold(SearchRestoreIT::scans)) {
             putBack.run();
             cluster.restartWhatIsDown();
@@ -43,7 +63,7 @@ class SearchRestoreIT extends SearchScenario {
                             .join()
                             .expect(503)
                             .body()
-                            .matches("(?s).*(has yet to catch up|until it has caught up).*"));
+                            .matches(told));
             awaitWaitingFor("has come back with an old or empty disk");
             await(
                     "it is among the troubles",
@@ -52,14 +72,17 @@ class SearchRestoreIT extends SearchScenario {
         expectTheChanges();
         assertThat(awaitBlocker("verdict_void").message()).contains("old or empty disk");
         assertThat(refused("cutover").codes()).contains("verdict_void");
+        steerVerification(whenDown, "resume", migration);
 
         expectPromisesKeptBy(first, migration);
         run("cutover");
         expectTheChanges();
     }
 
-    @Test
-    void oneShardThatGoesBackByLessThanACheckpointIsSentOnlyTheLatestWrites() {
+    @ParameterizedTest
+    @EnumSource
+    void oneShardThatGoesBackByLessThanACheckpointIsSentOnlyTheLatestWrites(WhenDown whenDown) {
+        buildThroughTheRelay(whenDown);
         String index = concreteIndex(first);
         Path shard = folderOfShard(index, 0);
         String copy = besideTheDisk(index).toString();
@@ -71,8 +94,7 @@ class SearchRestoreIT extends SearchScenario {
                                         "SELECT unposted = kept_unposted IS TRUE FROM switchbackix_employees.checkpoints")
                                 .startsWith("t")));
 
-        // The verification that follows a suspension scans, and must not be taken for the catching up.
-        operator.run("pause", INDEX);
+        steerVerification(whenDown, "pause", INDEX);
         try (Rule scan = relay.answer(SearchRestoreIT::scans, relay::pass)) {
             try (Rule checkpoint =
                     relay.answer(call -> call.body().contains("switchback-witness"), _ -> SearchRelay.UNAVAILABLE)) {
@@ -101,13 +123,15 @@ class SearchRestoreIT extends SearchScenario {
                 "it is attached",
                 () -> !operator.status(INDEX).index().layouts().getFirst().suspended());
         assertThat(operator.status(INDEX).blockers()).isEmpty();
-        operator.run("resume", INDEX);
+        steerVerification(whenDown, "resume", INDEX);
         expectRecordsIn(first);
     }
 
     @Test
     void anEmptyDiskIsFilledAgain() {
+        buildThroughTheRelay(WhenDown.SUSPEND);
         changeDeleteAndAdd();
+        steerVerification(WhenDown.SUSPEND, "pause", INDEX);
         cluster.destroy(SERVER);
         cluster.restartWhatIsDown();
 
@@ -115,6 +139,7 @@ class SearchRestoreIT extends SearchScenario {
         await(
                 "the verdict is void",
                 () -> operator.status(INDEX).blockers().toString().contains("old or empty disk"));
+        steerVerification(WhenDown.SUSPEND, "resume", INDEX);
         expectRecordsIn(first);
         await("the stable alias is back", () -> indexes(INDEX).equals(List.of(concreteIndex(first))));
         records.put(BOB, named("Bob")).expect(201);
@@ -122,6 +147,7 @@ class SearchRestoreIT extends SearchScenario {
 
     @Test
     void aLateCopyDoesNotBringBackARecordWhoseTombstoneTheIndexHasCollected() {
+        buildThroughTheRelay(WhenDown.SUSPEND);
         String rebuilt = startPaused();
         try (Rule late =
                 relay.hold(call -> call.writes(rebuilt, BOB) && call.body().contains("\"Bob\""))) {
