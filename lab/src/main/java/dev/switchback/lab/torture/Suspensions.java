@@ -20,7 +20,8 @@ final class Suspensions {
     static final String ANY_LAYOUT = "";
 
     private static final String SUSPEND = "suspend";
-    private static final Set<String> ENDS = Set.of("attach", "readmit", "rollback", "start");
+    private static final String ATTACH = "attach";
+    private static final Set<String> ENDS = Set.of(ATTACH, "readmit", "rollback", "start");
 
     /** In these the migration's status says nothing of the layout that is left. */
     private static final Set<Phase> OVER = Set.of(Phase.CONTRACT, Phase.CONTRACTED, Phase.ROLLED_BACK, Phase.DETACHED);
@@ -66,13 +67,23 @@ final class Suspensions {
      * have held every acknowledged write.
      */
     ToLongFunction<String> beforeReading(String subject) {
-        long known = lastNumber(history(subject));
+        List<History.Entry> before = history(subject);
+        long known = lastNumber(before);
         boolean inForce = isInForce(status(subject));
         long whole = wholeAt;
-        return layout -> history(subject).stream()
-                        .anyMatch(entry -> suspends(entry, layout) && (inForce || entry.number() > known))
-                ? whole
-                : Long.MAX_VALUE;
+        return layout -> {
+            long ended = inForce ? lastAttach(before, layout) : known;
+            return history(subject).stream().anyMatch(entry -> suspends(entry, layout) && entry.number() > ended)
+                    ? whole
+                    : Long.MAX_VALUE;
+        };
+    }
+
+    /** Of a move it tells nothing, since one link may be attached while another is not. */
+    private static long lastAttach(List<History.Entry> entries, String layout) {
+        return lastNumber(entries.stream()
+                .filter(entry -> entry.action().equals(ATTACH) && !layout.equals(ANY_LAYOUT) && names(entry, layout))
+                .toList());
     }
 
     /** A dry run of a cutover to a layout that is suspended from before until after it must be refused. */
@@ -102,7 +113,12 @@ final class Suspensions {
     }
 
     private static boolean suspends(History.Entry entry, String layout) {
-        return entry.action().equals(SUSPEND) && entry.detail().contains(layout);
+        return entry.action().equals(SUSPEND) && names(entry, layout);
+    }
+
+    /** An index's entries begin with the layout. */
+    private static boolean names(History.Entry entry, String layout) {
+        return layout.equals(ANY_LAYOUT) || (entry.detail() + " ").startsWith(layout + " ");
     }
 
     private static long lastNumber(List<History.Entry> entries) {

@@ -85,6 +85,18 @@ class SuspensionsTest {
     }
 
     @Test
+    void oneLayoutsSuspensionExcusesNoOther() {
+        log.add("suspend", "people-2");
+        log.add("attach", "people-2");
+        log.add("suspend", "people-21");
+
+        ToLongFunction<String> owedUntil = suspensions.beforeReading("people");
+
+        assertThat(owedUntil.applyAsLong("people-2")).isEqualTo(OWES_ALL);
+        assertThat(owedUntil.applyAsLong("people-21")).isLessThan(OWES_ALL);
+    }
+
+    @Test
     void aSuspensionThatIsNotInTheAuditLogExcusesNothing() {
         log.statusSaysSuspended = true;
 
