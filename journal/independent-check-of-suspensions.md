@@ -55,7 +55,7 @@ A shard under an index came back on an old disk. Two searches that began 0.04 an
 restore had undone. The second began after the readmit was recorded, and took under a second. Both began before the shard's first routed reply, and neither lacked an acknowledged write.
 
 `search.md` excuses a shard that does not answer within a second. But one that has once been silent, as a restored one always has, gets 30 ms, and an
-error counts as its last answer too. That cause was read from `IndexSources`, and not proved by a test.
+error counts as its last answer too. That cause was read from `IndexSources`. Orders that name a new run of the shard now cancel its last answer, which `SearchesTest` holds.
 
 ## Found: a restore of the first shard undoes an index's rollback
 
@@ -64,4 +64,6 @@ restored. When OpenSearch came back, 30 s after the readmit, two ordinary search
 and a second later the old layout answered again.
 
 That shard holds the search fence. Presumably the restored fence stayed open for the new layout while the switch back waited for its suspended target.
-That was inferred from the audit log, and not proved by a test.
+That was inferred from the audit log. An agent now remembers the latest switch that it has seen, and takes an earlier fence as closed (`SearchesTest`).
+An agent that starts after the restore has no such memory, so it may still answer from the other layout until the switch is made again. That layout is attached
+and caught up, so its rows are right. To close this too, the orders would have to carry the last switch that was reported.

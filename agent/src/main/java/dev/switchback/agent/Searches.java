@@ -1,6 +1,7 @@
 package dev.switchback.agent;
 
 import dev.switchback.protocol.Done;
+import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.LayoutId;
 import dev.switchback.protocol.ProblemException;
 import dev.switchback.protocol.search.IndexLayout;
@@ -22,6 +23,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
 /** One index's searches. Each waits for a refresh that began after it came, and counts only if the fence stood still. */
@@ -45,6 +47,7 @@ final class Searches {
     private final Map<LayoutId, Refreshes> refreshes = new ConcurrentHashMap<>();
     private final Queue<Long> underWaySinceNanos = new ConcurrentLinkedQueue<>();
     private final Semaphore turns = new Semaphore(AT_ONCE, true);
+    private final AtomicReference<Epoch> latestSwitch = new AtomicReference<>(Epoch.NONE);
     private volatile Feed.@Nullable Fence known;
     private volatile long servedNanos = System.nanoTime() - SAT_OUT.toNanos();
 
@@ -95,7 +98,8 @@ final class Searches {
                 fence = check(deadline);
                 continue;
             }
-            if (request.layout() == null && !fence.open()) {
+            // A restore of its shard may have taken the fence back past a switch, which is then made again.
+            if (request.layout() == null && (!fence.open() || latestSwitch.get().isAfter(fence.epoch()))) {
                 if (fence.turn() == 0 || index.orders().serving() == null) {
                     throw unavailable("index_not_ready", "the index has not been built yet");
                 }
@@ -199,6 +203,7 @@ final class Searches {
         try {
             Feed.Fence fence = checks.next(left(deadline)).get();
             known = fence;
+            latestSwitch.accumulateAndGet(fence.epoch(), Epoch::max);
             return fence;
         } catch (ExecutionException late) {
             throw unavailable(

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.LayoutId;
+import dev.switchback.protocol.ProblemException;
 import dev.switchback.protocol.search.IndexDesign;
 import dev.switchback.protocol.search.IndexLayout;
 import dev.switchback.protocol.search.IndexPlan;
@@ -87,6 +88,18 @@ class SearchesTest {
     private Object search(Object[] values) {
         duringSearch.run();
         return new SearchStore.Result(200, "");
+    }
+
+    @Test
+    void aFenceThatARestoreTookBackPastASwitchAnswersNothing() throws Exception {
+        SearchRequest eventual = new SearchRequest("staff", Map.of(), "", true, null);
+        fence.set(openAt(NEW));
+        assertThat(searches.search(eventual).layout()).isEqualTo("new");
+
+        fence.set(openAt(OLD));
+        assertThatThrownBy(() -> searches.search(eventual)).isInstanceOf(ProblemException.class);
+        fence.set(openAt(NEW));
+        assertThat(searches.search(eventual).layout()).isEqualTo("new");
     }
 
     @Test
