@@ -56,3 +56,9 @@ The others were weighed on paper. An index also had to stay within 1 s of its sh
 
 The leave requests had no bound on their connections, and each takes six files in the harness: 128 a second for their 30 s would need 23,000. That is by arithmetic, since no
 failed run listed its files. They now share 512 connections, and queue for them as the record API's clients do. The rate is the same.
+
+## After those changes
+
+No virtual machines could be had, so the runs beside 3 and 5 spinning processes have not been repeated, and **it is not known whether they now pass**. Seed 977438653 ran once for
+5 minutes on four cores of a shared machine, at half the rate, with store tests and a build on the same cores for most of it. The fleet got about 3.3 cores. It was clean:
+158,229 operations, 17 faults, 5 contracts and 5 suspensions.
