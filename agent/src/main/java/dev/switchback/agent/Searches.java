@@ -1,7 +1,6 @@
 package dev.switchback.agent;
 
 import dev.switchback.protocol.Done;
-import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.LayoutId;
 import dev.switchback.protocol.ProblemException;
 import dev.switchback.protocol.search.IndexLayout;
@@ -23,7 +22,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
-import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /** One index's searches. Each waits for a refresh that began after it came, and counts only if the fence stood still. */
@@ -47,7 +46,7 @@ final class Searches {
     private final Map<LayoutId, Refreshes> refreshes = new ConcurrentHashMap<>();
     private final Queue<Long> underWaySinceNanos = new ConcurrentLinkedQueue<>();
     private final Semaphore turns = new Semaphore(AT_ONCE, true);
-    private final AtomicReference<Epoch> latestSwitch = new AtomicReference<>(Epoch.NONE);
+    private final AtomicLong latestSwitch = new AtomicLong();
     private volatile Feed.@Nullable Fence known;
     private volatile long servedNanos = System.nanoTime() - SAT_OUT.toNanos();
 
@@ -99,7 +98,8 @@ final class Searches {
                 continue;
             }
             // A restore of its shard may have taken the fence back past a switch, which is then made again.
-            if (request.layout() == null && (!fence.open() || latestSwitch.get().isAfter(fence.epoch()))) {
+            if (request.layout() == null
+                    && (!fence.open() || latestSwitch.get() > fence.epoch().value())) {
                 if (fence.turn() == 0 || index.orders().serving() == null) {
                     throw unavailable("index_not_ready", "the index has not been built yet");
                 }
@@ -203,7 +203,7 @@ final class Searches {
         try {
             Feed.Fence fence = checks.next(left(deadline)).get();
             known = fence;
-            latestSwitch.accumulateAndGet(fence.epoch(), Epoch::max);
+            latestSwitch.accumulateAndGet(fence.epoch().value(), Math::max);
             return fence;
         } catch (ExecutionException late) {
             throw unavailable(
