@@ -67,3 +67,8 @@ That shard holds the search fence. Presumably the restored fence stayed open for
 That was inferred from the audit log. An agent now remembers the latest switch that it has seen, and takes an earlier fence as closed (`SearchesTest`).
 An agent that starts after the restore has no such memory, so it may still answer from the other layout until the switch is made again. That layout is attached
 and caught up, so its rows are right. To close this too, the orders would have to carry the last switch that was reported.
+
+## Repeated after the last fix
+
+At `9e05efb`, with the same harness and seeds, on eight cores each: 50,270 and 45,939 requests, 1,517 and 1,298 searches, 50 and 49 faults, and 45 steps each.
+Every promise held, and all 18 planted errors were caught in both.

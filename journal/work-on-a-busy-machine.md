@@ -62,3 +62,22 @@ failed run listed its files. They now share 512 connections, and queue for them 
 No virtual machines could be had, so the runs beside 3 and 5 spinning processes have not been repeated, and **it is not known whether they now pass**. Seed 977438653 ran once for
 5 minutes on four cores of a shared machine, at half the rate, with store tests and a build on the same cores for most of it. The fleet got about 3.3 cores. It was clean:
 158,229 operations, 17 faults, 5 contracts and 5 suspensions.
+
+## The last runs, of `9e05efb`
+
+Of 35 fresh seeds on virtual machines, 34 were clean. A 36th, 7034, was stopped before it ended. In 7008 OpenSearch took 40 s to restart, the new layout was then
+suspended once more with no fault in force, and its verification had not ended at 90 s. It was reported as at its rate limit, and not as stuck.
+
+The two seeds ran four at once on one machine of 32 cores, at a load average of about 250, so this is not the rig of the figures above.
+
+| | 3 spinning processes | 5 |
+|---|---|---|
+| 977438653 | Work resumed. One P4, below. | Clean |
+| 1002001656 | Clean | Three migrations missed the 90 s. One new store was suspended, and three others "did not answer". |
+
+**So a starved machine can still fail a run.** Healthy stores are still taken for dead ones there.
+
+The P4 says that a rebuild was contracted with no verification since its cutover. Its timeline has the cutover at epoch 28, both layouts suspended at 29 and 30,
+two refusals of contract with `not_verified_since_cutover`, and then `approve` accepted with no `verify`. Attaching a layout begins a round unaided, and
+`ContractGates` counts only the rounds that an operator asks for. So we think that the checker is wrong, but have not shown from the log that this round
+began after the cutover was reported. The checker is unchanged until someone has.
