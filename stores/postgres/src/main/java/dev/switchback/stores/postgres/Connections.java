@@ -4,8 +4,10 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.WeakHashMap;
 import org.postgresql.PGConnection;
 import org.slf4j.Logger;
@@ -21,6 +23,7 @@ final class Connections {
     private static final Duration SILENCE = Duration.ofSeconds(10);
 
     private final Map<Connection, String> runs = new WeakHashMap<>();
+    private final Set<Connection> heardSinceBreak = Collections.newSetFromMap(new WeakHashMap<>());
     private long answeredNanos = System.nanoTime();
 
     /** A new connection that finds another run of the server, as after a failover, shows that the earlier ones are dead. */
@@ -28,7 +31,7 @@ final class Connections {
         Connection connection = (Connection) pooled.unwrap(PGConnection.class);
         synchronized (this) {
             answeredNanos = System.nanoTime();
-            if (runs.containsKey(connection)) {
+            if (heardSinceBreak.contains(connection)) {
                 return;
             }
         }
@@ -37,7 +40,16 @@ final class Connections {
         breakAllBut(run);
         synchronized (this) {
             runs.put(connection, run);
+            heardSinceBreak.add(connection);
         }
+    }
+
+    /**
+     * The others may be dead too, and the pool trusts one that was used a moment ago. Each must answer before its next call,
+     * because a write that is sent on a dead connection has an unknown outcome, and one that is not sent can be retried.
+     */
+    synchronized void broke() {
+        heardSinceBreak.clear();
     }
 
     /** An attempt to connect got no answer, not even a refusal. */

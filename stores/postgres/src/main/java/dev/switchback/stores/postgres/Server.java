@@ -179,11 +179,14 @@ final class Server implements AutoCloseable {
                 knock(pool);
             }
             try {
-                return open(pool.connection(), pool.equals(background));
+                return open(pool.connection(), pool.equals(background)).afterBreak(connections::broke);
             } catch (SQLException e) {
                 Throwable reason = Objects.requireNonNullElse(e.getCause(), e);
                 // A pool that is merely busy gives no cause.
                 refusing.set(reason instanceof PSQLException failed && isNoServer(failed));
+                if (e.getCause() != null) {
+                    connections.broke();
+                }
                 boolean isQueueing = e.getCause() == null && pool.equals(background);
                 if (waits >= (isQueueing ? WAITS_IN_A_QUEUE : WAITS_FOR_A_CONNECTION)) {
                     throw unreachable(reason);
@@ -206,6 +209,7 @@ final class Server implements AutoCloseable {
                     ? session
                     : new Session(connection, confirm(place, connection, settings, inBackground), standbys);
         } catch (StoreException | SQLException e) {
+            connections.broke();
             try (connection) {
                 throw e instanceof StoreException known && known.code().equals(StoreException.WRONG_SHARD)
                         ? known

@@ -27,6 +27,7 @@ final class Session implements AutoCloseable {
     private final Standbys standbys;
     private boolean began;
     private Runnable afterClose = () -> {};
+    private Runnable afterBreak = () -> {};
 
     Session(Connection connection, SessionSettings settings) {
         this(connection, settings, new Standbys());
@@ -238,12 +239,21 @@ final class Session implements AutoCloseable {
         return this;
     }
 
+    Session afterBreak(Runnable step) {
+        afterBreak = step;
+        return this;
+    }
+
     @Override
     public void close() {
         Runnable last = afterClose;
+        Runnable broken = afterBreak;
         afterClose = () -> {};
+        afterBreak = () -> {};
         try (connection) {
-            if (began && !connection.isClosed()) {
+            if (connection.isClosed()) {
+                broken.run();
+            } else if (began) {
                 execute("ROLLBACK");
             }
         } catch (SQLException e) {

@@ -76,6 +76,28 @@ class ServerTest {
     }
 
     @Test
+    void onceOneConnectionHasBrokenNoCallIsSentOnAnotherThatIsDead() throws Exception {
+        try (Database database = new Database("");
+                Cable cable = new Cable(URI.create(database.url()));
+                Server server = new Server(cable.url())) {
+            try (Session look = server.background()) {
+                server.foreground().close();
+                cable.close();
+                assertThatThrownBy(() -> look.execute("SELECT 1")).isInstanceOf(StoreException.class);
+            }
+
+            assertThatThrownBy(() -> {
+                        try (Session write = server.foreground()) {
+                            write.execute("SELECT 1");
+                        }
+                    })
+                    .isInstanceOfSatisfying(
+                            StoreException.class,
+                            failure -> assertThat(failure.kind()).isEqualTo(StoreException.Kind.UNREACHABLE));
+        }
+    }
+
+    @Test
     void aPoolWhoseFirstConnectionBreaksStillWorks() throws Exception {
         try (Database database = new Database("");
                 Cable cable = new Cable(URI.create(database.url()));
