@@ -77,7 +77,17 @@ The two seeds ran four at once on one machine of 32 cores, at a load average of 
 
 **So a starved machine can still fail a run.** Healthy stores are still taken for dead ones there.
 
-The P4 says that a rebuild was contracted with no verification since its cutover. Its timeline has the cutover at epoch 28, both layouts suspended at 29 and 30,
-two refusals of contract with `not_verified_since_cutover`, and then `approve` accepted with no `verify`. Attaching a layout begins a round unaided, and
-`ContractGates` counts only the rounds that an operator asks for. So we think that the checker is wrong, but have not shown from the log that this round
-began after the cutover was reported. The checker is unchanged until someone has.
+The P4 said that a rebuild was contracted with no verification since its cutover. **The checker was wrong.** The run's audit log has:
+
+| Entry | |
+|---|---|
+| 506 | Round 2 passed |
+| 507, 521 | The cutover, at epoch 28, and its report |
+| 657, 716 | The new layout is suspended, and attached again. That raises the round, and no command did. |
+| 736 | Round 3 passed |
+| 761, 783, 790 | A shard is restored and readmitted. Contract is refused twice. |
+| 793, 794, 801 | Round 3 passed again, the approval names it, and contract is accepted |
+
+So round 3 began after the cutover was reported, as the gate demands. `ContractGates` counted only rounds that an operator asks for. Having torture always
+give `verify` would have hidden this way through the gate, and counting any `verified` entry would have let a round pass that began before the cutover.
+`UnaidedRound` requires the whole sequence instead.

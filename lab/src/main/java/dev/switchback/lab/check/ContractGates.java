@@ -12,6 +12,11 @@ public final class ContractGates {
 
     /** Takes one migration's commands in order. {@code window} is its plan's {@code reversible_for}. */
     public static List<Violation> check(List<OperatorCall> calls, Duration window) {
+        return check(calls, window, false);
+    }
+
+    /** With what {@link UnaidedRound} has found in the audit log. */
+    public static List<Violation> check(List<OperatorCall> calls, Duration window, boolean unaidedRoundApproved) {
         OperatorCall cutover = null;
         boolean verified = false;
         boolean approved = false;
@@ -28,7 +33,10 @@ public final class ContractGates {
                     approved = false;
                 }
                 case "verify", "repair", "amend" -> verified = cutover != null;
-                case "approve" -> approved = verified;
+                case "approve" -> {
+                    verified |= cutover != null && unaidedRoundApproved;
+                    approved = verified;
+                }
                 case "contract" -> {
                     return skippedGate(call, cutover, verified, approved, window).stream()
                             .map(gate -> new Violation(Violation.Promise.P4, "contract was accepted before " + gate))

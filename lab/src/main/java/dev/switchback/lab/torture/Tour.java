@@ -4,6 +4,7 @@ import dev.switchback.cli.files.IndexPlanFile;
 import dev.switchback.cli.files.PlanFile;
 import dev.switchback.fleet.FleetInfo;
 import dev.switchback.lab.check.ContractGates;
+import dev.switchback.lab.check.UnaidedRound;
 import dev.switchback.lab.check.Violation;
 import dev.switchback.lab.faults.Faults;
 import dev.switchback.lab.history.OperatorCall;
@@ -19,6 +20,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /** One round of a subject: a migration that goes forward and back at random, and at last is contracted. */
 final class Tour {
@@ -98,10 +100,29 @@ final class Tour {
             subject.take(this::wander);
             subject.take(() -> detours.takeNext(this));
         }
+        MigrationStatus beforeContract = setting.commander().status(name);
         subject.take(this::contract);
         // The window follows the leader's clock, and is promised only while that is right.
         Duration window = clockChanges == 0 && faults.controllerClockChanges() == 0 ? WINDOW : Duration.ZERO;
-        ContractGates.check(pilot.calls(), window).forEach(setting.patience().diary()::violated);
+        ContractGates.check(pilot.calls(), window, wasUnaidedRoundApproved(beforeContract))
+                .forEach(setting.patience().diary()::violated);
+    }
+
+    private boolean wasUnaidedRoundApproved(MigrationStatus status) {
+        var index = status.index();
+        Commander log = setting.commander();
+        return index != null
+                && concreteIndex(status)
+                        .anyMatch(layout ->
+                                UnaidedRound.wasApproved(log.history(name), log.history(index.name()), layout));
+    }
+
+    /** Of the layout that this migration adds to an index. */
+    private Stream<String> concreteIndex(MigrationStatus status) {
+        return Stream.ofNullable(status.index())
+                .flatMap(index -> index.layouts().stream())
+                .filter(layout -> layout.name().equals(name))
+                .map(layout -> layout.concreteIndex());
     }
 
     private void wander() {
@@ -227,9 +248,7 @@ final class Tour {
         if (index == null) {
             suspensions.tryGate(name, name, Suspensions.ANY_LAYOUT);
         } else {
-            index.layouts().stream()
-                    .filter(layout -> layout.name().equals(name))
-                    .forEach(layout -> suspensions.tryGate(name, index.name(), layout.concreteIndex()));
+            concreteIndex(status).forEach(layout -> suspensions.tryGate(name, index.name(), layout));
         }
     }
 

@@ -32,7 +32,22 @@ class ContractGatesTest {
         assertThat(check(WINDOW, 4, "cutover", "verify", "approve", "contract")).contains("confirmed epoch 5");
     }
 
+    @Test
+    void anUnaidedRoundStandsForVerifyAndForNoOtherGate() {
+        assertThat(check(true, WINDOW, 5, "cutover", "approve", "contract")).isEmpty();
+        assertThat(check(false, WINDOW, 5, "cutover", "approve", "contract")).contains("verification");
+        assertThat(check(true, WINDOW, 5, "approve", "cutover", "contract")).contains("verification");
+        assertThat(check(true, WINDOW, 5, "approve", "contract")).contains("cut over");
+        assertThat(check(true, Duration.ofDays(1), 5, "cutover", "approve", "contract"))
+                .contains("window");
+        assertThat(check(true, WINDOW, 4, "cutover", "approve", "contract")).contains("confirmed epoch 5");
+    }
+
     private static String check(Duration window, long confirmedEpoch, String... commands) {
+        return check(false, window, confirmedEpoch, commands);
+    }
+
+    private static String check(boolean unaided, Duration window, long confirmedEpoch, String... commands) {
         List<OperatorCall> calls = IntStream.range(0, commands.length)
                 .mapToObj(i -> new OperatorCall(
                         List.of(commands[i].split(" ")),
@@ -42,7 +57,7 @@ class ContractGatesTest {
                         "",
                         commands[i].equals("contract") ? confirmedEpoch : 5))
                 .toList();
-        return ContractGates.check(calls, window).stream()
+        return ContractGates.check(calls, window, unaided).stream()
                 .map(Violation::evidence)
                 .collect(Collectors.joining());
     }
