@@ -90,7 +90,8 @@ record Facts(Blueprint blueprint) {
         Scope base = withKinds(blueprint.keys().names().scope())
                 .with("tables", Sql.textArray(blueprint.tableNames()))
                 .with("oldTables", Sql.textArray(blueprint.old().tableNames()))
-                .with("guard", Sql.literal(GUARD));
+                .with("guard", Sql.literal(GUARD))
+                .with("documents", blueprint.keys().names().scope().render("reach#documents"));
         Scope scope = base.with("matters", matters(base));
         for (String part : List.of("objects", "attachments", "settings", "belongings", "storage", "hidden")) {
             scope = scope.with(part, base.render("fact_kinds#" + part));

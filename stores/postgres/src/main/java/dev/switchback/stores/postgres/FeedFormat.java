@@ -7,6 +7,15 @@ final class FeedFormat {
 
     private FeedFormat() {}
 
+    /** For a shard that may never have fed an index. */
+    static void upgradeIfThere(Site site) {
+        try (Session session = site.server().brief()) {
+            if (FeedInstaller.exists(session, site.names())) {
+                upgrade(session, site);
+            }
+        }
+    }
+
     /** Fails on a format from a later release. It takes part in the session's transaction, if there is one. */
     static void upgrade(Session session, Site site) {
         Names names = site.names();

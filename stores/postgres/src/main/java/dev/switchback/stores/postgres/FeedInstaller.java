@@ -100,7 +100,7 @@ record FeedInstaller(Site site) {
         });
         Scope scope = prepare(session);
         createDocuments(session, scope, REHEARSED, plan);
-        new HiddenDependencies(session, site.names()).requireNoneInDocuments(REHEARSED, plan.document());
+        new HiddenDependencies(session, site.names()).requireNoneInDocuments(REHEARSED);
         long began = System.nanoTime();
         try {
             List<Feed.Entry> entries = session.query(

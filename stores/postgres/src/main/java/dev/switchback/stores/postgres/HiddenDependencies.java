@@ -31,20 +31,20 @@ record HiddenDependencies(Session session, Names names) {
 
     /** Once the functions for these queries have been made. */
     void requireNoneInTheNewLayout(String queries) {
-        requireNone(MAPPING, queries);
-    }
-
-    void requireNoneInDocuments(LayoutId layout, String query) {
-        requireNone(layout.toString(), query);
-    }
-
-    private void requireNone(String purpose, String queries) {
-        List<String> hidden = new ArrayList<>(inFunctions(purpose));
+        List<String> hidden = new ArrayList<>(inFunctions(MAPPING));
         if (Facts.areKept(session, names)) {
             session.texts("SELECT 'query ' || " + names.code() + ".unsteadiness(?)", queries).stream()
                     .filter(Objects::nonNull)
                     .forEach(hidden::add);
         }
+        requireNone(hidden);
+    }
+
+    void requireNoneInDocuments(LayoutId layout) {
+        requireNone(inFunctions(layout.toString()));
+    }
+
+    private static void requireNone(List<String> hidden) {
         blocker(hidden).ifPresent(blocker -> {
             throw new ProblemException(Problem.refused(List.of(blocker)));
         });

@@ -78,6 +78,8 @@ final class Installer {
         Expansion expansion = installed.expansion();
 
         if (!installed.admitted()) {
+            // After the readmit, nothing would show that an earlier release's feed is of another run.
+            FeedFormat.upgradeIfThere(site);
             // Traffic must not wait for a change of structure that may be held up.
             raiseFences(installed, "");
             installed = site.installed().orElseThrow();

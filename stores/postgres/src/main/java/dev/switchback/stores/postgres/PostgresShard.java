@@ -57,11 +57,9 @@ record PostgresShard(Site site) implements Shard {
 
     @Override
     public Optional<List<String>> collectTombstones(List<String> after) {
+        // The schema outlasts its last index, and then no look at a feed brings it up to date.
+        FeedFormat.upgradeIfThere(site);
         try (Session session = site.server().brief()) {
-            // The schema outlasts its last index, and then no look at a feed brings it up to date.
-            if (FeedInstaller.exists(session, site.names())) {
-                FeedFormat.upgrade(session, site);
-            }
             return session.query(
                             site.names().scope().fill("SELECT ${code}.collect_tombstones(?::text[], ?)"),
                             row -> Optional.ofNullable(Parcels.texts(row, 1)),

@@ -1,5 +1,6 @@
 package dev.switchback.stores.postgres;
 
+import dev.switchback.protocol.Blocker;
 import dev.switchback.protocol.Json;
 import dev.switchback.protocol.LayoutId;
 import dev.switchback.protocol.search.IndexPlan;
@@ -80,7 +81,8 @@ record PostgresSource(Site site, LayoutId layout) implements Source {
         return switch (change.kind()) {
             case "storage" -> Optional.of(change.subject() + " has been rewritten");
             case "shape" -> Optional.of("the columns of " + change.subject() + " have changed");
-            case "code", "hidden" -> Optional.of("a function that the document calls has been replaced");
+            case "code" -> Optional.of("a function that the document calls has been replaced");
+            case "hidden" -> Optional.of("documents have been made from more than their records");
             case "label" -> Optional.of("a value of an enum has been renamed");
             case "partition" -> Optional.of("a partition has been detached or dropped");
             case "trigger", "disabled" -> Optional.of("one of our triggers has been disabled");
@@ -99,8 +101,9 @@ record PostgresSource(Site site, LayoutId layout) implements Source {
     }
 
     private @Nullable String obstacle(Session session, Seen seen) {
-        if (seen.has("hidden")) {
-            return "it now reads more than its arguments; put it back, or rebuild the index without it";
+        Optional<Blocker> hidden = new HiddenDependencies(session, site.names()).ofDocuments(layout);
+        if (hidden.isPresent()) {
+            return hidden.get().message() + "; replace the function, or rebuild the index without it";
         }
         if (seen.has("disabled")) {
             return "it is still disabled; enable it, or run verify";

@@ -202,3 +202,5 @@ SELECT DISTINCT pg_describe_object('pg_proc'::regclass, who, 0), why, r.purpose 
                      ELSE format('is written in %s, which cannot be followed', l.lanname) END
   FROM pg_proc p JOIN pg_language l ON l.oid = p.prolang WHERE (p.tableoid, p.oid) = (r.class, r.id)) h(who, why)
 WHERE r.purpose NOT IN ('definition', 'record') AND why IS NOT NULL
+UNION ALL
+SELECT 'query', why, purpose FROM (${documents}) d(purpose, body), ${code}.unsteadiness(body) why WHERE why IS NOT NULL

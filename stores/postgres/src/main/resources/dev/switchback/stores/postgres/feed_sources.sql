@@ -79,14 +79,16 @@ BEGIN
         SELECT FROM unnest(before[2:]) b JOIN unnest(after[2:]) a ON split_part(a, ':', 1) = split_part(b, ':', 1) AND a <> b)
       WHEN 'partition' THEN was.value IS DISTINCT FROM now.value
         AND jsonb_exists(_was, 'table ' || coalesce(before[1], after[1])) AND jsonb_exists(_now, 'table ' || coalesce(before[1], after[1]))
-      WHEN 'hidden' THEN was.value = 'false' AND now.value = 'true'
+      WHEN 'hidden' THEN 'true' IN (was.value, now.value)
       WHEN 'stale' THEN true
       WHEN 'trigger' THEN now.value IN ('D', 'R') OR was.value IS NULL
       ELSE was.value <> now.value END;
 END $source$;
 
--- The release before kept none of this, so its indexes are taken as they are found.
-UPDATE ${feed}.layouts SET source = ${feed}.source(layout);
+-- The release before kept none of this. Its indexes go on as they are if it has admitted this run of the server.
+-- Otherwise the disk may be of any age, and with no mark all of it is compared.
+UPDATE ${feed}.layouts SET source = ${feed}.source(layout) || CASE
+  WHEN EXISTS (SELECT FROM ${state}.boot WHERE admitted AND started_at = pg_postmaster_start_time()) THEN '{}'::jsonb ELSE '{"run": "earlier"}' END;
 
 -- name: unchanged
 SELECT EXISTS (SELECT FROM ${feed}.layouts WHERE layout = ? AND source IS NOT NULL AND NOT EXISTS (SELECT FROM ${feed}.source_changes(source, ${feed}.source(layout))))

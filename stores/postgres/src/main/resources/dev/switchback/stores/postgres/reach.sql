@@ -7,6 +7,12 @@
 -- name: name
 (?:"[^"]+")+|[[:alpha:]_][[:alnum:]_$]*
 
+-- name: documents
+-- An index's query, from where feed.sql has put it.
+SELECT substring(p.proname FROM 'documents_(\d+)'), 'to_json(' || substring(p.prosrc FROM '\(_d\.\*\)::text FROM \((.*)\) _d\)')
+FROM pg_depend d JOIN pg_proc p ON (p.tableoid, p.oid) = (d.classid, d.objid)
+WHERE (d.refclassid, d.refobjid) = ('pg_namespace'::regclass, to_regnamespace(${feedName})) AND p.proname ~ 'documents_\d+'
+
 -- name: functions
 CREATE FUNCTION ${code}.without_prose(_sql text) RETURNS text LANGUAGE sql IMMUTABLE
 RETURN regexp_replace(_sql, $re$--[^\n]*|/\*(?:[^*]|\*+[^*/])*\*+/|\m[eE]'(?:[^'\\]|\\.|'')*'|'[^']*'$re$, ' ', 'g');
@@ -45,10 +51,7 @@ BEGIN RETURN QUERY
     SELECT 0::oid, 0::oid, purpose, 0::oid, NULL::name, body COLLATE "C" FROM (
       VALUES ('record', ${recordSql}), ('mapping', ${mappingSql}), ('definition', ${defaultsSql})
       UNION ALL
-      -- An index's query, from where feed.sql has put it.
-      SELECT substring(p.proname FROM 'documents_(\d+)'), 'to_json(' || substring(p.prosrc FROM '\(_d\.\*\)::text FROM \((.*)\) _d\)')
-      FROM pg_depend d JOIN pg_proc p ON (p.tableoid, p.oid) = (d.classid, d.objid)
-      WHERE (d.refclassid, d.refobjid) = ('pg_namespace'::regclass, to_regnamespace(${feedName})) AND p.proname ~ 'documents_\d+') given(purpose, body)
+      ${documents}) given(purpose, body)
     UNION ALL
     SELECT d.refclassid, d.refobjid, CASE WHEN d.classid = 'pg_class'::regclass AND d.objsubid > 0 THEN 'record' ELSE 'definition' END, 0, NULL, NULL
     FROM (SELECT 'pg_class'::regclass::oid, unnest(_tables)

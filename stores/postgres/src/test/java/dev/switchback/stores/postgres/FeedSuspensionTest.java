@@ -5,17 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.LayoutId;
 import dev.switchback.protocol.Route;
-import dev.switchback.protocol.orders.Throttle;
-import dev.switchback.protocol.search.IndexDesign;
-import dev.switchback.protocol.search.IndexLayout;
-import dev.switchback.protocol.search.IndexOrders;
 import dev.switchback.stores.api.Feed;
 import dev.switchback.stores.api.Suspensions;
 import dev.switchback.stores.api.Suspensions.Standing;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -34,16 +29,8 @@ class FeedSuspensionTest {
     @BeforeEach
     void attach() throws SQLException {
         rig = Rig.ofCase("serial-to-bigint");
-        feed = new PostgresFeed(rig.adopt().site(), "notes");
-        feed.apply(
-                FeedTest.orders(
-                        2,
-                        Stream.of(OLD, NEW)
-                                .map(id -> new IndexLayout(
-                                        id, FeedTest.plan("SELECT note FROM record"), new IndexDesign(null, 0)))
-                                .map(layout -> new IndexOrders.Attached(layout, false, Throttle.DEFAULT, 1, false))
-                                .toList()),
-                Rig.PATIENT);
+        feed = Indexed.open(rig.adopt());
+        Indexed.attach(feed, 2, "SELECT note FROM record", OLD, NEW);
         old = feed.suspensions(OLD);
         switchTo(OLD, 3);
     }

@@ -1,5 +1,6 @@
 package dev.switchback.stores.postgres;
 
+import static dev.switchback.stores.postgres.Indexed.LAYOUT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
@@ -10,12 +11,6 @@ import dev.switchback.protocol.LayoutId;
 import dev.switchback.protocol.Route;
 import dev.switchback.protocol.Version;
 import dev.switchback.protocol.orders.MirrorFacts;
-import dev.switchback.protocol.orders.Throttle;
-import dev.switchback.protocol.search.IndexDesign;
-import dev.switchback.protocol.search.IndexLayout;
-import dev.switchback.protocol.search.IndexOrders;
-import dev.switchback.protocol.search.IndexPlan;
-import dev.switchback.protocol.spec.WhenDown;
 import dev.switchback.stores.api.Checkpoints;
 import dev.switchback.stores.api.Feed;
 import dev.switchback.stores.api.Ranges;
@@ -36,7 +31,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class FeedTest {
     private static final String DOCUMENT = "SELECT note, 10 / (id - 3) AS share FROM record WHERE note <> 'hidden'";
-    private static final LayoutId LAYOUT = new LayoutId(1);
 
     private Rig rig;
     private Feed feed;
@@ -46,7 +40,7 @@ class FeedTest {
     void adopt() throws SQLException {
         rig = Rig.ofCase("serial-to-bigint");
         schemaAsFound = rig.database.schema();
-        feed = new PostgresFeed(rig.adopt().site(), "notes");
+        feed = Indexed.open(rig.adopt());
     }
 
     @AfterEach
@@ -201,9 +195,9 @@ class FeedTest {
         pass(Ranges.Pass.COPY);
         verify(1);
         rig.patch("1", "{\"note\": \"waiting\"}");
-        goBackToFormat(format);
+        Indexed.goBackToFormat(rig, format);
 
-        assertThat(new PostgresFeed(rig.site(), "notes").fence().barred()).isEmpty();
+        assertThat(Indexed.open(rig).fence().barred()).isEmpty();
         assertThat(facts().verifiedRound()).isOne();
         assertThat(facts().faults()).isEmpty();
         assertThat(keysOf(feed.take(LAYOUT, 10))).containsExactly("1");
@@ -220,36 +214,12 @@ class FeedTest {
         rig.database.write("DELETE FROM orders WHERE id = 4");
         rig.database.alter(names.with("layout", LAYOUT).render("feed#detach"));
         rig.database.alter(names.fill("UPDATE ${state}.fences SET epoch = epoch + 1"));
-        goBackToFormat(1);
+        Indexed.goBackToFormat(rig, 1);
 
         new PostgresShard(rig.site()).collectTombstones(List.of());
 
         assertThat(rig.database.texts(names.fill("SELECT k1 FROM ${state}.versions")))
                 .isEmpty();
-    }
-
-    private void goBackToFormat(int format) throws SQLException {
-        rig.database.alter(rig.site().names().scope().fill("""
-                ALTER TABLE ${feed}.layouts DROP suspension_epoch, DROP suspended, DROP overflows, DROP overflows_mended;
-                ALTER TABLE ${feed}.indexes DROP barred;
-                ALTER TABLE ${feed}.layouts DROP source, DROP source_fields, DROP source_mark;
-                DROP FUNCTION ${feed}.source, ${feed}.source_changes;
-                UPDATE ${feed}.format SET format = 3"""));
-        if (format == 3) {
-            return;
-        }
-        rig.database.alter(rig.site().names().scope().fill("""
-                DROP VIEW ${feed}.checkpoints;
-                DROP FUNCTION ${feed}.versions_after;
-                ALTER TABLE ${feed}.layouts DROP witness, DROP runs, DROP lost_round, DROP repairs, DROP door, DROP kept_horizon, DROP kept_unposted;
-                UPDATE ${feed}.format SET format = 2"""));
-        if (format == 1) {
-            rig.database.alter(rig.site().names().scope().fill("""
-                DROP VIEW ${feed}.triggers;
-                DROP FUNCTION ${feed}.exchange_mark, ${feed}.versions_between;
-                ALTER TABLE ${feed}.layouts DROP altered, DROP round_mark, DROP round_horizon, DROP verdict_mark, DROP verdict_horizon;
-                UPDATE ${feed}.format SET format = 1"""));
-        }
     }
 
     @Test
@@ -296,7 +266,7 @@ class FeedTest {
         assertThat(feed.predates(LAYOUT)).isTrue();
         attach(1);
         assertThat(feed.predates(LAYOUT)).isFalse();
-        feed.apply(orders(2, List.of()), Rig.PATIENT);
+        Indexed.release(feed, 2);
         assertThat(feed.predates(LAYOUT)).isFalse();
         assertThat(feed.predates(new LayoutId(3))).isTrue();
         rig.release();
@@ -418,7 +388,7 @@ class FeedTest {
     @Test
     void lateOrdersCannotUndoARelease() throws SQLException {
         attach(1);
-        feed.apply(orders(2, List.of()), Rig.PATIENT);
+        Indexed.release(feed, 2);
         attach(1);
         rig.patch("1", "{\"note\": \"after\"}");
         assertThat(feed.take(LAYOUT, 10)).isEmpty();
@@ -430,16 +400,11 @@ class FeedTest {
 
     @Test
     void aDocumentMayReadNoTable() {
-        assertThat(sample(DOCUMENT).entries()).hasSize(5);
-        assertThatThrownBy(() -> sample("SELECT (SELECT count(*) FROM customers) FROM record"))
+        assertThat(Indexed.sample(rig, DOCUMENT).entries()).hasSize(5);
+        assertThatThrownBy(() -> Indexed.sample(rig, "SELECT (SELECT count(*) FROM customers) FROM record"))
                 .hasMessageContaining("reads public.customers");
-        assertThatThrownBy(() -> sample("SELECT nothing FROM record")).hasMessageContaining("does not exist");
-    }
-
-    private Feed.Sample sample(String document) {
-        try (Session session = rig.site().server().background()) {
-            return new FeedInstaller(rig.site()).sample(session, plan(document));
-        }
+        assertThatThrownBy(() -> Indexed.sample(rig, "SELECT nothing FROM record"))
+                .hasMessageContaining("does not exist");
     }
 
     private Checkpoints checkpoints() {
@@ -494,39 +459,7 @@ class FeedTest {
     }
 
     private void attach(long epoch) {
-        IndexLayout layout = new IndexLayout(LAYOUT, plan(DOCUMENT), new IndexDesign(null, 0));
-        feed.apply(
-                orders(epoch, List.of(new IndexOrders.Attached(layout, false, Throttle.DEFAULT, 1, false))),
-                Rig.PATIENT);
-    }
-
-    static IndexOrders orders(long epoch, List<IndexOrders.Attached> attached) {
-        return new IndexOrders(
-                "notes",
-                Fixtures.DATASET,
-                null,
-                new Epoch(epoch),
-                attached,
-                null,
-                List.of(),
-                List.of(),
-                attached.isEmpty(),
-                List.of());
-    }
-
-    static IndexPlan plan(String document) {
-        return new IndexPlan(
-                "first",
-                Fixtures.DATASET,
-                Duration.ZERO,
-                "notes",
-                "notes",
-                "search",
-                null,
-                "{}",
-                "{}",
-                document,
-                WhenDown.SUSPEND);
+        Indexed.attach(feed, epoch, DOCUMENT, LAYOUT);
     }
 
     private static List<String> keysOf(List<Feed.Entry> entries) {

@@ -5,11 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.switchback.protocol.Blocker;
 import dev.switchback.protocol.Json;
-import dev.switchback.protocol.search.IndexPlan;
 import dev.switchback.protocol.spec.Plan;
-import dev.switchback.protocol.spec.WhenDown;
 import java.sql.SQLException;
-import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -111,20 +108,6 @@ class HiddenDependencyTest {
     }
 
     private static void sampleDocuments(Rig rig, String label) {
-        IndexPlan plan = new IndexPlan(
-                "build",
-                Fixtures.DATASET,
-                Duration.ZERO,
-                "boxes",
-                "boxes",
-                "search",
-                null,
-                "{}",
-                "{}",
-                "SELECT " + label + " AS label FROM record",
-                WhenDown.SUSPEND);
-        try (Session session = rig.site().server().background()) {
-            new FeedInstaller(rig.site()).sample(session, plan);
-        }
+        Indexed.sample(rig, "SELECT " + label + " AS label FROM record");
     }
 }

@@ -9,48 +9,107 @@ import dev.switchback.protocol.search.IndexOrders;
 import dev.switchback.protocol.search.IndexPlan;
 import dev.switchback.protocol.spec.WhenDown;
 import dev.switchback.stores.api.Feed;
+import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.Stream;
 
-/** Feeds an index of whole records from a rig's shard. */
+/** Feeds an index from a rig's shard. */
 final class Indexed {
     static final LayoutId LAYOUT = new LayoutId(1);
+    private static final String NAME = "notes";
 
     private Indexed() {}
 
+    /** Of whole records. */
     static Feed feed(Rig rig) {
         return feed(rig, "TABLE record");
     }
 
     static Feed feed(Rig rig, String document) {
-        IndexPlan plan = new IndexPlan(
+        Feed feed = open(rig);
+        attach(feed, 1, document, LAYOUT);
+        return feed;
+    }
+
+    /** As an agent that has just started has it. */
+    static Feed open(Rig rig) {
+        return new PostgresFeed(rig.site(), NAME);
+    }
+
+    static void attach(Feed feed, long epoch, String document, LayoutId... layouts) {
+        apply(
+                feed,
+                epoch,
+                Stream.of(layouts)
+                        .map(id -> new IndexLayout(id, plan(document), new IndexDesign(null, 0)))
+                        .map(layout -> new IndexOrders.Attached(layout, false, Throttle.DEFAULT, 1, false))
+                        .toList());
+    }
+
+    static void release(Feed feed, long epoch) {
+        apply(feed, epoch, List.of());
+    }
+
+    static Feed.Sample sample(Rig rig, String document) {
+        try (Session session = rig.site().server().background()) {
+            return new FeedInstaller(rig.site()).sample(session, plan(document));
+        }
+    }
+
+    static IndexPlan plan(String document) {
+        return new IndexPlan(
                 "first",
                 Fixtures.DATASET,
                 Duration.ZERO,
-                "all",
-                "all",
+                NAME,
+                NAME,
                 "search",
                 null,
                 "{}",
                 "{}",
                 document,
                 WhenDown.SUSPEND);
-        IndexOrders.Attached attached = new IndexOrders.Attached(
-                new IndexLayout(LAYOUT, plan, new IndexDesign(null, 0)), false, Throttle.DEFAULT, 1, false);
-        Feed feed = new PostgresFeed(rig.site(), "all");
+    }
+
+    /** Leaves the feed's schema as an earlier release had it. */
+    static void goBackToFormat(Rig rig, int format) throws SQLException {
+        Scope names = rig.site().names().scope();
+        rig.database.alter(names.fill("""
+                ALTER TABLE ${feed}.layouts DROP suspension_epoch, DROP suspended, DROP overflows, DROP overflows_mended;
+                ALTER TABLE ${feed}.indexes DROP barred;
+                ALTER TABLE ${feed}.layouts DROP source, DROP source_fields, DROP source_mark;
+                DROP FUNCTION ${feed}.source, ${feed}.source_changes;
+                UPDATE ${feed}.format SET format = 3"""));
+        if (format <= 2) {
+            rig.database.alter(names.fill("""
+                DROP VIEW ${feed}.checkpoints;
+                DROP FUNCTION ${feed}.versions_after;
+                ALTER TABLE ${feed}.layouts DROP witness, DROP runs, DROP lost_round, DROP repairs, DROP door, DROP kept_horizon, DROP kept_unposted;
+                UPDATE ${feed}.format SET format = 2"""));
+        }
+        if (format == 1) {
+            rig.database.alter(names.fill("""
+                DROP VIEW ${feed}.triggers;
+                DROP FUNCTION ${feed}.exchange_mark, ${feed}.versions_between;
+                ALTER TABLE ${feed}.layouts DROP altered, DROP round_mark, DROP round_horizon, DROP verdict_mark, DROP verdict_horizon;
+                UPDATE ${feed}.format SET format = 1"""));
+        }
+    }
+
+    private static void apply(Feed feed, long epoch, List<IndexOrders.Attached> attached) {
         feed.apply(
                 new IndexOrders(
-                        "all",
+                        NAME,
                         Fixtures.DATASET,
                         null,
-                        new Epoch(1),
-                        List.of(attached),
+                        new Epoch(epoch),
+                        attached,
                         null,
                         List.of(),
                         List.of(),
-                        false,
+                        attached.isEmpty(),
                         List.of()),
                 Rig.PATIENT);
-        return feed;
     }
 }

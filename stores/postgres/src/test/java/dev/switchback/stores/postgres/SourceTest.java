@@ -21,7 +21,7 @@ class SourceTest {
             CREATE TABLE lids (id integer PRIMARY KEY, colour text);
             INSERT INTO boxes VALUES (1, (2, 3), 'label', 'note', 'remark', 5);
             INSERT INTO lids VALUES (1, 'red')""";
-    private static final IndexPlan PLAN = FeedTest.plan("SELECT label, cents, size, lids FROM record");
+    private static final IndexPlan PLAN = Indexed.plan("SELECT label, cents, size, lids FROM record");
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
@@ -47,7 +47,7 @@ class SourceTest {
     @Test
     void aFunctionThatComesToReadATableStopsSearchesAndPuttingItBackIsNotEnough() throws SQLException {
         String pure = "CREATE OR REPLACE FUNCTION taxed(integer) RETURNS integer LANGUAGE sql IMMUTABLE AS 'SELECT $1'";
-        IndexPlan plan = FeedTest.plan("SELECT taxed(cents) FROM record");
+        IndexPlan plan = Indexed.plan("SELECT taxed(cents) FROM record");
         try (Rig rig = new Rig(
                         SCHEMA + "; CREATE TABLE rates (rate integer);" + pure,
                         Json.MAPPER.readTree("{\"boxes\": [\"id\"]}"))
@@ -57,7 +57,7 @@ class SourceTest {
 
             rig.database.alter(pure.replace("SELECT $1", "SELECT $1 * rate FROM public.rates"));
             assertThat(source.unchanged()).isFalse();
-            assertThat(source.look(plan).orElseThrow().obstacle()).contains("reads more than its arguments");
+            assertThat(source.look(plan).orElseThrow().obstacle()).contains("reads table public.rates");
 
             rig.database.alter(pure);
             assertThat(source.unchanged()).isFalse();
