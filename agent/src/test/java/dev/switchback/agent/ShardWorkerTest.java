@@ -198,6 +198,9 @@ class ShardWorkerTest {
         public void probe() {}
 
         @Override
+        public void ping() {}
+
+        @Override
         public List<List<String>> misfitsAfter(List<String> key, int most) {
             return List.of();
         }

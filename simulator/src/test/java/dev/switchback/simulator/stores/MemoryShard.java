@@ -217,6 +217,9 @@ record MemoryShard(MemoryServer server, int index) implements Shard {
     public void probe() {}
 
     @Override
+    public void ping() {}
+
+    @Override
     public List<Holder> stillRunning(List<Holder> holders) {
         return List.of();
     }

@@ -162,4 +162,7 @@ public interface Feed {
 
     /** One small durable write, whose time stands in for that of traffic which the agent cannot see. */
     void probe();
+
+    /** Returns once the server has answered something that takes no work and no lock. */
+    void ping();
 }

@@ -125,6 +125,9 @@ public interface SearchStore {
     /** The primaries were such at some moment of the call, whatever any one node believes. Later reads go to no earlier ones. */
     Runs runs(IndexLayout layout);
 
+    /** Returns once every shard of the layout has answered something that takes no work. */
+    void ping(IndexLayout layout);
+
     /** Leaves a new witness in every shard, beside the last one, and gives its number, which is above 0. */
     long witness(IndexLayout layout, long door, long last);
 

@@ -35,4 +35,7 @@ public interface Shard extends Sessions {
 
     /** One small durable write, whose time stands in for that of traffic which the agent cannot see. */
     void probe();
+
+    /** Returns once the server has answered something that takes no work and no lock. */
+    void ping();
 }

@@ -37,6 +37,20 @@ record IndexShards(int count, int pageSize, JsonNode statistics) {
                 statistics.path("shards"));
     }
 
+    /** Each node that has a copy answers from counters in its memory, and not in turn with its writes. */
+    static void ping(Cluster cluster, String target, int shards) {
+        Reply stats = cluster.send(Call.get(
+                Call.path(target, "/_stats/flush?level=shards&filter_path=indices.*.shards.*.routing.primary")));
+        // A cluster that keeps its statistics from us has answered all the same.
+        if (stats.status() != 403
+                && stats.json().findValues("primary").stream()
+                                .filter(JsonNode::asBoolean)
+                                .count()
+                        < shards) {
+            throw silent();
+        }
+    }
+
     Extent extent(int shard) {
         JsonNode copy = statistics.path(String.valueOf(shard)).path(0);
         return new Extent(

@@ -64,6 +64,14 @@ final class OpenSearchStore implements SearchStore {
     }
 
     @Override
+    public void ping(IndexLayout layout) {
+        IndexShards.ping(
+                cluster,
+                Indexes.ownAlias(layout),
+                witnesses.oneIdInEachShard(layout).size());
+    }
+
+    @Override
     public long witness(IndexLayout layout, long door, long last) {
         return witnesses.write(layout, door, last);
     }

@@ -386,6 +386,11 @@ final class PostgresFeed implements Feed {
     }
 
     @Override
+    public void ping() {
+        shard.ping();
+    }
+
+    @Override
     public void probe() {
         shard.probe();
     }

@@ -99,6 +99,11 @@ record PostgresShard(Site site) implements Shard {
     }
 
     @Override
+    public void ping() {
+        site.server().ping();
+    }
+
+    @Override
     public void probe() {
         try (Session session = site.server().foreground()) {
             session.texts("UPDATE " + site.names().state() + ".probe SET at = now() RETURNING at");

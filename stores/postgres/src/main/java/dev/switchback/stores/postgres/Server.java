@@ -35,7 +35,9 @@ final class Server implements AutoCloseable {
     private static final int FOREGROUND_CONNECTIONS = 12;
     private static final int BACKGROUND_CONNECTIONS = 16;
     private static final int COURIER_CONNECTIONS = 8;
-    static final int MOST_CONNECTIONS = FOREGROUND_CONNECTIONS + BACKGROUND_CONNECTIONS + COURIER_CONNECTIONS;
+    private static final int PING_CONNECTIONS = 1;
+    static final int MOST_CONNECTIONS =
+            FOREGROUND_CONNECTIONS + BACKGROUND_CONNECTIONS + COURIER_CONNECTIONS + PING_CONNECTIONS;
     private static final int WAITS_FOR_A_CONNECTION = 12;
 
     /** A pool logs in once at a time, which on a busy machine is slow. A look that gave up would call the server unreachable. */
@@ -48,6 +50,8 @@ final class Server implements AutoCloseable {
     private final Pool foreground;
     private final Pool courier;
     private final Pool background;
+    private final Pool pinging;
+    private final Pings pings;
     private final Connections connections;
     private final Standbys standbys;
     private final Warming warming;
@@ -72,6 +76,8 @@ final class Server implements AutoCloseable {
         foreground = pool(url, FOREGROUND_CONNECTIONS, Duration.ofSeconds(20), Duration.ofMinutes(10));
         courier = pool(url, COURIER_CONNECTIONS, Duration.ofSeconds(20), Duration.ofMinutes(10));
         background = pool(url, BACKGROUND_CONNECTIONS, Duration.ZERO, Duration.ofSeconds(30));
+        pinging = pool(url, PING_CONNECTIONS, Duration.ofSeconds(10), Duration.ofMinutes(10));
+        pings = new Pings();
     }
 
     private Server(Server whole, Standstill standstill, @Nullable Place place) {
@@ -81,6 +87,8 @@ final class Server implements AutoCloseable {
         foreground = whole.foreground;
         courier = whole.courier;
         background = whole.background;
+        pinging = whole.pinging;
+        pings = whole.pings;
         connections = whole.connections;
         standbys = whole.standbys;
         warming = whole.warming;
@@ -121,6 +129,11 @@ final class Server implements AutoCloseable {
 
     Session background() {
         return borrow(background);
+    }
+
+    /** It waits for none of our other work. */
+    void ping() {
+        pings.ping(() -> connect(pinging));
     }
 
     /** How its sessions connect. */
@@ -330,5 +343,6 @@ final class Server implements AutoCloseable {
         foreground.close();
         courier.close();
         background.close();
+        pinging.close();
     }
 }
