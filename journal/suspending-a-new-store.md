@@ -28,6 +28,18 @@ Only 3 was built. It adds nothing to a write, and needs no new function, which m
 stores answer. The pass runs twice, before and after the old store begins to post again. The second lists only the catch-up's own epoch.
 Tombstones are all that grows, so the old store goes on sweeping, and past its horizon the catch-up reads every key of the new store.
 
+## A bound on what is kept
+The sweep ran daily, and not at all in a paused move, so a queue table's deletes could fill the old store during an outage. Now the old store counts
+its tombstones, and sweeps at once past the bound that a suspended index's outbox has. `MoveSweepTest` leaves 100,001 of them, and then one version row.
+
+| Past the bound | Against |
+|---|---|
+| Empty the new store and copy again | Option 2 above: it throws away the copy that guards the old store against a restore. Not built. |
+| Sweep, and have the catch-up go through every key of the new store. **Chosen.** | A pass over those keys. It is what a suspension of over a day already cost. |
+
+So there is no new rule: the model's `SweepAlone` may already run at any moment. The server's count of deletes would be cheaper than ours, but it is for the
+whole table and a crash resets it. Ours starts after a minute, so a restart never pays for one, and takes at most a twentieth of the time.
+
 ## Two steps in the old store
 Raising a fence waits for every open writing transaction, so one batch job would have kept all waiting writes from their acknowledgements.
 So the first step only notes the epoch in the link's row, in the run that the controllers named. Any agent's courier makes it, and then
@@ -39,7 +51,15 @@ holding up the copy. A limit that doubles would make a second real pause cost wr
 still answers looks. That was not enough: [a store that is slow in general gets longer](work-on-a-busy-machine.md#a-slow-store).
 
 ## What still waits
-- A read of a record whose write is in flight waits with that write. Showing the write at once could show what a restore then takes back.
+- A read of a record whose write is in flight waits with that write, for up to the 2 s. We looked for a way to answer it sooner, and found none:
+
+  | Answer with | Breaks | In the model |
+  |---|---|---|
+  | The record as it was before | P2. An outbox entry outlives its write's acknowledgement, and plain SQL is acknowledged before any delivery. The old store cannot tell. | `shows-record-before` |
+  | The write | The linearizable reads by which we keep P3. The old store is restored, the new one never had the write, and a later read goes back. No step had said that there was one copy. A client that reads to learn the outcome of a 504 would have been misled. | `shows-write-in-flight` |
+  | The write, after a short wait | The same, whenever the new store is slow. Safety would rest on a timeout. | |
+
+  The second needs no cutover, so the narrowest reading of P3, new-layout data and then older, would allow it. We promise more than that, and torture checks it.
 - An old server that restarts during a suspension stays closed until the new one is back, since it cannot tell that its disk is current.
 
 ## One dataset's trouble and the others

@@ -142,6 +142,10 @@ proctype Readers() {
   :: d_step { SERVING(OLD) && SETTLED(OLD) -> observe(st[OLD].rec, seen) }
   :: d_step { SERVING(NEW) && SETTLED(NEW) && (st[NEW].alone || BARRIER(EPOCH(NEW))) -> observe(st[NEW].rec, seen) }
 
+  /* The two ways to spare a read its wait for a write in flight, before any cutover. The second assumes one write. */
+  :: d_step { BROKEN(SHOWS_WRITE_IN_FLIGHT) && SERVING(OLD) && !served -> observe(st[OLD].rec, seen) }
+  :: d_step { BROKEN(SHOWS_RECORD_BEFORE) && SERVING(OLD) && !served && st[OLD].outbox -> observe(1, seen) }
+
   :: d_step { READS && !slow.route && SERVING(OLD) -> arrive(OLD, EPOCH(OLD)); fetch() }
   :: d_step { READS && !slow.route && SERVING(NEW) && BARRIER(EPOCH(NEW)) -> arrive(NEW, EPOCH(NEW)) }
   :: d_step { slow.route && !slow.fetched && AT(NEW, AUTHORITY(slow.route)) -> fetch() }

@@ -31,12 +31,14 @@ final class LinkSweep {
     private final Ends ends;
     private final InstantSource clock;
     private final Deque<End> unswept = new ArrayDeque<>();
+    private final TombstoneBound bound;
     private List<String> after = List.of();
     private Instant due;
 
     LinkSweep(Ends ends, InstantSource clock) {
         this.ends = ends;
         this.clock = clock;
+        this.bound = new TombstoneBound(clock);
         this.due = clock.instant().plus(FIRST);
     }
 
@@ -45,7 +47,7 @@ final class LinkSweep {
         return turn(ends.both(), this::advanceHorizons);
     }
 
-    /** The same for the old store alone, while the new one is suspended and away. This bounds what is kept for it. */
+    /** The same for the old store alone, while the new one is suspended and away, and sooner if too much is kept for it. */
     synchronized boolean turnAlone(ShardOrders orders) {
         if (!orders.suspension()
                 || !ShardFacts.newBootOf(Objects.requireNonNull(orders.boot())).isEmpty()) {
@@ -55,6 +57,10 @@ final class LinkSweep {
             after = List.of();
         }
         unswept.remove(ends.next());
+        if (unswept.isEmpty()
+                && bound.isPassed(orders.epoch(), ends.old().side().tombstones())) {
+            due = clock.instant();
+        }
         return turn(List.of(ends.old()), () -> advanceOldHorizon(orders.epoch()));
     }
 

@@ -264,7 +264,7 @@ final class LinkWork implements Workplace {
         }
         ShardFacts facts = latest.map(Look::facts).orElse(null);
         thinning.runIfDue(facts == null || !facts.admitted() || trouble().isPresent(), this::thinOldOutbox);
-        if (maySweepAlone && !Objects.requireNonNull(orders.migration()).paused()) {
+        if (maySweepAlone) {
             sweep.turnAlone(orders.shards().get(ends.link()));
         }
         if (facts == null

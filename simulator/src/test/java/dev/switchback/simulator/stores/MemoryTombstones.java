@@ -19,6 +19,14 @@ record MemoryTombstones(MemorySide side) implements Tombstones {
     }
 
     @Override
+    public Count count(List<String> after) {
+        List<Integer> keys =
+                side.disk().versions.keySet().stream().filter(side::holds).toList();
+        long records = keys.stream().filter(side.disk()::hasRecord).count();
+        return new Count(keys.size() - records, records, List.of());
+    }
+
+    @Override
     public boolean raiseFloor(long floor) {
         side.move().floor = Math.max(side.move().floor, floor);
         return true;

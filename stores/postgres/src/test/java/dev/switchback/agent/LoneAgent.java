@@ -63,6 +63,21 @@ public final class LoneAgent implements AutoCloseable {
         return turns > 0;
     }
 
+    /** What an agent does in the first link's old store as a suspension passes its first minute. Says if it swept. */
+    public static boolean outlastAMinute(StoreDriver driver, DatasetOrders orders) {
+        Ends ends = Ends.open(driver, orders, 0, Thread::startVirtualThread);
+        AtomicReference<Instant> now = new AtomicReference<>(Instant.EPOCH);
+        LinkSweep sweep = new LinkSweep(ends, now::get);
+        boolean swept = false;
+        // Enough turns to count and to collect 200,000 version rows.
+        for (int turn = 0; turn < 210; turn++) {
+            swept |= sweep.turnAlone(orders.shards().getFirst());
+            now.set(Instant.EPOCH.plus(TombstoneBound.REST));
+        }
+        ends.both().forEach(end -> end.courier().retire());
+        return swept;
+    }
+
     @Override
     public void close() {
         shards.close();

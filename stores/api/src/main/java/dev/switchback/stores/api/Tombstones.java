@@ -28,7 +28,17 @@ public interface Tombstones {
         }
     }
 
+    /**
+     * A chunk of the link's version rows.
+     *
+     * @param ends the last key that it passed, or none at the end
+     */
+    record Count(long tombstones, long records, List<String> ends) {}
+
     Horizon horizon();
+
+    /** In the old store, which has no misfits. */
+    Count count(List<String> after);
 
     /** Returns true once no write that is below it can still commit, and false if writers were in the way. */
     boolean raiseFloor(long floor);

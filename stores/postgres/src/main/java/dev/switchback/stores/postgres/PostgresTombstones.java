@@ -36,6 +36,20 @@ record PostgresTombstones(LinkCalls calls) implements Tombstones {
     }
 
     @Override
+    public Count count(List<String> after) {
+        return calls.call(
+                        "SELECT * FROM ${code}.count_tombstones(?, ?::text[], ?)",
+                        row -> new Count(
+                                row.getLong(1),
+                                row.getLong(2),
+                                Objects.requireNonNullElse(Parcels.texts(row, 3), List.of())),
+                        calls.link(),
+                        after,
+                        COLLECTED_AT_ONCE)
+                .getFirst();
+    }
+
+    @Override
     public boolean raiseFloor(long floor) {
         return calls.ask("raise_floor(?)", floor);
     }

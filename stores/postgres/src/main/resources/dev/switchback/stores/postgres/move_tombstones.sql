@@ -80,6 +80,22 @@ BEGIN
   RETURN ${code}.parts_of(_upto);
 END $switchback$;
 
+CREATE FUNCTION ${code}.count_tombstones(_link integer, _from text[], _size integer, OUT tombstones bigint, OUT records bigint, OUT ends text[])
+LANGUAGE plpgsql STABLE ${pinned} SET lock_timeout = '2s' AS $switchback$
+#variable_conflict use_column
+DECLARE
+  _ignored text := pg_advisory_xact_lock_shared(${structureLock});
+  _after ${code}.key := ${code}.key_of(_from);
+  _skip bigint := _size;
+  _upto ${code}.key;
+BEGIN
+  _upto := (SELECT ROW(t.*)::${code}.key FROM (${versionKeyAfterSkip}) t);
+  ends := ${code}.parts_of(_upto);
+  SELECT count(*) - count(living), count(living) INTO tombstones, records
+  FROM (SELECT (key).* FROM unnest(${code}.versions_between(_link, _after, _upto))) k
+  LEFT JOIN LATERAL (SELECT true FROM ${root} t WHERE ${rootMatches} LIMIT 1) r(living) ON true;
+END $switchback$;
+
 CREATE FUNCTION ${code}.list_records(_link integer, _epoch bigint, _from text[], _size integer, OUT ends text[], OUT parcel ${code}.parcel)
 LANGUAGE plpgsql STABLE ${pinned} SET lock_timeout = '2s' AS $switchback$
 #variable_conflict use_column

@@ -78,6 +78,7 @@ final class MoveRig implements AutoCloseable {
     private Epoch shapedAt = Epoch.NONE;
     private List<String> boots;
     private boolean readmit;
+    private boolean suspension;
     private boolean earlierDesign;
     private String oldRun = "";
     private boolean paused = true;
@@ -144,6 +145,28 @@ final class MoveRig implements AutoCloseable {
         raise();
         readmit = false;
         return awaitRoutes();
+    }
+
+    /** Goes on without the new store, which keeps its copy, until {@link #catchUp}. */
+    MoveRig suspend() {
+        boots = reports.stream()
+                .map(report -> ShardFacts.bootOfLink(
+                        ShardFacts.oldBootOf(report.facts().boot()), ""))
+                .toList();
+        suspension = true;
+        return raise().awaitFacts(facts -> facts.move().suspended());
+    }
+
+    MoveRig catchUp() {
+        boots = reports.stream().map(report -> report.facts().boot()).toList();
+        raise().awaitFacts(facts -> !facts.move().suspended());
+        suspension = false;
+        return this;
+    }
+
+    /** Says whether the old store then swept its tombstones. */
+    boolean staySuspendedForAMinute() {
+        return LoneAgent.outlastAMinute(driver, orders);
     }
 
     /** As rollback --all does. Returns once the new store is empty again. */
@@ -506,7 +529,12 @@ final class MoveRig implements AutoCloseable {
                                 amendment),
                 IntStream.range(0, slicing.routedShards())
                         .mapToObj(shard -> new ShardOrders(
-                                LoneAgent.NAME, epoch, routes, boots == null ? null : boots.get(shard), readmit))
+                                LoneAgent.NAME,
+                                epoch,
+                                routes,
+                                boots == null ? null : boots.get(shard),
+                                readmit,
+                                suspension))
                         .toList(),
                 shapedAt,
                 leftovers);

@@ -64,6 +64,23 @@ class MoveSweepTest {
     }
 
     @Test
+    void aSuspensionKeepsDeletesOnlyUpToItsBoundAndTheNewStoreStillLosesThem() throws SQLException {
+        String versionRows = "SELECT count(*) FROM (" + VERSIONED + ") v";
+        rig.fill().suspend();
+        rig.old.write("UPDATE jobs SET tries = 7 WHERE id = 2; INSERT INTO jobs SELECT generate_series(6, 100004)");
+        rig.old.write("DELETE FROM jobs WHERE id NOT BETWEEN 2 AND 5");
+        assertThat(rig.staySuspendedForAMinute()).isFalse();
+        assertThat(rig.old.texts(versionRows)).containsExactly("100001");
+
+        rig.old.write("DELETE FROM jobs WHERE id = 3");
+        assertThat(rig.staySuspendedForAMinute()).isTrue();
+        assertThat(rig.old.texts(versionRows)).containsExactly("1");
+
+        assertThat(rig.catchUp().verify().faults()).isEmpty();
+        assertBoth("SELECT jobs::text FROM jobs ORDER BY id", "(2,7)", "(4,0)", "(5,0)");
+    }
+
+    @Test
     void nothingGoesBeforeTheCopyIsVerified() throws SQLException {
         Rig.served(rig.send(Kind.DELETE, "1", null));
 
