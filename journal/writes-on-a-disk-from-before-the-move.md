@@ -23,3 +23,17 @@ server, taken in turn on four cores of a shared machine. Throughput under load w
 - An ordinary admission clears the notes, or each later backup would carry them and bring their records back.
 - A backup can still be taken before an admission. So only a note of the server's present run may displace anything.
 - A courier may land the new store's outbox as soon as the readmit has begun, so the old store takes nothing while it has notes.
+
+## A backup with an earlier release's triggers
+Those note nothing. Saving the rows that a recalled delete removed named nobody, and missed updates: in `UnfencedWritesTest` the restored disk's writes were
+replaced, or replaced the new store's, with no fault in `status`.
+
+| Option | Verdict |
+|---|---|
+| Take the run's first transaction id from `pg_control_checkpoint()` | It is gone after the next checkpoint, and says nothing after a second restart or a `pg_restore`. Weighed on paper. |
+| Bound it by the newest version row on which the stores agree | A job that runs again after the restore writes such rows too, and the writes before it would be taken for stale. Weighed on paper. |
+| Suspect every version row at the fence's epoch | Chosen. The step that replaces the triggers makes the notes, and the readmit drops those whose records are the same in both stores. |
+
+A disk that was written after its restore cannot be told from a later backup, so the choice is between naming too much and missing a write. A suspect stands where
+the new store's version is lower and from an earlier epoch. An insert of an unknown key may be a record whose delete was forgotten, so it is saved and named.
+The time of a readmit with millions of suspects was not measured.

@@ -20,7 +20,12 @@ record CodeSwap(Names names) {
                         .with("fields", Sql.literal(Json.text(blueprint.fields())))
                         .render("shard#describe_code")
                 + "\n" + names.scope().render("record_form#point_indexes_at_shown")
+                + "\n" + suspectUnnoted(blueprint.scope())
                 + "\n" + new TriggerCode(blueprint).triggers();
+    }
+
+    private static String suspectUnnoted(Scope scope) {
+        return scope.with("unadmitted", scope.render("unfenced#unadmitted")).render("unfenced#suspect_unnoted");
     }
 
     String dropOld() {

@@ -45,6 +45,7 @@ record Names(String dataset, String state, String code) {
         int lock = dataset.hashCode() & Integer.MAX_VALUE;
         return new Scope()
                 .with("state", state)
+                .with("stateName", Sql.literal(state))
                 .with("code", code)
                 .with("codeName", Sql.literal(code))
                 .with("oldCode", oldCode())

@@ -175,11 +175,6 @@ BEGIN
       IF EXISTS (SELECT FROM ${code}.list_unfenced(_link, 1)) THEN
         RAISE SQLSTATE 'SB503' USING MESSAGE = 'what SQL has written since its restart has yet to be compared';
       END IF;
-      -- The triggers of an earlier release noted nothing, and what SQL inserted then looks like a record whose delete was forgotten.
-      PERFORM ${code}.save_rows(ARRAY(
-        SELECT unnest(${code}.parts_of(i.key)) FROM unnest(_items) i, LATERAL (SELECT (i.key).*) k
-        WHERE i.epoch = (SELECT readmit FROM ${move}.links WHERE link = _link AND reconciling)
-          AND EXISTS (SELECT FROM ${state}.versions t WHERE ${versionMatches} OFFSET 0)));
     END IF;
     IF ${code}.owes() THEN
       PERFORM ${code}.save_owed(ARRAY(SELECT key FROM unnest(_items)));

@@ -4,8 +4,32 @@
 -- name: table
 -- This is stored, but is made here so that a shard of an earlier release gets it with its next functions.
 -- Each row says what the record was before the first such write, and in which run of the server the last one was made.
-CREATE TABLE IF NOT EXISTS ${state}.unfenced (
-  parts text[] PRIMARY KEY, epoch bigint NOT NULL, counter bigint NOT NULL, existed boolean NOT NULL, run timestamptz NOT NULL);
+-- Where existed is null, no trigger saw the write, and there may have been none.
+DO $switchback$ BEGIN
+  IF to_regclass(${stateName} || '.unfenced') IS NULL THEN
+    CREATE TABLE ${state}.unfenced (parts text[] PRIMARY KEY, epoch bigint NOT NULL, counter bigint NOT NULL, existed boolean, run timestamptz);
+    PERFORM set_config('switchback.unnoted', 'on', true);
+  END IF;
+END $switchback$;
+
+-- name: suspect_unnoted
+-- For the step that replaces an earlier release's triggers, once it has locked the tables. All that they leave of a write since the
+-- restart is a version at the fence's epoch, as of any write just before the backup. So each such record is suspect.
+DO $switchback$ BEGIN
+  IF current_setting('switchback.unnoted', true) IS DISTINCT FROM 'on' OR NOT (${unadmitted}) THEN
+    RETURN;
+  END IF;
+  IF to_regnamespace(${moveName}) IS NOT NULL THEN
+    -- A move's triggers have fenced it.
+    IF EXISTS (SELECT FROM ${move}.fences WHERE epoch >= (SELECT layout FROM ${move}.move)) THEN
+      RETURN;
+    END IF;
+  END IF;
+  INSERT INTO ${state}.unfenced (parts, epoch, counter)
+  SELECT ${code}.parts_of(ROW(${keyOfK})::${code}.key), k.epoch, 0 FROM ${state}.versions k
+  WHERE k.counter > 0 AND k.epoch >= (SELECT min(epoch) FROM ${state}.fences)
+  ON CONFLICT (parts) DO NOTHING;
+END $switchback$;
 
 -- name: outside_a_move
 CREATE FUNCTION ${code}.note_unfenced(_keys ${code}.key[], _existing ${code}.key[]) RETURNS void LANGUAGE plpgsql AS $switchback$
@@ -84,19 +108,27 @@ BEGIN
       WHERE parts IN (SELECT _parts[i:i + ${keyWidth} - 1] FROM generate_series(1, cardinality(_parts), ${keyWidth}) i)
       RETURNING ${code}.key_of(parts) AS key, epoch, counter, existed, run = pg_postmaster_start_time() AS in_this_run),
     rival AS (
-      SELECT i.key, i.epoch, i.counter, i.record, sent.written, i.unfit OR NOT i.record IS NULL AS present
+      SELECT i.key, i.epoch, i.counter, i.record, sent.written, i.unfit OR NOT i.record IS NULL AS present,
+             NOT i.unfit AND ${code}.same(i.record, sent.own) AS agrees
       FROM unnest(${code}.unpack(_rivals)) i
-      JOIN (SELECT unnest(_rivals.keys::${code}.key[]) AS key, unnest(_rivals.records::text[]) AS written) sent USING (key))
-    SELECT DISTINCT ON (n.key) n.*, r.counter AS rival_counter, r.record, r.written, r.present,
-           (r.present <> n.existed OR r.present AND (r.epoch, r.counter) > (n.epoch, n.counter)) IS TRUE AS contested,
-           (SELECT _authority[${sliceOfK} % ${buckets} + 1] FROM (SELECT (n.key).*) k) AS authority
-    FROM noted n LEFT JOIN rival r USING (key) ORDER BY n.key, n.epoch, n.counter
+      JOIN (SELECT unnest(_rivals.keys::${code}.key[]) AS key, unnest(_rivals.records::text[]) AS written,
+                   unnest(${code}.load_old(_rivals.keys::${code}.key[])) AS own) sent USING (key))
+    SELECT DISTINCT ON (n.key) n.key, n.epoch, n.counter, n.existed IS TRUE AS existed, r.counter AS rival_counter, r.record, r.written, r.present,
+           -- Of a suspect, only a version that the new store has not reached shows a write since the backup. A delete may have been forgotten.
+           (n.in_this_run OR n.existed IS NULL AND (r.present OR r.epoch > 0) AND (v.epoch, v.counter) > (r.epoch, r.counter)) IS TRUE AS is_recent,
+           CASE WHEN n.existed IS NULL THEN r.epoch >= n.epoch OR NOT r.present AND r.epoch = 0
+                ELSE r.present <> n.existed OR r.present AND (r.epoch, r.counter) > (n.epoch, n.counter) END IS TRUE AS contested,
+           _authority[${sliceOfK} % ${buckets} + 1] AS authority
+    FROM noted n LEFT JOIN rival r USING (key) CROSS JOIN LATERAL (SELECT (n.key).*) k
+    LEFT JOIN LATERAL (SELECT epoch, counter FROM ${state}.versions t WHERE ${versionMatches} OFFSET 0) v ON true
+    WHERE n.existed IS NOT NULL OR r.agrees IS NOT TRUE
+    ORDER BY n.key, n.epoch, n.counter
   LOOP
     _written := ${code}.has_record(_write.key);
     _saved := NULL;
     -- A note of another run may be from before the backup, and its record may have been changed or deleted since.
     _stands := CASE WHEN _write.present IS NULL OR NOT _write.present AND NOT _written THEN true
-                    WHEN _write.in_this_run THEN _write.authority OR NOT _write.contested
+                    WHEN _write.is_recent THEN _write.authority OR NOT _write.contested
                     ELSE _write.existed AND NOT _write.contested END;
     IF NOT _stands THEN
       SELECT jsonb_build_object('displaced_from', 'old', 'deleted', NOT _written) || jsonb_build_object(${everyRow}) INTO _saved

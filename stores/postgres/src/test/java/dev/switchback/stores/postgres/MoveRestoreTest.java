@@ -135,10 +135,12 @@ class MoveRestoreTest {
         rig.old.alter(NAMES.fill("DELETE FROM jobs WHERE id = 9; DELETE FROM ${state}.versions"));
         rig.start().fill();
 
-        rig.restore(with);
+        // An earlier release's disk, whose triggers note no write.
+        rig.restore(with.writtenAtOnce(NAMES.fill("DROP TABLE ${state}.unfenced")));
 
         assertThat(rig.old.texts(NAMES.fill("SELECT label FROM ${state}.repairs")))
                 .containsExactly("9");
+        assertThat(rig.verify().faultyKeys("displaced_writes")).containsExactly("9");
     }
 
     @Test

@@ -19,6 +19,9 @@ class UnfencedWritesTest {
     private static final String SAVED = NAMES.fill(
             "SELECT concat(label, ':', jsonb_path_query_first(rows, 'strict $.**.tries')) FROM ${state}.repairs WHERE rows ? 'displaced_from' ORDER BY label");
 
+    /** An earlier release's triggers leave nothing but the versions. */
+    private static final String UNNOTED = NAMES.fill(";DROP TABLE ${state}.unfenced");
+
     private MoveRig rig;
     private Database.Backup backup;
 
@@ -114,6 +117,37 @@ class UnfencedWritesTest {
 
         assertBoth("(1,0)");
         assertThat(rig.faults()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void writesThatNoTriggerNotedAreKeptOrNamed(boolean cutOver) throws SQLException {
+        // At the very version that the restored disk's first write gets.
+        rig.old.write("UPDATE jobs SET tries = 1 WHERE id = 1");
+        move(cutOver);
+        Rig.served(rig.wrapped("UPDATE jobs SET tries = 1 WHERE id IN (2, 5)"));
+
+        rig.restore(backup.writtenAtOnce("""
+                UPDATE jobs SET tries = 2 WHERE id IN (1, 2, 3);
+                DELETE FROM jobs WHERE id = 4;
+                INSERT INTO jobs VALUES (9, 2)""" + UNNOTED));
+
+        assertBoth("(1,1)", "(2,1)", "(3,2)", "(5,1)", "(6,0)");
+        assertThat(rig.old.texts(SAVED)).containsExactly("1:2", "2:2", "9:2");
+        assertThat(rig.faultyKeys("displaced_writes")).containsExactly("1", "2", "9");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anUnnotedWriteWithTheHigherVersionDisplacesNoOtherInSilence(boolean cutOver) throws SQLException {
+        rig.old.write("UPDATE jobs SET tries = 1 WHERE id = 2");
+        move(cutOver);
+
+        rig.restore(backup.writtenAtOnce("UPDATE jobs SET tries = 2 WHERE id = 2;".repeat(2) + UNNOTED));
+
+        assertBoth("(1,0)", cutOver ? "(2,1)" : "(2,2)", "(3,0)", "(4,0)", "(5,0)", "(6,0)");
+        assertThat(rig.old.texts(SAVED)).containsExactly(cutOver ? "2:2" : "2:1");
+        assertThat(rig.faultyKeys("displaced_writes")).containsExactly("2");
     }
 
     @Test
