@@ -81,7 +81,7 @@ record PostgresSource(Site site, LayoutId layout) implements Source {
         return switch (change.kind()) {
             case "storage" -> Optional.of(change.subject() + " has been rewritten");
             case "shape" -> Optional.of("the columns of " + change.subject() + " have changed");
-            case "code" -> Optional.of("a function that the document calls has been replaced");
+            case "code" -> Optional.of("a function or a type that the document uses has changed");
             case "hidden" -> Optional.of("documents have been made from more than their records");
             case "label" -> Optional.of("a value of an enum has been renamed");
             case "partition" -> Optional.of("a partition has been detached or dropped");

@@ -31,7 +31,9 @@ FROM pg_type y, LATERAL (SELECT coalesce(array_agg(enumlabel::text ORDER BY enum
 WHERE (y.tableoid, y.oid) = (u.class, u.id) AND y.typtype = 'e'
 UNION ALL
 SELECT 'TYPE', y.typowner, coalesce(y.typacl, acldefault('T', y.typowner)), shape.text,
-       CASE y.typtype WHEN 'd' THEN format('DO %L;', format('BEGIN IF to_regtype(%L) IS NULL THEN CREATE DOMAIN %s AS %s; END IF; END', o.identity, o.identity, shape.text)) END, shape.text
+       CASE y.typtype WHEN 'd' THEN format('DO %L;', format('BEGIN IF to_regtype(%L) IS NULL THEN CREATE DOMAIN %s AS %s; END IF; END', o.identity, o.identity, shape.text)) END,
+       -- An attribute that is dropped and added again reads the same, and has lost its values.
+       concat(shape.text, (SELECT array_agg(attnum ORDER BY attnum) FROM pg_attribute WHERE attrelid = y.typrelid AND attnum > 0))
 FROM pg_type y, LATERAL (SELECT CASE y.typtype
   WHEN 'd' THEN concat(format_type(y.typbasetype, y.typtypmod), ' COLLATE ' || nullif(nullif(y.typcollation, 0), 100)::regcollation)
   WHEN 'c' THEN (SELECT concat(string_agg(format('%I %s', attname, format_type(atttypid, atttypmod)), ', ' ORDER BY attnum))

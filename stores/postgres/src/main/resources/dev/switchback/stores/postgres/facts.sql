@@ -52,7 +52,7 @@ BEGIN
   attached(class, id, holder, root, kind, name, definition, make, unmake) AS MATERIALIZED (${attachments}),
   found(holder, kind, name, definition, make, unmake, mark, purpose, root, place) AS (
     SELECT holder, 'column', attname::text, format_type(atttypid, atttypmod), NULL::text, NULL::text,
-           concat_ws(' ', atttypid, atttypmod, attcollation, attgenerated), 'record', root, (row_number() OVER (PARTITION BY attrelid ORDER BY attnum))::integer
+           concat_ws(' ', attnum, atttypid, atttypmod, attcollation, attgenerated), 'record', root, (row_number() OVER (PARTITION BY attrelid ORDER BY attnum))::integer
     FROM own_column
     UNION ALL SELECT holder, kind, name, definition, make, unmake, NULL, NULL, root, NULL FROM attached
     UNION ALL SELECT holder, kind, name, definition, make, unmake, NULL, NULL, root, NULL FROM (${settings}) s(holder, root, kind, name, definition, make, unmake)

@@ -86,14 +86,9 @@ END $switchback$;
 END $upgrade$
 
 -- name: basis
--- A restart or a restore, a trigger, a change of columns or partitions, a table that was rewritten, and what a document's
--- query can call or print.
-SELECT md5(concat_ws(' ', extract(epoch FROM pg_postmaster_start_time()), l.void_round, ${code}.fingerprint(),
-  (SELECT array_agg(epoch ORDER BY slice) FROM ${state}.fences),
-  (SELECT array_agg(altered ORDER BY altered) FROM ${feed}.triggers WHERE altered IS NOT NULL),
-  (SELECT array_agg(relfilenode ORDER BY oid) FROM pg_class WHERE oid IN (SELECT on_table FROM ${feed}.triggers)),
-  (SELECT array_agg(concat_ws(' ', oid, xmin) ORDER BY oid) FROM pg_proc WHERE oid >= 16384 AND pronamespace <> to_regnamespace(${feedName})),
-  (SELECT array_agg(concat_ws(' ', oid, xmin) ORDER BY oid) FROM pg_enum)))
+-- With the functions of the release before, which know no facts, no two rounds have the same.
+SELECT md5(concat_ws(' ', ${feed}.source(layout), ${code}.fingerprint(), l.void_round, (SELECT array_agg(epoch ORDER BY slice) FROM ${state}.fences),
+  CASE WHEN to_regclass(${codeName} || '.agreed') IS NULL THEN gen_random_uuid() END))
 FROM ${feed}.layouts l WHERE l.layout = ? AND l.round >= ?
 
 -- name: void_if_tampered

@@ -18,8 +18,9 @@ BEGIN
   IF to_regclass(${codeName} || '.agreed') IS NOT NULL THEN
     _code := (SELECT jsonb_build_object('hidden', count(*) FILTER (WHERE kind = 'hidden dependency') > 0)
                      || coalesce(jsonb_object_agg(concat_ws(' ', 'code', kind, holder), mark) FILTER (WHERE kind <> 'hidden dependency'), '{}')
-              FROM ${code}.facts()
-              WHERE purpose IN ('record', _layout::text) AND kind IN ('function', 'aggregate', 'operator', 'cast', 'hidden dependency'));
+              FROM (SELECT kind, holder, min(mark) AS mark FROM ${code}.facts() WHERE purpose IN ('record', _layout::text) GROUP BY kind, holder
+                    -- The rest of what a record uses is told apart more finely below.
+                    HAVING kind IN ('function', 'aggregate', 'operator', 'cast') OR bool_and(purpose <> 'record')) used);
   END IF;
   RETURN coalesce(_code, '{}') || (
   WITH RECURSIVE listed AS (SELECT to_regclass(name)::oid AS oid, name, n, expansion IS NOT NULL AS migrating FROM ${state}.state s, unnest(s.tables) WITH ORDINALITY t(name, n)),

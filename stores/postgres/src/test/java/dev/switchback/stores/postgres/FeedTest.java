@@ -317,6 +317,7 @@ class FeedTest {
     @ValueSource(
             strings = {
                 "ALTER TABLE orders ALTER note TYPE text USING upper(note)",
+                "ALTER TABLE orders DROP note, ADD note text",
                 "ALTER TABLE orders DISABLE TRIGGER USER; ALTER TABLE orders ENABLE TRIGGER USER",
                 "CREATE OR REPLACE FUNCTION shout(text) RETURNS text IMMUTABLE RETURN $1 || '?'",
                 "ALTER TYPE mood RENAME VALUE 'glad' TO 'happy'"
@@ -324,7 +325,7 @@ class FeedTest {
     void whatChangesDocumentsWithoutAWriteChangesTheBasis(String change) throws SQLException {
         rig.database.alter(
                 "CREATE TYPE mood AS ENUM ('glad'); CREATE FUNCTION shout(text) RETURNS text IMMUTABLE RETURN $1");
-        attach(1);
+        Indexed.attach(feed, 1, "SELECT shout(note), enum_first(NULL::mood) FROM record", LAYOUT);
         feed.beginRound(LAYOUT, 1);
         Optional<String> basis = feed.basis(LAYOUT, 1);
         rig.database.alter(change);

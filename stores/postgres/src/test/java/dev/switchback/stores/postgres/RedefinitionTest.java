@@ -200,6 +200,22 @@ class RedefinitionTest {
         }
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            ALTER TABLE boxes DROP cents CASCADE, ADD cents integer             | the column cents of public.boxes
+            ALTER TYPE size DROP ATTRIBUTE height, ADD ATTRIBUTE height integer | the type public.size
+            """)
+    void whatIsDroppedAndAddedAgainVoidsTheVerdict(String change, String words) throws SQLException {
+        String schema = """
+                CREATE TYPE size AS (width integer, height integer);
+                CREATE TABLE boxes (id integer PRIMARY KEY, size size, cents integer);
+                INSERT INTO boxes VALUES (1, (2, 3), 5)""";
+        try (MoveRig rig = new MoveRig(schema, Json.MAPPER.readTree(TABLES))) {
+            rig.start().fill().old.alter(change);
+            assertThat(rig.awaitFault("verdict_void").faults().toString()).contains(words);
+        }
+    }
+
     @Test
     void aColumnMayComeWithATypeOfItsOwn() throws SQLException {
         try (MoveRig rig = moving()) {

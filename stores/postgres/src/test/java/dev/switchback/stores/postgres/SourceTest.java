@@ -18,10 +18,12 @@ class SourceTest {
     private static final String SCHEMA = """
             CREATE TYPE size AS (width integer, height integer);
             CREATE TABLE boxes (id integer PRIMARY KEY, size size, label text, note text, remark text, cents integer);
+            CREATE TYPE grade AS ENUM ('poor', 'fair');
             CREATE TABLE lids (id integer PRIMARY KEY, colour text);
             INSERT INTO boxes VALUES (1, (2, 3), 'label', 'note', 'remark', 5);
             INSERT INTO lids VALUES (1, 'red')""";
-    private static final IndexPlan PLAN = Indexed.plan("SELECT label, cents, size, lids FROM record");
+    private static final IndexPlan PLAN =
+            Indexed.plan("SELECT label, cents, size, lids, enum_last(NULL::grade) FROM record");
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
@@ -30,11 +32,13 @@ class SourceTest {
             ALL  | ALTER TABLE lids DROP colour, ADD colour text
             ALL  | ALTER TYPE size DROP ATTRIBUTE height, ADD ATTRIBUTE height integer
             ALL  | CREATE TABLE tops (LIKE lids INCLUDING ALL); ALTER TABLE lids RENAME TO old_lids; ALTER TABLE tops RENAME TO lids
+            ALL  | ALTER TYPE grade RENAME VALUE 'fair' TO 'good'
+            ALL  | ALTER TYPE grade ADD VALUE 'good'
             NONE | ALTER TABLE boxes DROP remark, ADD remark text
             """)
     void whatTakesTheNameOfSomethingThatTheDocumentReadsChangesIt(Change change, String statement) throws SQLException {
         try (Rig rig = new Rig(SCHEMA, Json.MAPPER.readTree("{\"boxes\": [\"id\"], \"lids\": [\"id\"]}")).adopt()) {
-            Source source = Indexed.feed(rig).source(Indexed.LAYOUT);
+            Source source = Indexed.feed(rig, PLAN.document()).source(Indexed.LAYOUT);
             source.look(PLAN).orElseThrow().keeper().keep(new Mark("history", List.of(0L)));
             assertThat(source.unchanged()).isTrue();
 
