@@ -65,8 +65,9 @@ and a second later the old layout answered again.
 
 That shard holds the search fence. Presumably the restored fence stayed open for the new layout while the switch back waited for its suspended target.
 That was inferred from the audit log. An agent now remembers the latest switch that it has seen, and takes an earlier fence as closed (`SearchesTest`).
-An agent that starts after the restore has no such memory, so it may still answer from the other layout until the switch is made again. That layout is attached
-and caught up, so its rows are right. To close this too, the orders would have to carry the last switch that was reported.
+An agent that starts after the restore, or served no search before it, has no such memory. So the controllers keep the latest switch that any look has reported,
+and send it in the orders (`RebuildsTest`). Going by the intent instead would refuse searches for as long as a switch waits for its target.
+A switch that is taken back before its report is still under way for the operator, and both layouts have every write.
 
 ## Repeated after the last fix
 

@@ -97,9 +97,7 @@ final class Searches {
                 fence = check(deadline);
                 continue;
             }
-            // A restore of its shard may have taken the fence back past a switch, which is then made again.
-            if (request.layout() == null
-                    && (!fence.open() || latestSwitch.get() > fence.epoch().value())) {
+            if (request.layout() == null && (!fence.open() || wasTakenBack(fence))) {
                 if (fence.turn() == 0 || index.orders().serving() == null) {
                     throw unavailable("index_not_ready", "the index has not been built yet");
                 }
@@ -123,6 +121,12 @@ final class Searches {
             }
             fence = after;
         }
+    }
+
+    /** A restore of its shard may have taken the fence back past a switch, which is then made again. */
+    private boolean wasTakenBack(Feed.Fence fence) {
+        return latestSwitch.get() > fence.epoch().value()
+                || index.orders().lastSwitch().isAfter(fence.epoch());
     }
 
     /** A short suspension only delays searches. A long one refuses them at once, so that they do not pile up. */

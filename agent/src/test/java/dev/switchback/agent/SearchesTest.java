@@ -25,6 +25,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.IntConsumer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -37,7 +38,10 @@ class SearchesTest {
     private final CompletableFuture<Boolean> oldRefreshBegan = new CompletableFuture<>();
     private final CompletableFuture<Boolean> testEnded = new CompletableFuture<>();
     private final AtomicInteger newRefreshes = new AtomicInteger();
-    private final Searches searches = index().searches();
+    private final AtomicInteger fenceReads = new AtomicInteger();
+    private final Index index = index();
+    private final Searches searches = index.searches();
+    private volatile IntConsumer beforeFenceRead = _ -> {};
     private volatile Runnable duringSearch = () -> {};
 
     @AfterEach
@@ -103,6 +107,21 @@ class SearchesTest {
     }
 
     @Test
+    void anAgentThatNeverSawTheSwitchWaitsUntilItHasBeenMadeAgain() throws Exception {
+        index.obey(index.orders().afterSwitch(openAt(NEW).epoch()));
+        beforeFenceRead = reads -> fence.set(openAt(reads < 10 ? OLD : NEW));
+
+        assertThat(searches.search(new SearchRequest("staff", Map.of(), "", true, null))
+                        .layout())
+                .isEqualTo("new");
+    }
+
+    private Feed.Fence readFence() {
+        beforeFenceRead.accept(fenceReads.incrementAndGet());
+        return fence.get();
+    }
+
+    @Test
     void aSilentShardCountsAsItLastDidOnlyUntilItIsReadmitted() {
         Source silent = fake(Source.class, Map.of("unchanged", _ -> testEnded.join()));
         Feed feed = fake(Feed.class, Map.of("source", _ -> silent));
@@ -148,7 +167,7 @@ class SearchesTest {
                 Feed.class,
                 Map.of(
                         "fence",
-                        _ -> fence.get(),
+                        _ -> readFence(),
                         "checkpoints",
                         _ -> trusted,
                         "source",

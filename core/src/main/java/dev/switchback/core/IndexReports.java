@@ -47,7 +47,11 @@ final class IndexReports {
                 latest.put(
                         report.shard(),
                         new IndexSighting(
-                                index.epoch(), Math.max(report.look(), cleared ? known.look() + 1 : 0), facts, lost));
+                                index.epoch(),
+                                Math.max(report.look(), cleared ? known.look() + 1 : 0),
+                                facts,
+                                lost,
+                                known.lastSwitch()));
             }
         }
         latest.entrySet()

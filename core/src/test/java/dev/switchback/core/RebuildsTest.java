@@ -14,16 +14,33 @@ import static dev.switchback.core.IndexScenario.start;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.switchback.protocol.LayoutId;
+import dev.switchback.protocol.Route;
 import dev.switchback.protocol.operator.Command;
 import dev.switchback.protocol.operator.MigrationStatus;
 import dev.switchback.protocol.operator.MigrationStatus.Phase;
 import dev.switchback.protocol.search.IndexLayout;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** Each gate of a rebuild, the order of its steps, and its ways out. */
 class RebuildsTest {
+
+    @Test
+    void theOrdersKeepTheLastSwitchThoughARestoreTakesItBack() {
+        IndexScenario world = IndexScenario.cutOver();
+        Route cutover = world.fence;
+        assertThat(world.run(ROLLBACK).orders().lastSwitch()).isEqualTo(cutover.epoch());
+        Route rollback = world.settle().fence;
+
+        for (Route restored : Arrays.asList(cutover, null)) {
+            world.fence = restored;
+            world.deliver(world.look(0, world.orders()));
+            assertThat(world.rules.state.search().index(INDEX).served()).isEqualTo(restored);
+            assertThat(world.orders().lastSwitch()).isEqualTo(rollback.epoch());
+        }
+    }
 
     @Test
     void cutoverNeedsEveryShardAttachedCopiedAndVerified() {

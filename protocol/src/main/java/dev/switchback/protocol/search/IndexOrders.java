@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  * @param kept layouts that no shard writes any more, which stay in the store with nothing of ours but the stable alias
  * @param releasing the shards are to hold nothing of this index; {@code attached} is then empty
  * @param suspensions one for each attached layout that has ever been suspended
+ * @param lastSwitch the epoch of the latest switch that has been reported. A fence before it was taken back by a restore.
  */
 public record IndexOrders(
         String name,
@@ -35,11 +36,33 @@ public record IndexOrders(
         List<IndexLayout> dropped,
         List<IndexLayout> kept,
         boolean releasing,
-        List<IndexSuspension> suspensions) {
+        List<IndexSuspension> suspensions,
+        Epoch lastSwitch) {
 
-    /** An earlier release sends no suspensions. */
+    /** An earlier release sends neither of the last two. */
     public IndexOrders {
         suspensions = Objects.requireNonNullElse(suspensions, List.of());
+        lastSwitch = Objects.requireNonNullElse(lastSwitch, Epoch.NONE);
+    }
+
+    /** Before any switch. */
+    public IndexOrders(
+            String name,
+            String dataset,
+            SearchStoreSpec store,
+            Epoch epoch,
+            List<Attached> attached,
+            @Nullable Route serving,
+            List<IndexLayout> dropped,
+            List<IndexLayout> kept,
+            boolean releasing,
+            List<IndexSuspension> suspensions) {
+        this(name, dataset, store, epoch, attached, serving, dropped, kept, releasing, suspensions, Epoch.NONE);
+    }
+
+    public IndexOrders afterSwitch(Epoch reported) {
+        return new IndexOrders(
+                name, dataset, store, epoch, attached, serving, dropped, kept, releasing, suspensions, reported);
     }
 
     public Optional<IndexSuspension> suspension(LayoutId layout) {
