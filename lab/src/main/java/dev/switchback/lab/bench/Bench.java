@@ -11,6 +11,7 @@ import picocli.CommandLine;
             SplitScenario.class,
             MoveScenario.class,
             ReindexScenario.class,
+            CostScenario.class,
             WindowScenario.class,
             PeakScenario.class,
             WideScenario.class,

@@ -54,7 +54,7 @@ public record Employees(int count, long seed, Shape shape) {
     }
 
     /** The row as a line of {@code COPY}'s text format; no field has anything to escape. */
-    String copyLine(int id) {
+    public String copyLine(int id) {
         String rest = shape == Shape.FLAT ? flat(id, FIRST_STAMP).copyFields() : history(id, FIRST_STAMP, 0);
         return id + "\t" + name(id, FIRST_STAMP) + "\t" + rest + "\n";
     }

@@ -20,6 +20,12 @@ class BenchIT {
         assertThat(run(new FailoverScenario(), flags)).isZero();
     }
 
+    @Test
+    void costRuns() {
+        String flags = "--only split,bulk --records 200 --calls 20 --bulk-rows 200";
+        assertThat(run(new CostScenario(), flags)).isZero();
+    }
+
     private static int run(Object scenario, String flags) {
         return new CommandLine(scenario).execute(flags.split(" "));
     }
