@@ -53,7 +53,8 @@ record IndexCatchUp(Index index, IndexLayout layout, List<Integer> shards) {
             sendMissing(
                     shard,
                     after -> index.feed(shard)
-                            .versions(layout.id(), new Ranges.Range(0, after, null, 0, 0, Epoch.NONE), CHUNK, false));
+                            .verification(layout.id())
+                            .versions(new Ranges.Range(0, after, null, 0, 0, Epoch.NONE), CHUNK, false));
         });
         onEachShard(shard -> mendSlice(shard, null));
     }

@@ -44,7 +44,7 @@ final class IndexCheck implements AutoCloseable {
                 feed,
                 layout.id(),
                 Ranges.Pass.VERIFY,
-                (range, size) -> feed.versions(layout.id(), range, size, since != null),
+                (range, size) -> feed.verification(layout.id()).versions(range, size, since != null),
                 Feed.Stamp::key,
                 this::findInIndex);
         this.scan = index.store().scan(layout, shard, index.slicing().shards(), since);
@@ -55,7 +55,7 @@ final class IndexCheck implements AutoCloseable {
         IndexLayout layout = orders.layout();
         StringBuilder history = new StringBuilder();
         for (int other = 0; other < index.slicing().shards(); other++) {
-            Optional<String> basis = index.feed(other).basis(layout.id(), orders.verifyRound());
+            Optional<String> basis = index.feed(other).verification(layout.id()).basis(orders.verifyRound());
             if (basis.isEmpty()) {
                 return Optional.empty();
             }
@@ -65,7 +65,8 @@ final class IndexCheck implements AutoCloseable {
         byte[] both = history.append(ofIndex.history()).toString().getBytes(StandardCharsets.UTF_8);
         Mark now = new Mark(UUID.nameUUIDFromBytes(both).toString(), ofIndex.sequences());
         Mark since = index.feed(shard)
-                .exchangeMark(layout.id(), orders.verifyRound(), now)
+                .verification(layout.id())
+                .exchangeMark(orders.verifyRound(), now)
                 .filter(last -> !orders.repair() && last.history().equals(now.history()))
                 .orElse(null);
         return Optional.of(new IndexCheck(index, shard, orders, since));

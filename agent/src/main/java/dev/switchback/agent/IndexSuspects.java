@@ -40,8 +40,8 @@ final class IndexSuspects {
             index.store().delete(layout, ids);
             feed.checkpoints(layout.id()).noteRepair();
         } else {
-            feed.noteDifferences(
-                    layout.id(), ids.stream().distinct().collect(Collectors.toMap(id -> id, _ -> "extra")));
+            feed.verification(layout.id())
+                    .noteDifferences(ids.stream().distinct().collect(Collectors.toMap(id -> id, _ -> "extra")));
         }
     }
 
@@ -64,7 +64,7 @@ final class IndexSuspects {
         }
         Map<String, String> differences = confirm(owner, suspects);
         if (!differences.isEmpty()) {
-            feed.noteDifferences(layout.id(), differences);
+            feed.verification(layout.id()).noteDifferences(differences);
         }
     }
 

@@ -205,18 +205,18 @@ final class IndexWorker implements AutoCloseable {
                     filling.following(IndexPass.copy(feed, layout, index.courier(shard, due.layout()))),
                     wanted);
         } else if (IndexTrust.isRecorded(index, due.layout(), index.store().runs(due.layout()))) {
-            patiently(filling, wanted, feed::armTriggers);
+            patiently(filling, wanted, feed.verification(layout)::armTriggers);
             if (!index.sources().changed(layout).join().isEmpty()) {
                 return;
             }
-            feed.beginRound(layout, due.verifyRound());
+            feed.verification(layout).beginRound(due.verifyRound());
             try (IndexCheck check = IndexCheck.begin(index, shard, due).orElse(null)) {
                 if (check == null) {
                     return;
                 }
                 streams.run(name, Pace.Work.INDEX, filling.following(check::run), wanted);
                 if (check.scanned()) {
-                    feed.finishRound(layout, due.verifyRound());
+                    feed.verification(layout).finishRound(due.verifyRound());
                 }
             }
         } else {

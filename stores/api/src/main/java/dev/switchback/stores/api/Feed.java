@@ -9,7 +9,6 @@ import dev.switchback.protocol.search.IndexOrders;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -80,6 +79,8 @@ public interface Feed {
 
     Suspensions suspensions(LayoutId layout);
 
+    Verification verification(LayoutId layout);
+
     Seen look();
 
     /** Starts and stops feeding layouts, unless the shard has these orders or later ones. */
@@ -123,33 +124,6 @@ public interface Feed {
 
     /** False if the range has moved on. */
     boolean advance(LayoutId layout, Ranges.Pass pass, Ranges.Range range, @Nullable List<String> ends, int records);
-
-    /** Turns on again any of our triggers that someone has turned off. */
-    void armTriggers(LockAttempt attempt);
-
-    void beginRound(LayoutId layout, long round);
-
-    /**
-     * A text that changes with whatever could change the shard's documents and give them no new version. Absent until
-     * the shard has begun this round, and so has copied its records.
-     */
-    Optional<String> basis(LayoutId layout, long round);
-
-    /** Records where the round sets out from, and gives where the last one did, if that ended with no differences. */
-    Optional<SearchStore.Mark> exchangeMark(LayoutId layout, long round, SearchStore.Mark now);
-
-    /**
-     * The first {@code size} of the range, in order.
-     *
-     * @param recent only those that may have been written or deleted since the mark that {@link #exchangeMark} gave
-     */
-    List<Stamp> versions(LayoutId layout, Ranges.Range range, int size, boolean recent);
-
-    /** The kind of each, by document id. They stand until a later round ends without them. */
-    void noteDifferences(LayoutId layout, Map<String, String> differences);
-
-    /** Records that this shard's slice of the index has been compared with the records, and gives the verdict. */
-    void finishRound(LayoutId layout, long round);
 
     /** On shard 0. Closed if it holds nothing of the index. */
     Fence fence();

@@ -1,31 +1,24 @@
 package dev.switchback.stores.postgres;
 
-import dev.switchback.protocol.Blocker;
 import dev.switchback.protocol.Epoch;
-import dev.switchback.protocol.Json;
 import dev.switchback.protocol.LayoutId;
 import dev.switchback.protocol.Route;
 import dev.switchback.protocol.Version;
-import dev.switchback.protocol.orders.MirrorFacts;
 import dev.switchback.protocol.search.IndexOrders;
 import dev.switchback.stores.api.Checkpoints;
 import dev.switchback.stores.api.Feed;
 import dev.switchback.stores.api.LockAttempt;
 import dev.switchback.stores.api.Ranges;
-import dev.switchback.stores.api.SearchStore.Mark;
 import dev.switchback.stores.api.Sessions;
 import dev.switchback.stores.api.Source;
-import dev.switchback.stores.api.StoreException;
 import dev.switchback.stores.api.Suspensions;
+import dev.switchback.stores.api.Verification;
 import java.sql.ResultSet;
 import java.sql.SQLException;
-import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
-import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -33,60 +26,18 @@ import org.jspecify.annotations.Nullable;
 final class PostgresFeed implements Feed {
 
     private static final Fence CLOSED = new Fence(Epoch.NONE, Epoch.NONE, 0, false, null, List.of());
-    private static final Duration REPLY_LIMIT = Duration.ofMinutes(2);
-
-    private static final Blocker OLD_DISK = Blocker.of(
-            "verdict_void",
-            "since verification began, the search cluster came back with an old or empty disk",
-            "run verify, which begins once the index has caught up");
 
     private final Site site;
     private final String index;
     private final Scope scope;
     private final PostgresShard shard;
-    private volatile boolean installed;
-
-    private record Disarmed(String table, String arm) {}
-
-    private record Counted(
-            LayoutId layout,
-            long round,
-            long verifiedRound,
-            long totalRecords,
-            boolean verdictVoid,
-            boolean diskWasOld,
-            boolean copied,
-            long copiedRecords,
-            long verifiedRecords,
-            Flagged misfits,
-            Flagged differences) {
-
-        Progress progress(Optional<Blocker> hidden) {
-            MirrorFacts facts = new MirrorFacts(
-                    layout,
-                    copied,
-                    copied,
-                    false,
-                    verifiedRound,
-                    hidden.isPresent()
-                            ? Flagged.faults(misfits, differences, hidden)
-                            : diskWasOld
-                                    ? Flagged.faults(misfits, differences, Optional.of(OLD_DISK))
-                                    : Flagged.faults(misfits, differences, false, verdictVoid),
-                    List.of());
-            return new Progress(
-                    facts,
-                    round,
-                    copied ? copiedRecords : Math.max(totalRecords, copiedRecords),
-                    copiedRecords,
-                    verifiedRecords);
-        }
-    }
+    private final FeedCalls calls;
 
     PostgresFeed(Site site, String index) {
         this.site = site;
         this.index = index;
         this.scope = site.names().scope();
+        this.calls = new FeedCalls(site);
         this.shard = new PostgresShard(site);
     }
 
@@ -104,47 +55,7 @@ final class PostgresFeed implements Feed {
 
     @Override
     public Seen look() {
-        try (Session session = site.server().background()) {
-            Optional<LookStart> start = LookStart.of(session, site.names());
-            Optional<Long> number = start.map(LookStart::number);
-            if (start.isEmpty() || !(start.get().present().feed() || FeedInstaller.exists(session, site.names()))) {
-                return new Seen(number.orElse(0L), Epoch.NONE, Epoch.NONE, false, List.of(), Duration.ZERO);
-            }
-            FeedFormat.upgrade(session, site);
-            session.execute(scope.render("feed_rounds#void_if_tampered"));
-            // The epoch first, so that it is never ahead of the layouts that are reported with it.
-            Epoch epoch = new Epoch(session.number(scope.render("feed#applied") + " AND NOT released", index));
-            String ofLayout = " WHERE layout = l.layout";
-            List<Counted> layouts = session.records(
-                    scope.with(
-                                    "misfits",
-                                    Flagged.query(
-                                            site.names().feed() + ".standing_misfits" + ofLayout,
-                                            "reason",
-                                            String.join(", ", Keys.parts(site.slicing()))))
-                            .with(
-                                    "differences",
-                                    Flagged.query(site.names().feed() + ".differences" + ofLayout, "kind", "label"))
-                            .render("feed#look"),
-                    Counted.class,
-                    index);
-            List<Progress> progress = layouts.stream()
-                    .map(each ->
-                            each.progress(new HiddenDependencies(session, site.names()).ofDocuments(each.layout())))
-                    .toList();
-            return session.query(
-                            scope.fill("SELECT epoch, EXISTS (SELECT FROM ${feed}.truncatable), ")
-                                    + scope.render("shard#replica_lag")
-                                    + scope.fill(" FROM ${state}.state"),
-                            row -> new Seen(
-                                    number.orElseThrow(),
-                                    epoch,
-                                    new Epoch(row.getLong(1)),
-                                    row.getBoolean(2) && !layouts.isEmpty(),
-                                    progress,
-                                    Duration.ofMillis(row.getLong(3))))
-                    .getFirst();
-        }
+        return new FeedLooker(site, index).look();
     }
 
     @Override
@@ -162,31 +73,14 @@ final class PostgresFeed implements Feed {
     }
 
     @Override
-    public void armTriggers(LockAttempt attempt) {
-        List<Disarmed> disarmed;
-        try (Session session = site.server().background()) {
-            disarmed = session.records(scope.render("feed_rounds#disarmed"), Disarmed.class);
-        }
-        List<String> tables = disarmed.stream().map(Disarmed::table).distinct().toList();
-        if (!tables.isEmpty()) {
-            site.step(
-                    tables,
-                    Site.LockMode.WRITERS,
-                    session -> session.begin("")
-                            .commit(site.lock(tables, Site.LockMode.WRITERS, attempt)
-                                    + Sql.lines(disarmed, Disarmed::arm)));
-        }
-    }
-
-    @Override
     public List<Entry> take(LayoutId layout, int limit) {
-        return ifInstalled(session ->
+        return calls.ifInstalled(session ->
                 session.query(scope.fill(withDoor(layout) + "take(?, ?)"), PostgresFeed::entry, layout.value(), limit));
     }
 
     @Override
     public void clear(LayoutId layout, List<Entry> landed) {
-        promptly(
+        calls.promptly(
                 "SELECT ${feed}.clear(?, ?::text[], ?, ?)",
                 _ -> true,
                 layout.value(),
@@ -198,7 +92,7 @@ final class PostgresFeed implements Feed {
     @Override
     public void thin(LayoutId layout) {
         try (Session session = site.server().background()) {
-            session.awaitRepliesFor(REPLY_LIMIT);
+            session.awaitRepliesFor(FeedCalls.REPLY_LIMIT);
             session.execute(scope.with("outbox", site.names().feed() + ".outbox")
                     .with("ofReceiver", "layout = " + layout)
                     .with("keyNames", String.join(", ", Keys.parts(site.slicing())))
@@ -217,7 +111,7 @@ final class PostgresFeed implements Feed {
 
     @Override
     public List<Entry> documents(LayoutId layout, List<List<String>> keys) {
-        return call(
+        return calls.patiently(
                 withDoor(layout) + "documents_" + layout + "(?::text[], NULL, NULL, 0)",
                 PostgresFeed::entry,
                 Parcels.parts(keys));
@@ -225,7 +119,7 @@ final class PostgresFeed implements Feed {
 
     @Override
     public List<Entry> documents(LayoutId layout, Ranges.Range range, int size) {
-        return call(
+        return calls.patiently(
                 withDoor(layout) + "documents_" + layout + "(NULL, ?::text[], ?::text[], ?)",
                 PostgresFeed::entry,
                 range.from(),
@@ -235,7 +129,7 @@ final class PostgresFeed implements Feed {
 
     @Override
     public void noteMisfits(LayoutId layout, List<Entry> entries) {
-        promptly(
+        calls.promptly(
                 "SELECT ${feed}.note_misfits(?, ?::text[], ?, ?, ?::text[])",
                 _ -> true,
                 layout.value(),
@@ -247,7 +141,7 @@ final class PostgresFeed implements Feed {
 
     @Override
     public Set<List<String>> misfits(LayoutId layout, List<List<String>> keys) {
-        return Set.copyOf(call(
+        return Set.copyOf(calls.patiently(
                 "SELECT * FROM ${feed}.misfits_among(?, ?::text[])",
                 Parcels::key,
                 layout.value(),
@@ -256,7 +150,7 @@ final class PostgresFeed implements Feed {
 
     @Override
     public boolean leap(List<String> key, Version past) {
-        return promptly(
+        return calls.promptly(
                         "SELECT ${feed}.leap(?::text[], ?, ?)",
                         row -> row.getBoolean(1),
                         key,
@@ -267,7 +161,8 @@ final class PostgresFeed implements Feed {
 
     @Override
     public Map<Integer, Boolean> absent(List<List<String>> keys) {
-        return call(
+        return calls
+                .patiently(
                         "SELECT * FROM ${feed}.absent(?::text[])",
                         row -> Map.entry(row.getInt(1), row.getBoolean(2)),
                         Parcels.parts(keys))
@@ -277,7 +172,7 @@ final class PostgresFeed implements Feed {
 
     @Override
     public void divide(LayoutId layout) {
-        call("SELECT ${feed}.divide(?)", _ -> true, layout.value());
+        calls.patiently("SELECT ${feed}.divide(?)", _ -> true, layout.value());
     }
 
     @Override
@@ -290,7 +185,7 @@ final class PostgresFeed implements Feed {
     @Override
     public boolean advance(
             LayoutId layout, Ranges.Pass pass, Ranges.Range range, @Nullable List<String> ends, int records) {
-        return !call(
+        return !calls.patiently(
                         of(pass).render("feed#advance"),
                         _ -> true,
                         layout.value(),
@@ -303,65 +198,16 @@ final class PostgresFeed implements Feed {
     }
 
     @Override
-    public void beginRound(LayoutId layout, long round) {
-        call("SELECT ${feed}.begin_round(?, ?)", _ -> true, layout.value(), round);
-    }
-
-    @Override
-    public Optional<String> basis(LayoutId layout, long round) {
-        return ifInstalled(session -> session.texts(scope.render("feed_rounds#basis"), layout.value(), round)).stream()
-                .findFirst();
-    }
-
-    @Override
-    public Optional<Mark> exchangeMark(LayoutId layout, long round, Mark now) {
-        return call(
-                        "SELECT * FROM ${feed}.exchange_mark(?, ?, ?)",
-                        row -> Json.read(row.getString(1), Mark.class),
-                        layout.value(),
-                        round,
-                        Json.text(now))
-                .stream()
-                .findFirst();
-    }
-
-    @Override
-    public List<Stamp> versions(LayoutId layout, Ranges.Range range, int size, boolean recent) {
-        return call(
-                "SELECT * FROM ${feed}.versions_between(?, ?::text[], ?::text[], ?, ?)",
-                PostgresFeed::stamp,
-                layout.value(),
-                range.from(),
-                range.upto(),
-                size,
-                recent);
-    }
-
-    @Override
-    public void noteDifferences(LayoutId layout, Map<String, String> differences) {
-        call(
-                scope.render("feed#note_differences"),
-                _ -> true,
-                List.copyOf(differences.keySet()),
-                List.copyOf(differences.values()),
-                layout.value());
-    }
-
-    @Override
-    public void finishRound(LayoutId layout, long round) {
-        call("SELECT ${feed}.finish_round(?, ?)", _ -> true, layout.value(), round);
-    }
-
-    @Override
     public Fence fence() {
-        return ifInstalled(session -> session.records(scope.render("feed#fence"), Fence.class, index)).stream()
+        return calls.ifInstalled(session -> session.records(scope.render("feed#fence"), Fence.class, index)).stream()
                 .findFirst()
                 .orElse(CLOSED);
     }
 
     @Override
     public OptionalLong close(Fence seen, Epoch epoch) {
-        return promptly(
+        return calls
+                .promptly(
                         scope.render("feed#close_fence"),
                         row -> row.getLong(1),
                         epoch.value(),
@@ -375,7 +221,7 @@ final class PostgresFeed implements Feed {
 
     @Override
     public void open(long turn, Route route) {
-        promptly(
+        calls.promptly(
                 scope.render("feed#open_fence"),
                 _ -> true,
                 route.epoch().value(),
@@ -402,48 +248,22 @@ final class PostgresFeed implements Feed {
 
     @Override
     public Suspensions suspensions(LayoutId layout) {
-        return new PostgresSuspensions(this, site, layout);
+        return new PostgresSuspensions(calls, site, layout);
     }
 
     @Override
     public Source source(LayoutId layout) {
-        return new PostgresSource(site, layout);
+        return new PostgresSource(calls, site, layout);
+    }
+
+    @Override
+    public Verification verification(LayoutId layout) {
+        return new PostgresVerification(calls, site, layout);
     }
 
     @Override
     public Sessions sessions() {
         return shard;
-    }
-
-    /** Traffic comes as soon as an agent has the orders, which may be before the shard has the schema, or this format of it. */
-    <T> List<T> ifInstalled(Function<Session, List<T>> query) {
-        try (Session session = site.server().foreground()) {
-            if (!installed) {
-                if (!FeedInstaller.exists(session, site.names())) {
-                    return List.of();
-                }
-                FeedFormat.upgrade(session, site);
-            }
-            installed = true;
-            return query.apply(session);
-        } catch (StoreException e) {
-            installed = false;
-            throw e;
-        }
-    }
-
-    /** For calls that clients wait for. */
-    private <T> List<T> promptly(String sql, Session.Row<T> reader, @Nullable Object... values) {
-        try (Session session = site.server().foreground()) {
-            return session.query(scope.fill(sql), reader, Parcels.parameters(values));
-        }
-    }
-
-    private <T> List<T> call(String sql, Session.Row<T> reader, @Nullable Object... values) {
-        try (Session session = site.server().background()) {
-            session.awaitRepliesFor(REPLY_LIMIT);
-            return session.query(scope.fill(sql), reader, Parcels.parameters(values));
-        }
     }
 
     /** In one statement, so that no document is older than its door. The name of a function comes next. */

@@ -13,7 +13,7 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Runs the statements of feed_sources.sql. */
-record PostgresSource(Site site, LayoutId layout) implements Source {
+record PostgresSource(FeedCalls calls, Site site, LayoutId layout) implements Source {
 
     private static final Duration REPLY_LIMIT = Duration.ofSeconds(10);
 
@@ -32,10 +32,8 @@ record PostgresSource(Site site, LayoutId layout) implements Source {
 
     @Override
     public boolean unchanged() {
-        try (Session session = site.server().foreground()) {
-            return session.hasRelation(site.names().feed() + ".layouts")
-                    && session.isTrue(statement("unchanged"), layout.value());
-        }
+        return calls.ifInstalled(session -> List.of(session.isTrue(statement("unchanged"), layout.value())))
+                .contains(true);
     }
 
     @Override

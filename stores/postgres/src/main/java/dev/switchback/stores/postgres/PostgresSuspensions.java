@@ -8,13 +8,13 @@ import java.util.List;
 import java.util.Optional;
 
 /** Runs the statements of feed_suspensions.sql. Writers wait for the first two calls. */
-record PostgresSuspensions(PostgresFeed feed, Site site, LayoutId layout) implements Suspensions {
+record PostgresSuspensions(FeedCalls calls, Site site, LayoutId layout) implements Suspensions {
 
     private static final Duration EMPTYING_LIMIT = Duration.ofMinutes(2);
 
     @Override
     public Optional<Standing> standing() {
-        return feed
+        return calls
                 .ifInstalled(session -> session.records(statement("standing"), Standing.class, layout.value()))
                 .stream()
                 .findFirst();
@@ -46,7 +46,7 @@ record PostgresSuspensions(PostgresFeed feed, Site site, LayoutId layout) implem
     }
 
     private void update(String name, Object... values) {
-        List<Boolean> _ = feed.ifInstalled(session -> session.query(statement(name), _ -> true, values));
+        List<Boolean> _ = calls.ifInstalled(session -> session.query(statement(name), _ -> true, values));
     }
 
     private String statement(String name) {

@@ -15,6 +15,7 @@ import dev.switchback.stores.api.Checkpoints;
 import dev.switchback.stores.api.Feed;
 import dev.switchback.stores.api.Ranges;
 import dev.switchback.stores.api.SearchStore.Mark;
+import dev.switchback.stores.api.Verification;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -34,6 +35,7 @@ class FeedTest {
 
     private Rig rig;
     private Feed feed;
+    private Verification rounds;
     private List<String> schemaAsFound;
 
     @BeforeEach
@@ -41,6 +43,7 @@ class FeedTest {
         rig = Rig.ofCase("serial-to-bigint");
         schemaAsFound = rig.database.schema();
         feed = Indexed.open(rig.adopt());
+        rounds = feed.verification(LAYOUT);
     }
 
     @AfterEach
@@ -147,19 +150,19 @@ class FeedTest {
         attach(1);
         feed.divide(LAYOUT);
         pass(Ranges.Pass.COPY);
-        feed.beginRound(LAYOUT, 1);
-        feed.noteDifferences(LAYOUT, Map.of("2", "changed"));
-        feed.finishRound(LAYOUT, 1);
+        rounds.beginRound(1);
+        rounds.noteDifferences(Map.of("2", "changed"));
+        rounds.finishRound(1);
         assertThat(facts().verifiedRound()).isZero();
 
         pass(Ranges.Pass.VERIFY);
-        feed.finishRound(LAYOUT, 1);
-        feed.beginRound(LAYOUT, 2);
+        rounds.finishRound(1);
+        rounds.beginRound(2);
         assertThat(facts().verifiedRound()).isOne();
         assertThat(facts().faults().getFirst().keys()).containsExactly("2");
 
         pass(Ranges.Pass.VERIFY);
-        feed.finishRound(LAYOUT, 2);
+        rounds.finishRound(2);
         assertThat(facts().faults()).isEmpty();
     }
 
@@ -279,18 +282,18 @@ class FeedTest {
         feed.divide(LAYOUT);
         pass(Ranges.Pass.COPY);
         rig.patch("1", "{\"note\": \"before\"}");
-        assertThat(feed.basis(LAYOUT, 1)).isEmpty();
+        assertThat(rounds.basis(1)).isEmpty();
         try (Connection writer = rig.database.connectApplication()) {
             Database.execute(writer, "BEGIN; UPDATE orders SET note = 'open' WHERE id = 2");
             assertThat(verify(1)).isEmpty();
             Database.execute(writer, "COMMIT");
         }
-        Optional<String> basis = feed.basis(LAYOUT, 1);
+        Optional<String> basis = rounds.basis(1);
         rig.database.write("DELETE FROM orders WHERE id = 4; INSERT INTO orders (id, note) VALUES (9, 'new')");
 
-        feed.beginRound(LAYOUT, 2);
-        assertThat(feed.basis(LAYOUT, 2)).isPresent().isEqualTo(basis);
-        assertThat(feed.exchangeMark(LAYOUT, 2, mark(2))).contains(mark(1));
+        rounds.beginRound(2);
+        assertThat(rounds.basis(2)).isPresent().isEqualTo(basis);
+        assertThat(rounds.exchangeMark(2, mark(2))).contains(mark(1));
         assertThat(keysToVerify(false)).containsExactly("1", "2", "3", "5", "9");
         // Another database's transaction can hold the horizon back, and so bring in the first too.
         assertThat(keysToVerify(true)).endsWith("2", "4", "9").doesNotContain("3");
@@ -301,13 +304,13 @@ class FeedTest {
         attach(1);
         feed.divide(LAYOUT);
         pass(Ranges.Pass.COPY);
-        feed.beginRound(LAYOUT, 1);
-        feed.exchangeMark(LAYOUT, 1, mark(0));
+        rounds.beginRound(1);
+        rounds.exchangeMark(1, mark(0));
         verify(1);
 
-        feed.beginRound(LAYOUT, 2);
-        assertThat(feed.exchangeMark(LAYOUT, 2, mark(2))).contains(mark(0));
-        feed.noteDifferences(LAYOUT, Map.of("2", "changed"));
+        rounds.beginRound(2);
+        assertThat(rounds.exchangeMark(2, mark(2))).contains(mark(0));
+        rounds.noteDifferences(Map.of("2", "changed"));
         verify(2);
         assertThat(verify(3)).isEmpty();
         assertThat(verify(4)).contains(mark(3));
@@ -326,10 +329,10 @@ class FeedTest {
         rig.database.alter(
                 "CREATE TYPE mood AS ENUM ('glad'); CREATE FUNCTION shout(text) RETURNS text IMMUTABLE RETURN $1");
         Indexed.attach(feed, 1, "SELECT shout(note), enum_first(NULL::mood) FROM record", LAYOUT);
-        feed.beginRound(LAYOUT, 1);
-        Optional<String> basis = feed.basis(LAYOUT, 1);
+        rounds.beginRound(1);
+        Optional<String> basis = rounds.basis(1);
         rig.database.alter(change);
-        assertThat(feed.basis(LAYOUT, 1)).isPresent().isNotEqualTo(basis);
+        assertThat(rounds.basis(1)).isPresent().isNotEqualTo(basis);
     }
 
     @Test
@@ -434,18 +437,18 @@ class FeedTest {
 
     private List<String> keysToVerify(boolean recent) {
         return feed.unfinished(LAYOUT, Ranges.Pass.VERIFY).stream()
-                .flatMap(range -> feed.versions(LAYOUT, range, 100, recent).stream())
+                .flatMap(range -> rounds.versions(range, 100, recent).stream())
                 .map(stamp -> stamp.key().getFirst())
                 .toList();
     }
 
     /** Gives the mark that the round could have set out from. */
     private Optional<Mark> verify(long round) {
-        feed.armTriggers(Rig.PATIENT);
-        feed.beginRound(LAYOUT, round);
-        Optional<Mark> last = feed.exchangeMark(LAYOUT, round, mark(round));
+        rounds.armTriggers(Rig.PATIENT);
+        rounds.beginRound(round);
+        Optional<Mark> last = rounds.exchangeMark(round, mark(round));
         pass(Ranges.Pass.VERIFY);
-        feed.finishRound(LAYOUT, round);
+        rounds.finishRound(round);
         return last;
     }
 

@@ -50,7 +50,7 @@ class RewriteTest {
                         "documents", () -> feed.documents(Indexed.LAYOUT, KEYS),
                         "copy", () -> feed.documents(Indexed.LAYOUT, ALL, 10),
                         "absent", () -> feed.absent(KEYS),
-                        "versions", () -> feed.versions(Indexed.LAYOUT, ALL, 10, false),
+                        "versions", () -> feed.verification(Indexed.LAYOUT).versions(ALL, 10, false),
                         "rehearse",
                                 () -> rig.rehearse(Fixtures.plan(
                                                 Fixtures.yaml(PLAN).get("to")))
