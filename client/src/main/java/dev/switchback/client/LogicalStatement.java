@@ -12,6 +12,7 @@ final class LogicalStatement extends Facade {
     private final Call creation;
     private final Replay replay = new Replay();
     private final SqlText.Effects prepared;
+    private final ComputedNames preparedNames;
     private SqlText.Effects batched = SqlText.Effects.NONE;
     private volatile @Nullable Statement statement;
     private @Nullable Session session;
@@ -22,6 +23,8 @@ final class LogicalStatement extends Facade {
         this.creation = creation;
         int firstOption = creation.name().equals("createStatement") ? 0 : 1;
         this.prepared = firstOption == 1 ? SqlText.vet(creation.argument(0, String.class)) : SqlText.Effects.NONE;
+        this.preparedNames =
+                firstOption == 1 ? ComputedNames.in(creation.argument(0, String.class)) : ComputedNames.NONE;
         if (creation.arguments().size() >= firstOption + 2
                 && creation.argument(firstOption + 1, Integer.class) == ResultSet.CONCUR_UPDATABLE) {
             throw SqlFailures.unsupported("an updatable result set would write outside the transaction that read it");
@@ -53,13 +56,24 @@ final class LogicalStatement extends Facade {
         if (name.equals("getConnection")) {
             return connection.proxy();
         }
-        boolean bringsSql = (name.startsWith("execute") || name.equals("addBatch"))
-                && !call.arguments().isEmpty();
-        SqlText.Effects effects = bringsSql ? SqlText.vet(call.argument(0, String.class)) : prepared.and(batched);
-        if (bringsSql && name.equals("addBatch")) {
-            batched = batched.and(effects);
+        if (name.equals("addBatch")) {
+            batched = batched.and(effectsOf(call));
         }
-        return Dependent.wrap(name.startsWith("execute") ? execute(call, effects) : passOn(call), connection, proxy());
+        return Dependent.wrap(
+                name.startsWith("execute")
+                        ? execute(call, name.endsWith("Batch") ? batched : effectsOf(call))
+                        : passOn(call),
+                connection,
+                proxy());
+    }
+
+    /** Of the SQL that the call brings, or else of the prepared SQL with its present parameters. */
+    private SqlText.Effects effectsOf(Call call) throws SQLException {
+        if (call.arguments().isEmpty()) {
+            return prepared.and(preparedNames.given(replay::parameter));
+        }
+        String sql = call.argument(0, String.class);
+        return SqlText.vet(sql).and(ComputedNames.in(sql).given(replay::parameter));
     }
 
     void close() {

@@ -59,6 +59,12 @@ final class Replay {
         }
     }
 
+    @Nullable
+    Object parameter(int number) {
+        Call setter = parameters.get(number);
+        return setter == null ? null : setter.arguments().get(1);
+    }
+
     void clearBatch() {
         batch.clear();
         lostBatch = false;

@@ -39,6 +39,7 @@ final class Settings {
     private boolean variablesTouched;
     private boolean anchorsTouched;
     private boolean anchored;
+    private boolean untraceable;
 
     /** Refuses what the driver would, which may see the call only later. */
     static void check(Call call) throws SQLException {
@@ -80,6 +81,7 @@ final class Settings {
         variables.addAll(effects.variables());
         variablesTouched |= effects.resetsAll() || !effects.variables().isEmpty();
         anchorsTouched |= effects.anchors();
+        untraceable |= effects.untraceable();
     }
 
     boolean areInDoubt() {
@@ -88,7 +90,7 @@ final class Settings {
 
     /** Whether the session has something that no other can be given. */
     boolean areAnchored() {
-        return anchored;
+        return anchored || untraceable;
     }
 
     /** Between transactions, on the session that ran the last one. */

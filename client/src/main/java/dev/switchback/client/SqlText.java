@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 /** Finds the statements that act behind the connection's back: on its transaction, which would skip settling, or on its session. */
 final class SqlText {
     private static final Pattern TOKEN = Pattern.compile(
-            "--[^\\r\\n]*+|/\\*|[eE]'|'[^']*+'|\"[^\"]*+\"|\\$(?:[\\p{L}_][\\p{L}\\d_]*+)?+\\$|[\\p{L}_][\\p{L}\\d_$]*+|\\S");
+            "--[^\\r\\n]*+|/\\*|[eE]'|'[^']*+'|\"[^\"]*+\"|\\$(?:[\\p{L}_][\\p{L}\\d_]*+)?+\\$|[\\p{L}_][\\p{L}\\d_$]*+|\\?\\?|\\S");
     private static final Pattern COMMENT_EDGE = Pattern.compile("/\\*|\\*/");
     private static final Pattern ESCAPE_OR_QUOTE = Pattern.compile("\\\\.|''|'", Pattern.DOTALL);
     private static final Set<String> CONTROL = Set.of("begin", "start", "commit", "end", "abort");
@@ -43,14 +43,16 @@ final class SqlText {
      * What SQL may do to its session. It errs on the side of saying too much, which costs a round trip.
      *
      * @param anchors it may take or let go of a session lock or a channel
+     * @param untraceable it may make a setting whose name is not known
      */
-    record Effects(Set<String> variables, boolean resetsAll, boolean anchors) {
-        static final Effects NONE = new Effects(Set.of(), false, false);
-        static final Effects ANCHORS = new Effects(Set.of(), false, true);
-        static final Effects RESETS_ALL = new Effects(Set.of(), true, false);
+    record Effects(Set<String> variables, boolean resetsAll, boolean anchors, boolean untraceable) {
+        static final Effects NONE = new Effects(Set.of(), false, false, false);
+        static final Effects ANCHORS = new Effects(Set.of(), false, true, false);
+        static final Effects RESETS_ALL = new Effects(Set.of(), true, false, false);
+        static final Effects UNTRACEABLE = new Effects(Set.of(), false, false, true);
 
         static Effects on(String variable) {
-            return new Effects(Set.of(variable), false, false);
+            return new Effects(Set.of(variable), false, false, false);
         }
 
         Effects and(Effects other) {
@@ -59,7 +61,8 @@ final class SqlText {
             }
             Set<String> both = new LinkedHashSet<>(variables);
             both.addAll(other.variables);
-            return new Effects(both, resetsAll || other.resetsAll, anchors || other.anchors);
+            return new Effects(
+                    both, resetsAll || other.resetsAll, anchors || other.anchors, untraceable || other.untraceable);
         }
     }
 
@@ -71,21 +74,31 @@ final class SqlText {
         for (Matcher call = SET_CONFIG.matcher(sql); call.find(); ) {
             effects = effects.and(Effects.on(call.group(1).toLowerCase(Locale.ROOT)));
         }
-        boolean several = sql.indexOf(';') >= 0;
         List<String> words = new ArrayList<>();
-        Matcher token = TOKEN.matcher(sql);
-        int at = 0;
-        while ((several || words.size() < TELLING_WORDS) && token.find(at)) {
-            String text = token.group();
-            at = endOf(text, sql, token.end());
-            if (text.equals(";")) {
+        for (String word : words(sql, sql.indexOf(';') >= 0 ? Integer.MAX_VALUE : TELLING_WORDS)) {
+            if (word.equals(";")) {
                 effects = effects.and(vet(words));
                 words.clear();
-            } else if (words.size() < TELLING_WORDS && !text.startsWith("--") && !text.equals("/*")) {
-                words.add(text.toLowerCase(Locale.ROOT));
+            } else if (words.size() < TELLING_WORDS) {
+                words.add(word);
             }
         }
         return effects.and(vet(words));
+    }
+
+    /** In lower case, and without comments. The driver's {@code ??}, which is no parameter, is one word. */
+    static List<String> words(String sql, int limit) {
+        List<String> words = new ArrayList<>();
+        Matcher token = TOKEN.matcher(sql);
+        int at = 0;
+        while (words.size() < limit && token.find(at)) {
+            String text = token.group();
+            at = endOf(text, sql, token.end());
+            if (!text.startsWith("--") && !text.equals("/*")) {
+                words.add(text.toLowerCase(Locale.ROOT));
+            }
+        }
+        return words;
     }
 
     /** The {@code ISOLATION LEVEL} clause of a leading {@code SET TRANSACTION}. */
@@ -151,6 +164,6 @@ final class SqlText {
         String name = dotted.toString().replace("\"", "");
         return name.equals("all")
                 ? Effects.RESETS_ALL
-                : new Effects(Set.copyOf(SPELLED_OTHERWISE.getOrDefault(name, List.of(name))), false, false);
+                : new Effects(Set.copyOf(SPELLED_OTHERWISE.getOrDefault(name, List.of(name))), false, false, false);
     }
 }

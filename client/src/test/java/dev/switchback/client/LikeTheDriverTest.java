@@ -210,6 +210,45 @@ class LikeTheDriverTest extends SqlFixture {
         assertThat(leave.ids()).containsExactly("4");
     }
 
+    @Test
+    void aSettingWhoseNameIsAParameterFollowsAHandoff() throws SQLException {
+        try (Connection connection = both().getConnection();
+                PreparedStatement set = connection.prepareStatement(
+                        "SELECT '{}'::jsonb ?? '?', /* ? */ ?, set_config(?::text, upper(?), false)")) {
+            set.setString(1, "port");
+            set.setString(2, "app.tenant");
+            set.setString(3, "acme");
+            set.execute();
+            for (String name : List.of("app.user", "app.team")) {
+                set.setString(2, name);
+                set.addBatch();
+            }
+            set.executeBatch();
+            cutOver();
+
+            assertThat(
+                            FakeShard.texts(
+                                    connection,
+                                    "SELECT current_setting('app.' || name, true) FROM unnest('{tenant,user,team}'::text[]) name"))
+                    .containsExactly("ACME", "ACME", "ACME");
+        }
+    }
+
+    @Test
+    void aSettingWhoseNameIsComputedIsNotLostInSilence() throws SQLException {
+        try (Connection lasting = both().getConnection();
+                Connection local = both().getConnection()) {
+            FakeShard.texts(lasting, "SELECT set_config('app.' || 'tenant', concat('7', true), false)");
+            FakeShard.texts(local, "SELECT set_config('app.' || 'tenant', concat('7', false), true)");
+            insert(lasting, 1);
+            cutOver();
+
+            assertState("08003", () -> insert(lasting, 2));
+            insert(local, 3);
+        }
+        assertThat(leave.ids()).containsExactly("3");
+    }
+
     private void handOver() {
         boolean toNew = ++epoch % 2 == 0;
         (toNew ? main : leave).close();

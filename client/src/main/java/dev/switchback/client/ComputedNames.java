@@ -1,0 +1,79 @@
+package dev.switchback.client;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Locale;
+import java.util.function.IntFunction;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A statement's calls of {@code set_config} that may outlast the transaction, and do not spell out the setting's name.
+ * The server lists no custom settings, so one can be read back only by its name.
+ *
+ * @param parameters the numbers of those that give a name
+ * @param unknowable some name is an expression, whose value only the server sees
+ */
+record ComputedNames(List<Integer> parameters, boolean unknowable) {
+    static final ComputedNames NONE = new ComputedNames(List.of(), false);
+
+    private static final Pattern MENTION = Pattern.compile("(?i)set_config");
+    private static final Pattern PLAIN_NAME = Pattern.compile("(\\?|'[^']*+')( : : \\w++)?");
+    private static final Pattern LOCAL = Pattern.compile("(true|'t'|'true')( : : \\w++)?");
+
+    static ComputedNames in(String sql) {
+        if (!MENTION.matcher(sql).find()) {
+            return NONE;
+        }
+        List<String> words = SqlText.words(sql, Integer.MAX_VALUE);
+        List<Integer> parameters = new ArrayList<>();
+        boolean unknowable = false;
+        for (int at = 0; at + 1 < words.size(); at++) {
+            if (!words.get(at).equals("set_config") || !words.get(at + 1).equals("(")) {
+                continue;
+            }
+            List<String> arguments = arguments(words.subList(at + 2, words.size()));
+            if (LOCAL.matcher(arguments.get(arguments.size() - 1)).matches()) {
+                continue;
+            }
+            if (!PLAIN_NAME.matcher(arguments.get(0)).matches()) {
+                unknowable = true;
+            } else if (arguments.get(0).startsWith("?")) {
+                parameters.add(Collections.frequency(words.subList(0, at), "?") + 1);
+            }
+        }
+        return new ComputedNames(parameters, unknowable);
+    }
+
+    SqlText.Effects given(IntFunction<@Nullable Object> values) {
+        SqlText.Effects effects = unknowable ? SqlText.Effects.UNTRACEABLE : SqlText.Effects.NONE;
+        for (int parameter : parameters) {
+            effects = effects.and(
+                    values.apply(parameter) instanceof String name
+                            ? SqlText.Effects.on(name.toLowerCase(Locale.ROOT))
+                            : SqlText.Effects.UNTRACEABLE);
+        }
+        return effects;
+    }
+
+    /** Of the call whose opening parenthesis comes just before these words. */
+    private static List<String> arguments(List<String> words) {
+        List<String> arguments = new ArrayList<>();
+        int from = 0;
+        int at = 0;
+        for (int depth = 0; at < words.size() && (depth > 0 || !words.get(at).equals(")")); at++) {
+            String word = words.get(at);
+            if (word.equals("(") || word.equals("[")) {
+                depth++;
+            } else if (word.equals(")") || word.equals("]")) {
+                depth--;
+            } else if (depth == 0 && word.equals(",")) {
+                arguments.add(String.join(" ", words.subList(from, at)));
+                from = at + 1;
+            }
+        }
+        arguments.add(String.join(" ", words.subList(from, at)));
+        return arguments;
+    }
+}
