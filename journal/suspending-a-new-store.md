@@ -60,7 +60,19 @@ still answers looks. That was not enough: [a store that is slow in general gets 
   | The write, after a short wait | The same, whenever the new store is slow. Safety would rest on a timeout. | |
 
   The second needs no cutover, so the narrowest reading of P3, new-layout data and then older, would allow it. We promise more than that, and torture checks it.
-- An old server that restarts during a suspension stays closed until the new one is back, since it cannot tell that its disk is current.
+- An old server that restarts before it has fenced the suspension, or once a catch-up has begun, stays closed until the new one is back.
+
+## A restart of the old server meanwhile
+It used to stay closed until the new store was back, since a server cannot tell that its disk is current. But a readmit can give it only what the new store has.
+
+| Option | Verdict |
+|---|---|
+| Open any disk, and compare when the new store returns | Reads go back past writes that had two copies, and new writes build on that. `reopens-any-disk` in the model. |
+| Open any disk that says that it is suspended | A catch-up may have sent the new store later writes. `reopens-in-catch-up`. |
+| Open a disk whose fence is from after the new store was last sent anything | Chosen. The intent keeps that epoch, and the agent reports the disk's. Any other disk waits, as before. |
+
+The run is then trusted, so a detach needs no statement either. With sequences the link still waits for the server's other links, which may know of values
+that the disk has forgotten. It first ends its own doubt, in a transaction of its own, or two links would wait for each other.
 
 ## One dataset's trouble and the others
 Each refused request was sent again ten times a second for five seconds, so 400 writes a second became up to 20,000 calls. Now a few

@@ -16,7 +16,14 @@ inline commitAlone(oldRun) {
   detached = 1; named[OLD] = oldRun; intent[epoch].runs[OLD] = oldRun
 }
 
+#define NEW_IS_AWAY (IS(epoch, SUSPEND) && !intent[epoch].catches)
+
+/* A disk that has a fence from since the new store was last sent anything holds all that it does. */
+#define HOLDS_SUSPENSION \
+  ((NEW_IS_AWAY || BROKEN(REOPENS_IN_CATCH_UP) && IS(epoch, SUSPEND)) && (EPOCH(OLD) >= awaySince || BROKEN(REOPENS_ANY_DISK)))
+
 inline commitSuspension(withNew) {
+  if :: NEW_IS_AWAY && !withNew :: else -> awaySince = epoch + 1 fi;
   commit(SUSPEND, OLD);
   lastSuspension = epoch; named[OLD] = trusted; intent[epoch].runs[OLD] = trusted;
   if :: withNew -> named[NEW] = boot[NEW]; intent[epoch].runs[NEW] = boot[NEW]; intent[epoch].catches = 1 :: else fi
@@ -66,6 +73,7 @@ proctype Controller() {
 
   :: d_step { MORE && MAY_LOSE_NEW -> commitSuspension(0) }
   :: d_step { MORE && MAY_LOSE_NEW -> commitSuspension(1) }
+  :: d_step { MORE && MAY_LOSE_NEW && boot[OLD] != trusted && HOLDS_SUSPENSION -> trusted = boot[OLD]; behind[OLD] = 0; commitSuspension(0) }
 
   :: d_step { MORE && DETACH && PAIRED -> commitAlone(trusted) }
   /* The operator states, truly, that the old store lost nothing. */

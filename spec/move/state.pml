@@ -97,6 +97,7 @@ bit  reported = 1, detached, contracting;
 bit  detachReported;
 bit  served = SUSPENDS && FIRST == NEW;   /* there has been a cutover since the new store was last emptied */
 byte lastSuspension;
+byte awaySince;   /* the first of the latest unbroken series of suspensions that name no run of the new store */
 byte caughtUp;    /* the last suspension that the old store has ended */
 byte named[2];    /* the last runs that the controller has seen */
 byte trusted;     /* the old store's run in the last reported intent */

@@ -131,7 +131,8 @@ final class ShardWorker implements AutoCloseable {
                 look.map(Look::facts).orElse(null),
                 seen.released(),
                 progress,
-                seen.oldBoot()));
+                seen.oldBoot(),
+                seen.oldEpoch()));
     }
 
     /** Until the readmit ends the stores refuse each other's records, which would hide what holds it up. */

@@ -22,13 +22,25 @@ interface Workplace extends Sessions {
      * @param released the store answered, and holds nothing of ours
      * @param oldBoot the run of a link's old server, if that answered
      * @param waiting why there is no look, if a store did not answer
+     * @param oldEpoch the highest epoch on the old server's disk, if only the new one did not answer
      */
     record Sighting(
             Epoch ordersEpoch,
             Optional<Look> look,
             boolean released,
             @Nullable String oldBoot,
-            @Nullable Blocker waiting) {}
+            @Nullable Blocker waiting,
+            @Nullable Epoch oldEpoch) {
+
+        Sighting(
+                Epoch ordersEpoch,
+                Optional<Look> look,
+                boolean released,
+                @Nullable String oldBoot,
+                @Nullable Blocker waiting) {
+            this(ordersEpoch, look, released, oldBoot, waiting, null);
+        }
+    }
 
     String name();
 

@@ -24,9 +24,35 @@ final class Looks {
             return shard.seen();
         }
         Sighting next = withFacts(dataset, shard, report);
-        return dataset.moving()
-                ? next.with(servers(dataset, new Shard(shard.number(), shard.intent(), next), report))
-                : next;
+        if (!dataset.moving()) {
+            return next;
+        }
+        Servers servers = servers(dataset, new Shard(shard.number(), shard.intent(), next), report);
+        boolean isUntrusted =
+                servers.oldBoot().equals(report.oldBoot()) && !servers.oldBoot().equals(servers.trustedBoot());
+        return isUntrusted && Suspensions.holdsAll(shard, report) ? trusting(next, servers) : next.with(servers);
+    }
+
+    /** The latest run of the old server takes the trusted one's place, also in the facts, so that its looks follow on from them. */
+    private static Sighting trusting(Sighting seen, Servers servers) {
+        String run = servers.oldBoot();
+        ShardFacts last = seen.facts();
+        ShardFacts facts = last == null
+                ? null
+                : new ShardFacts(
+                        ShardFacts.bootOfLink(run, ShardFacts.newBootOf(last.boot())),
+                        last.admitted(),
+                        last.epoch(),
+                        last.routes(),
+                        last.layout(),
+                        last.mirror(),
+                        last.move());
+        return new Sighting(
+                seen.look(),
+                facts,
+                seen.routes(),
+                seen.releasedAt(),
+                new Servers(run, run, servers.trustedAt(), servers.newIsLost()));
     }
 
     /** Of two routes at one epoch, the reported one is right. */

@@ -10,6 +10,7 @@ import dev.switchback.protocol.Blocker;
 import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.orders.MigrationOrders;
 import dev.switchback.protocol.orders.ShardFacts;
+import dev.switchback.protocol.orders.ShardReport;
 import dev.switchback.protocol.spec.WhenDown;
 import java.time.Duration;
 import java.util.List;
@@ -22,7 +23,8 @@ import java.util.function.Predicate;
 /**
  * Going on without a move's new store while it is out of reach, and taking it back, on links that have never been cut
  * over. Like a detach, each step names the trusted run of the old server, the only one that is known to hold every
- * acknowledged write. Any later run waits for a readmit, which needs both stores.
+ * acknowledged write. A later run is trusted if its disk holds the suspension, and otherwise waits for a readmit,
+ * which needs both stores.
  */
 public final class Suspensions {
     /** A look and a report come before the first word of an outage. */
@@ -70,7 +72,7 @@ public final class Suspensions {
                     draft,
                     dataset,
                     link -> due.links().contains(link.number()) && maySuspend(dataset, link),
-                    link -> ShardFacts.bootOfLink(link.servers().trustedBoot(), ""),
+                    Suspensions::trustedRunAlone,
                     "suspend",
                     "the new store is out of reach");
         }
@@ -78,6 +80,16 @@ public final class Suspensions {
 
     /** The steps that follow from the links' reports. */
     static void advance(Draft draft, String name) {
+        order(
+                draft,
+                draft.state().dataset(name),
+                link -> awaitsNewStore(link)
+                        && !trustedRunAlone(link)
+                                .equals(Objects.requireNonNull(link.intent().readmit())
+                                        .boot()),
+                Suspensions::trustedRunAlone,
+                "suspend",
+                "the old server has restarted, with all that the new store has");
         Dataset dataset = draft.state().dataset(name);
         Function<Shard, String> seenRuns =
                 link -> Objects.requireNonNull(link.seen().facts()).boot();
@@ -85,6 +97,20 @@ public final class Suspensions {
         order(draft, dataset, back.and(link -> !isSuspended(link)), seenRuns, "suspend", "the new store has restarted");
         order(draft, dataset, back.and(Suspensions::isSuspended), seenRuns, "catch_up", "the new store is back");
         attach(draft, draft.state().dataset(name));
+    }
+
+    /** Whether the reported run of the old server has every write that the new store has, which is all that a readmit could give it. */
+    static boolean holdsAll(Shard link, ShardReport report) {
+        Epoch since = link.intent().awaySince();
+        Epoch onDisk = report.oldEpoch();
+        return since != null
+                && onDisk != null
+                && !since.isAfter(onDisk)
+                && !onDisk.isAfter(link.intent().epoch());
+    }
+
+    private static String trustedRunAlone(Shard link) {
+        return ShardFacts.bootOfLink(link.servers().trustedBoot(), "");
     }
 
     /** Whether it is a catch-up that answers what this link last reported, rather than a readmit, which would close it. */
@@ -181,7 +207,7 @@ public final class Suspensions {
             return Blocker.of(
                     WhenDown.SUSPENDED,
                     store + " is suspended, and the old server has restarted since; it serves nothing until both have"
-                            + " been compared, because its disk may be old" + cause,
+                            + " been compared, because its disk may lack writes that the new store has" + cause,
                     "bring " + store + " back; the rest needs no command");
         }
         return Blocker.of(

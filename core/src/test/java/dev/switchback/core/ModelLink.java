@@ -33,6 +33,9 @@ final class ModelLink {
     /** The new store may lack acknowledged writes. */
     boolean suspended;
 
+    /** The new store has been sent nothing since the old one took its epoch. */
+    boolean away;
+
     /** Some slice has been opened in the new store since that was last emptied. */
     boolean served;
 
@@ -63,6 +66,7 @@ final class ModelLink {
             return;
         }
         latestOrders = orders.epoch();
+        away &= !orders.epoch().isAfter(epoch) || !boot(migration).equals(orders.boot());
         boolean named = orders.readmit() && boot(migration).equals(orders.boot());
         if (migration.stage() == MigrationOrders.Stage.DETACHED) {
             if (named && orders.epoch().isAfter(epoch)) {
@@ -118,7 +122,8 @@ final class ModelLink {
                 facts,
                 false,
                 new ShardProgress(0, 0, 0, 0, 0, null, waiting),
-                old.up ? old.boot() : null);
+                old.up ? old.boot() : null,
+                old.up && !target.up ? epoch : null);
     }
 
     private void suspend(MigrationOrders migration, ShardOrders orders) {
@@ -132,6 +137,7 @@ final class ModelLink {
             epoch = orders.epoch();
             routes = orders.routes();
             open = suspended = true;
+            away = ShardFacts.newBootOf(orders.boot()).isEmpty();
             alone = detached = false;
         } else if (suspended && target.up && boot(migration).equals(orders.boot())) {
             admit(migration);

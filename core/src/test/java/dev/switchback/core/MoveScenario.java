@@ -110,7 +110,7 @@ final class MoveScenario {
         links.values().stream()
                 .flatMap(List::stream)
                 .filter(link -> link.old.equals(server))
-                .forEach(link -> link.inDoubt = true);
+                .forEach(link -> link.inDoubt |= !link.away);
         return this;
     }
 

@@ -7,11 +7,13 @@ import static dev.switchback.core.MoveScenario.ROLLBACK;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.switchback.core.state.Migration;
+import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.Json;
 import dev.switchback.protocol.operator.Command;
 import dev.switchback.protocol.operator.History;
 import dev.switchback.protocol.operator.MigrationStatus.Phase;
 import dev.switchback.protocol.orders.MigrationOrders;
+import dev.switchback.protocol.orders.ShardFacts;
 import dev.switchback.protocol.orders.ShardOrders;
 import dev.switchback.protocol.spec.WhenDown;
 import java.nio.charset.StandardCharsets;
@@ -62,8 +64,37 @@ class SuspensionsTest {
     }
 
     @Test
-    void anOldServerThatRestartsDuringASuspensionWaitsForTheNewOne() {
+    void anOldServerWhoseDiskHoldsTheSuspensionServesAgainAfterEachRestart() {
         MoveScenario move = outage(MoveScenario.verified());
+        ModelServer old = move.main.getFirst();
+        // The second comes before the first has been carried out.
+        move.restart(old).report().restart(old).settle();
+
+        assertThat(move.rules.orders().shards().getFirst().boot()).isEqualTo(ShardFacts.bootOfLink(old.boot(), ""));
+        assertThat(move.links().getFirst().epoch)
+                .isEqualTo(move.rules.orders().shards().getFirst().epoch());
+        assertThat(move.status().blockers().toString()).doesNotContain("has restarted");
+
+        move.leave.getFirst().up = true;
+        assertThat(actions(move.settle())).endsWith("catch_up", "attach", "verified");
+    }
+
+    @Test
+    void aDiskThatHoldsOnlyASuspensionFromBeforeACatchUpWaitsForTheNewStore() {
+        MoveScenario move = outage(MoveScenario.verified());
+        Epoch first = move.links().getFirst().epoch;
+        move.leave.getFirst().up = true;
+        outage(move.report().stepAll());
+
+        move.links().getFirst().epoch = first;
+        assertThat(refusal(move.restart(move.main.getFirst()).settle(), DETACH)).containsExactly("old_store_restarted");
+    }
+
+    @Test
+    void anOldServerThatIsRestoredToBeforeTheSuspensionWaitsForTheNewOne() {
+        MoveScenario move = MoveScenario.verified();
+        Epoch before = move.links().getFirst().epoch;
+        outage(move).links().getFirst().epoch = before;
         move.restart(move.main.getFirst()).settle().hear(Duration.ofMinutes(1)).tick();
 
         assertThat(move.rules.orders().shards().getFirst().boot())

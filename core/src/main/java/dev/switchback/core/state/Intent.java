@@ -3,6 +3,7 @@ package dev.switchback.core.state;
 import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.LayoutId;
 import dev.switchback.protocol.Route;
+import dev.switchback.protocol.orders.ShardFacts;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.IntPredicate;
@@ -20,9 +21,13 @@ public record Intent(
      * The epoch that admitted one run of the server.
      *
      * @param suspension present if it did so by suspending a link's new store
+     * @param awaySince present if the suspension names no run of the new store: the first of the unbroken series of such suspensions
      */
     public record Readmit(
-            String boot, Epoch epoch, @Nullable Suspension suspension) {}
+            String boot,
+            Epoch epoch,
+            @Nullable Suspension suspension,
+            @Nullable Epoch awaySince) {}
 
     /** How far a suspension has come. */
     public enum Suspension {
@@ -42,12 +47,18 @@ public record Intent(
 
     /** Raises every slice, to be served by this run of the old server until the new one, if it names one, has caught up. */
     public Intent suspending(String boot, Epoch next) {
-        return new Intent(next, raised(next).routes(), new Readmit(boot, next, Suspension.IN_FORCE));
+        Epoch away = ShardFacts.newBootOf(boot).isEmpty() ? Objects.requireNonNullElse(awaySince(), next) : null;
+        return new Intent(next, raised(next).routes(), new Readmit(boot, next, Suspension.IN_FORCE, away));
+    }
+
+    /** Present if this intent has the old server go on alone. From that epoch on, the new one has been sent nothing. */
+    public @Nullable Epoch awaySince() {
+        return readmit != null && readmit.epoch().equals(epoch) ? readmit.awaySince() : null;
     }
 
     public Intent caughtUp() {
         return new Intent(
-                epoch, routes, new Readmit(Objects.requireNonNull(readmit).boot(), epoch, Suspension.CAUGHT_UP));
+                epoch, routes, new Readmit(Objects.requireNonNull(readmit).boot(), epoch, Suspension.CAUGHT_UP, null));
     }
 
     /** Raises every slice, and leaves each with its authority. */
@@ -60,7 +71,7 @@ public record Intent(
 
     /** Raises every slice, for this run of the servers alone. */
     public Intent admitting(String boot, Epoch next) {
-        return new Intent(next, raised(next).routes(), new Readmit(boot, next, null));
+        return new Intent(next, raised(next).routes(), new Readmit(boot, next, null, null));
     }
 
     /** Raises the chosen buckets, and gives them to this authority. */

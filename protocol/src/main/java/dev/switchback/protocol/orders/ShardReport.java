@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param released the store answered, and holds nothing of ours for this dataset
  * @param ordersEpoch the {@link ShardOrders#epoch} that the agent held when it looked
  * @param oldBoot for a link whose old server answered, the name of that server's run, also when {@code facts} is absent
+ * @param oldEpoch the highest epoch on that run's disk, if the look could not join it with the new server's
  */
 public record ShardReport(
         String dataset,
@@ -20,4 +21,18 @@ public record ShardReport(
         @Nullable ShardFacts facts,
         boolean released,
         ShardProgress progress,
-        @Nullable String oldBoot) {}
+        @Nullable String oldBoot,
+        @Nullable Epoch oldEpoch) {
+
+    public ShardReport(
+            String dataset,
+            int shard,
+            long look,
+            Epoch ordersEpoch,
+            @Nullable ShardFacts facts,
+            boolean released,
+            ShardProgress progress,
+            @Nullable String oldBoot) {
+        this(dataset, shard, look, ordersEpoch, facts, released, progress, oldBoot, null);
+    }
+}

@@ -94,7 +94,9 @@ final class PostgresFences implements Fences {
 
     @Override
     public Standing suspend(Epoch epoch, String boot, LockAttempt attempt) {
-        return step(at(epoch).with("boot", Sql.literal(boot)).with("waitMs", millis(attempt)), "suspend");
+        Scope values = at(epoch).with("boot", Sql.literal(boot)).with("waitMs", millis(attempt));
+        step(values, "vouch");
+        return step(values, "suspend");
     }
 
     @Override

@@ -7,11 +7,29 @@ UPDATE ${move}.links SET readmit = ${epoch}
 WHERE link = ${link} AND readmit < ${epoch} AND ${boot} = (SELECT token FROM ${code}.running)
   AND NOT EXISTS (SELECT FROM ${move}.fences WHERE link = ${link} AND epoch >= ${epoch})
 
+-- name: vouch
+-- A restarted server with sequences opens no link while another is in doubt. The controllers have named this run for the link, so its
+-- own doubt ends here, and it stays closed for now.
+DO $switchback$ BEGIN
+  IF cardinality(${code}.sequences()) = 0 OR EXISTS (SELECT FROM ${code}.valid_fences WHERE link = ${link}) THEN
+    RETURN;
+  END IF;
+  PERFORM ${code}.lock_fences(${waitMs});
+  IF ${code}.record_run(${link}, ${epoch}, ${boot}) THEN
+    UPDATE ${move}.fences SET authority = false, alone = false WHERE link = ${link};
+    UPDATE ${move}.links SET doubt = false WHERE link = ${link};
+  END IF;
+END $switchback$
+
 -- name: suspend
 -- From here on nothing is posted. The version rows tell what the new store has missed.
 DO $switchback$ BEGIN
   PERFORM ${code}.lock_fences(${waitMs});
   IF ${code}.record_run(${link}, ${epoch}, ${boot}) THEN
+    IF cardinality(${code}.sequences()) > 0 AND EXISTS (SELECT FROM ${move}.links WHERE doubt AND link <> ${link})
+       AND NOT EXISTS (SELECT FROM ${move}.fences WHERE link = ${link} AND authority) THEN
+      RAISE SQLSTATE 'SB425' USING MESSAGE = 'its sequences wait until every shard that it is linked with has been reconciled';
+    END IF;
     PERFORM ${code}.serve_alone(${link}, ${epoch});
     UPDATE ${move}.links SET readmit = ${epoch}, reconciling = true WHERE link = ${link};
   END IF;

@@ -1,0 +1,35 @@
+package dev.switchback.stores.postgres;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.switchback.protocol.Epoch;
+import dev.switchback.protocol.Json;
+import dev.switchback.stores.api.Fences;
+import java.sql.SQLException;
+import org.junit.jupiter.api.Test;
+
+/** The controllers name a new run of the old server in a suspension. */
+class SuspendedRestartTest {
+
+    @Test
+    void withSequencesNoLinkOpensWhileAnotherIsInDoubtAndNoTwoWaitForEachOther() throws SQLException {
+        try (MoveRig rig = new MoveRig(
+                "CREATE TABLE jobs (id serial PRIMARY KEY)", Json.MAPPER.readTree("{\"jobs\": [\"id\"]}"))) {
+            rig.start(Json.MAPPER.createObjectNode(), 2, null).stopAgent();
+            PostgresSide old = (PostgresSide) rig.side(true);
+            Fences first = old.fences();
+            Fences second = new PostgresFences(old.site(), old.move(), 1);
+            Epoch epoch = first.read().orElseThrow().highestEpoch().next();
+            rig.forgetTheOldRun();
+
+            assertThatThrownBy(() -> first.suspend(epoch, "again", Rig.PATIENT)).hasMessageContaining("sequences");
+            assertThatThrownBy(() -> rig.old.write("INSERT INTO jobs VALUES (2)"))
+                    .hasFieldOrPropertyWithValue("SQLState", "SB421");
+
+            assertThat(second.suspend(epoch, "again", Rig.PATIENT).suspended()).isTrue();
+            assertThat(first.suspend(epoch, "again", Rig.PATIENT).suspended()).isTrue();
+            rig.old.write("INSERT INTO jobs VALUES (1), (2)");
+        }
+    }
+}
