@@ -67,3 +67,9 @@ landing to be refused, which the model already allows at any time, so the model 
   since SQL may be reading them, and it stays owed. For the same reason the ordinary retry of misfits, which deletes those rows first, leaves it alone.
 - Between the end of a readmit and its opening, the authority's fences look like a mirror's, so its values were saved and struck off instead of sent.
   Posting them as the readmit begins, as a handoff does, would give new versions to a restored disk's stale records. So the carrying asks the orders.
+
+## Why `next` does not say `amend`
+It did for every `schema_changed`, also for a rename, and after contract. `status` checked its advice by parsing its own text, for six of its commands. Now each is a
+`Command` from the start, and is shown only if the rules accept it in a dry run. For `amend` they answer with a question for the stores, whose rehearsal locks tables,
+so `status` must not put it. Guessing from one shard's facts was the other way: it would be a second copy of the refusals, and blind to other shards and to the mapping.
+The blocker still names `amend`, beside undoing the change.

@@ -6,7 +6,6 @@ import dev.switchback.protocol.operator.Command;
 import dev.switchback.protocol.operator.CommandRequest;
 import java.time.Instant;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -16,35 +15,20 @@ record Advice(State state, Instant now) {
     private static final Set<String> SHARD_IS_DOWN =
             Set.of("store_unreachable", "store_refuses_writes", "old_store_refuses");
 
-    /** The command as it is, or null. */
+    /** The command line, or null. One that the stores would have to inspect first, as {@code amend}, may yet be refused. */
     @Nullable
-    String vet(String name, @Nullable String next, List<Blocker> delays) {
-        if (next == null) {
+    String vet(@Nullable Next next, List<Blocker> delays) {
+        if (next == null
+                || (!next.leadsBack() && delays.stream().map(Blocker::code).anyMatch(SHARD_IS_DOWN::contains))) {
             return null;
         }
-        String verb = next.replaceFirst("^switchback ", "").replaceFirst(" \\S+$", "");
-        boolean leadsBack =
-                verb.startsWith("rollback") || verb.contains("--detach") || verb.contains("--leave-old-store");
-        if (!leadsBack && delays.stream().map(Blocker::code).anyMatch(SHARD_IS_DOWN::contains)) {
-            return null;
-        }
-        Command gated = gatedCommands(name).get(verb);
-        return gated == null || dryRun(gated) instanceof Outcome.Accepted ? next : null;
+        Command command = next.command();
+        return command == null || dryRun(command) instanceof Outcome.Accepted ? next.toString() : null;
     }
 
     /** So that what is shown cannot differ from what the command does. */
     Outcome dryRun(Command command) {
         CommandRequest request = new CommandRequest("status", Draft.CONTROLLER, true, command);
         return Rules.decide(state, new Input.Operate(request, null), now).outcome();
-    }
-
-    private static Map<String, Command> gatedCommands(String name) {
-        return Map.of(
-                "cutover", new Command.Cutover(name, 100),
-                "verify", new Command.Verify(name),
-                "approve", new Command.Approve(name),
-                "contract", new Command.Contract(name),
-                "rollback --detach", new Command.Rollback(name, false, false, false, true, false),
-                "rollback --all --detach", new Command.Rollback(name, true, false, false, true, false));
     }
 }

@@ -136,8 +136,8 @@ public final class Detaches {
 
     /** The statement gives up whatever only the new store has, so it is offered only where no readmit can come. */
     private static String wayPastTheGate(Dataset dataset) {
-        String state =
-                "if store " + dataset.store().name() + " lost nothing, run: " + commandWithStatement(dataset.running());
+        String state = "if store " + dataset.store().name() + " lost nothing, run: "
+                + Next.detachWithStatement(dataset.running().name());
         if (dataset.running().detach() != null) {
             return state;
         }
@@ -146,10 +146,6 @@ public final class Detaches {
         return newIsLost
                 ? "bring the new store back and wait for the readmit; or, " + state
                 : "wait for the readmit, which gives it back what it lacks; status says if anything holds that up";
-    }
-
-    static String commandWithStatement(Migration migration) {
-        return "switchback rollback --detach --old-store-lost-nothing " + migration.name();
     }
 
     /** Whether the link's old server is in a run that may not be opened alone. */

@@ -42,8 +42,8 @@ final class IndexStatuses {
             Throttle throttle,
             @Nullable Instant windowEnd,
             List<Blocker> blockers,
-            @Nullable String next,
-            String wayOut) {}
+            @Nullable Next next,
+            Next wayOut) {}
 
     IndexStatuses(State state, Index index) {
         this.state = state;
@@ -64,15 +64,15 @@ final class IndexStatuses {
                     migration.throttle(),
                     null,
                     done ? List.of(Indexes.detached(index)) : suspended(Stream.empty()),
-                    "switchback start FILE",
-                    withoutStore(name));
+                    Next.START,
+                    Next.removeWithoutStore(name));
         }
         Ladder ladder = new Ladder(subject);
         boolean first = index.own() == null;
         List<Blocker> gate = ladder.isCutOver() && !first
                 ? Gates.contract(state, subject, now)
                 : Gates.cutover(state, subject, _ -> true);
-        Optional<String> verb = ladder.remedy().or(() -> first ? Optional.empty() : Optional.of(ladder.stepUp()));
+        Optional<Next> next = ladder.remedy().or(() -> first ? Optional.empty() : Optional.of(ladder.stepUp()));
         List<Blocker> suspended = suspended(Stream.of(migration.layoutId()));
         return new Position(
                 subject,
@@ -82,10 +82,8 @@ final class IndexStatuses {
                 migration.throttle(),
                 index.cutOver() ? migration.windowEnd() : null,
                 Stream.concat(suspended.stream(), gate.stream()).distinct().toList(),
-                verb.filter(_ -> suspended.isEmpty())
-                        .map(next -> "switchback " + next + " " + name)
-                        .orElse(null),
-                first ? withoutStore(name) : "switchback rollback --detach " + name);
+                next.filter(_ -> suspended.isEmpty()).orElse(null),
+                first ? Next.removeWithoutStore(name) : Next.detach(name));
     }
 
     /** Of a migration that has ended, while a layout that it sent out is still written or awaited. */
@@ -102,12 +100,12 @@ final class IndexStatuses {
                 null,
                 suspended(Stream.empty()),
                 null,
-                ended.contracted() ? "switchback contract --leave-old-store " + name : withoutStore(name));
+                ended.contracted() ? Next.leaveOldStore(name) : Next.removeWithoutStore(name));
     }
 
     Position ofIndex(Instant now) {
         IndexOrders.Attached own = index.own();
-        String wayOut = Indexes.commandToRelease(index, true);
+        Next wayOut = Next.releaseIndex(index.name(), true);
         if (index.releasing()) {
             Subject none = Subject.of(state, index, LayoutId.addedAt(index.epoch()));
             return new Position(none, Phase.RELEASING, true, false, Throttle.DEFAULT, null, List.of(), null, wayOut);
@@ -133,7 +131,7 @@ final class IndexStatuses {
         boolean paused = own.paused() || unfinished.stream().anyMatch(IndexOrders.Attached::paused);
         boolean atWork = !Gates.unreported(subject, _ -> true).isEmpty()
                 || unfinished.stream().anyMatch(work -> !work.paused());
-        Optional<String> verb = paused ? Optional.of("resume") : Ladder.remedy(faults);
+        Optional<Next> next = paused ? Optional.of(Next.resume(index.name())) : Ladder.remedy(index.name(), faults);
         return new Position(
                 subject,
                 unfinished.isEmpty() ? Phase.SERVING : Phase.VERIFY,
@@ -142,9 +140,7 @@ final class IndexStatuses {
                 own.throttle(),
                 null,
                 Stream.concat(suspended.stream(), faults.stream()).toList(),
-                verb.filter(_ -> suspended.isEmpty())
-                        .map(next -> "switchback " + next + " " + index.name())
-                        .orElse(null),
+                next.filter(_ -> suspended.isEmpty()).orElse(null),
                 index.migration() == null ? wayOut : ofMigration(now).wayOut());
     }
 
@@ -214,9 +210,5 @@ final class IndexStatuses {
 
     private Stream<LayoutId> switchTarget() {
         return Stream.ofNullable(index.serving()).filter(_ -> !index.switched()).map(Route::authority);
-    }
-
-    private static String withoutStore(String migration) {
-        return "switchback rollback --all --detach " + migration;
     }
 }

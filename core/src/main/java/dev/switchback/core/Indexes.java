@@ -101,12 +101,8 @@ final class Indexes {
                 .map(index -> Blocker.of(
                         "dataset_indexed",
                         dataset.name() + " has the index " + index.name() + ", " + because,
-                        "first run: " + commandToRelease(index, false)))
+                        "first run: " + Next.releaseIndex(index.name(), false)))
                 .toList());
-    }
-
-    static String commandToRelease(Index index, boolean detach) {
-        return "switchback release --index " + (detach ? "--detach " : "") + index.name();
     }
 
     /** The layouts that {@code verify} and {@code status} mean by an index's own name: those with a whole copy, or a first one. */

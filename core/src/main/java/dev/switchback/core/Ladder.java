@@ -49,31 +49,36 @@ final class Ladder {
         return !Gates.unreported(subject, _ -> true).isEmpty() || (!migration.paused() && hasRoundToFinish());
     }
 
-    /** The verb that takes up stopped work or clears a fault, if either is needed. */
-    Optional<String> remedy() {
+    /** The command that takes up stopped work or clears a fault, if either is needed. */
+    Optional<Next> remedy() {
         List<Blocker> faults = Gates.faults(subject, _ -> true);
         if (faults.stream().anyMatch(fault -> fault.code().equals("schema_changed"))) {
-            return Optional.of("amend");
+            return Optional.of(Next.amend(migration.name()));
         }
-        return migration.paused() && hasRoundToFinish() ? Optional.of("resume") : remedy(faults);
+        return migration.paused() && hasRoundToFinish()
+                ? Optional.of(Next.resume(migration.name()))
+                : remedy(migration.name(), faults);
     }
 
-    static Optional<String> remedy(List<Blocker> faults) {
+    static Optional<Next> remedy(String name, List<Blocker> faults) {
         boolean mendable = faults.stream().map(Blocker::code).anyMatch(Set.of("misfits", "differences")::contains);
         // No command clears it: the function must be put back first.
         boolean hidden = faults.stream().map(Blocker::code).anyMatch("hidden_dependency"::equals);
-        return faults.isEmpty() || hidden ? Optional.empty() : Optional.of(mendable ? "repair" : "verify");
+        return faults.isEmpty() || hidden
+                ? Optional.empty()
+                : Optional.of(mendable ? Next.repair(name) : Next.verify(name));
     }
 
-    /** The verb that leads towards contract. */
-    String stepUp() {
+    /** The command that leads towards contract. */
+    Next stepUp() {
+        String name = migration.name();
         if (!isCutOver()) {
-            return "cutover";
+            return Next.cutover(name);
         }
         if (!migration.roundFollowsCutover()) {
-            return "verify";
+            return Next.verify(name);
         }
-        return migration.approved() ? "contract" : "approve";
+        return migration.approved() ? Next.contract(name) : Next.approve(name);
     }
 
     boolean verifying(MirrorFacts mirror) {

@@ -152,10 +152,9 @@ final class Moves {
     }
 
     /** The command that does without the store that is being cleared. */
-    static String commandToStopClearing(Ending ending) {
+    static Next commandToStopClearing(Ending ending) {
         boolean contracted = ending.leftovers() != null && ending.leftovers().contracted();
-        return "switchback " + (contracted ? "contract --leave-old-store " : "rollback --all --detach ")
-                + ending.migration();
+        return contracted ? Next.leaveOldStore(ending.migration()) : Next.removeWithoutStore(ending.migration());
     }
 
     private static boolean isCleared(Shard shard, Ending ending) {

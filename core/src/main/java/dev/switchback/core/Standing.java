@@ -72,9 +72,9 @@ final class Standing {
                     "clear what it reports, then run: switchback cutover " + migration.name()));
         }
         if (orders.stage() == MigrationOrders.Stage.CONTRACTING) {
+            blockers.replaceAll(Standing::withoutAmend);
             blockers.addAll(Gates.oldLayoutInUse(subject));
         } else {
-
             List<Blocker> gate = ladder.isCutOver()
                     ? Gates.contract(state, subject, now)
                     : Gates.cutover(
@@ -87,6 +87,13 @@ final class Standing {
             Gates.addOtherCodes(blockers, gate);
         }
         return blockers;
+    }
+
+    /** A store advises it without knowing that contract has been committed. */
+    private static Blocker withoutAmend(Blocker fault) {
+        return fault.code().equals("schema_changed")
+                ? Blocker.of(fault.code(), fault.message(), "undo the change and run verify")
+                : fault;
     }
 
     List<String> unwrappedWriters() {
@@ -111,15 +118,13 @@ final class Standing {
     }
 
     @Nullable
-    String nextCommand(boolean busy) {
-        if (isDetached()) {
-            return busy ? null : "switchback start FILE";
+    Next nextCommand(boolean busy) {
+        if (busy) {
+            return null;
         }
-        String verb = busy ? null : nextVerb();
-        return verb == null ? null : "switchback " + verb + " " + migration.name();
-    }
-
-    private @Nullable String nextVerb() {
+        if (isDetached()) {
+            return Next.START;
+        }
         return ladder.remedy().orElse(orders.stage() == MigrationOrders.Stage.MIRRORING ? ladder.stepUp() : null);
     }
 

@@ -102,7 +102,7 @@ public final class Statuses {
         Work work = new Work(dataset, progress);
         Standing standing = new Standing(dataset);
         Set<Blocker> blockers = new LinkedHashSet<>(work.halts());
-        String next = null;
+        Next next = null;
         if (dataset.moving()) {
             Optional<Work.Stall> stall = stall(migration.name(), work);
             stall.ifPresent(found -> blockers.addAll(found.blockers()));
@@ -135,7 +135,7 @@ public final class Statuses {
                 dataset.slicesIntendedFor(migration.layoutId()) == 0 ? null : migration.windowEnd(),
                 List.copyOf(blockers),
                 Freezes.waiting(state, held, work.waiting()),
-                new Advice(state, now).vet(migration.name(), next, work.delays()),
+                new Advice(state, now).vet(next, work.delays()),
                 standing.unwrappedWriters(),
                 standing.notes(),
                 null,
@@ -176,7 +176,7 @@ public final class Statuses {
                 null,
                 blockers,
                 ending.map(Work::waiting).orElse(List.of()),
-                stall.map(Work.Stall::next).orElse(null),
+                new Advice(state, now).vet(stall.map(Work.Stall::next).orElse(null), List.of()),
                 List.of(),
                 List.of(),
                 null,
@@ -243,7 +243,7 @@ public final class Statuses {
         boolean held = Freezes.holdsCopy(state, index, position.subject().layoutId());
         boolean atWork = held ? hasUnreported(position.subject()) : position.atWork();
         boolean busy = blockers.isEmpty() && (atWork || awaitsRouters(dataset));
-        String next = blockers.isEmpty() && !busy && !held
+        Next next = blockers.isEmpty() && !busy && !held
                 ? position.next()
                 : stall.map(Work.Stall::next).orElse(null);
         Gates.addOtherCodes(blockers, position.blockers());
@@ -268,7 +268,7 @@ public final class Statuses {
                 position.windowEnd(),
                 List.copyOf(blockers),
                 Freezes.waiting(state, held, work.waiting()),
-                new Advice(state, now).vet(name, next, work.delays()),
+                new Advice(state, now).vet(next, work.delays()),
                 List.of(),
                 facts.notes(),
                 facts.summary(),

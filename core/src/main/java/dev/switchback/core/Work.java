@@ -26,7 +26,7 @@ final class Work {
     private final Progress progress;
 
     /** Why a move can get no further unaided, and the command that leads on, if there is one. */
-    record Stall(List<Blocker> blockers, @Nullable String next) {}
+    record Stall(List<Blocker> blockers, @Nullable Next next) {}
 
     Work(Dataset dataset, Progress progress) {
         this(Subject.of(dataset), progress);
@@ -81,7 +81,8 @@ final class Work {
         List<Blocker> held = dataset.isIn(MigrationOrders.Stage.DETACHED) ? Detaches.gate(dataset) : List.of();
         return held.isEmpty()
                 ? Optional.empty()
-                : Optional.of(new Stall(held, Detaches.commandWithStatement(dataset.running())));
+                : Optional.of(new Stall(
+                        held, Next.detachWithStatement(dataset.running().name())));
     }
 
     /** The other store of a move has been unavailable for this long, and no policy will do without it. */
@@ -93,7 +94,7 @@ final class Work {
     }
 
     /** The other store has been unavailable for this long, and {@code next} does without it. */
-    Optional<Stall> outage(Duration limit, @Nullable String next) {
+    Optional<Stall> outage(Duration limit, @Nullable Next next) {
         List<Blocker> found = ShardBlockers.of(
                 dataset,
                 _ -> true,
@@ -180,7 +181,7 @@ final class Work {
                                 && heard.figures().waitsFor("store_unreachable")));
     }
 
-    private @Nullable String commandWithoutOtherStore() {
+    private @Nullable Next commandWithoutOtherStore() {
         if (dataset.ending() != null) {
             return Moves.commandToStopClearing(dataset.ending());
         }
@@ -192,7 +193,7 @@ final class Work {
         if (writesGoOn || dataset.isIn(MigrationOrders.Stage.CONTRACTING)) {
             return null;
         }
-        return "switchback rollback " + (migration.removing() ? "--all " : "") + "--detach " + migration.name();
+        return migration.removing() ? Next.removeWithoutStore(migration.name()) : Next.detach(migration.name());
     }
 
     private long rate(Shard shard) {

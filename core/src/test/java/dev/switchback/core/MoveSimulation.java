@@ -152,13 +152,13 @@ final class MoveSimulation {
         if (Scenario.codes(world.status().blockers()).contains("old_store_restarted")) {
             return pick(List.of(MoveScenario.VOUCH, MoveScenario.DETACH, start));
         }
-        return switch (new Standing(rules.state.dataset(DATASET)).nextCommand(false)) {
+        return switch (String.valueOf(new Standing(rules.state.dataset(DATASET)).nextCommand(false))) {
             case "switchback start FILE" -> start;
             case "switchback repair move" -> new Command.Repair(MOVE, MigrationOrders.RepairSource.AUTHORITY);
             case "switchback cutover move" -> MoveScenario.CUTOVER;
             case "switchback verify move" -> new Command.Verify(MOVE);
             case "switchback approve move" -> new Command.Approve(MOVE);
-            case null, default -> MoveScenario.CONTRACT;
+            default -> MoveScenario.CONTRACT;
         };
     }
 

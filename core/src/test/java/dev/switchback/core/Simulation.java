@@ -130,13 +130,13 @@ final class Simulation {
                     new Command.Pause(SPLIT),
                     new Command.Resume(SPLIT)));
         }
-        return switch (new Standing(scenario.state.dataset(DATASET)).nextCommand(false)) {
+        return switch (String.valueOf(new Standing(scenario.state.dataset(DATASET)).nextCommand(false))) {
             case "switchback resume split" -> new Command.Resume(SPLIT);
             case "switchback repair split" -> Scenario.REPAIR;
             case "switchback cutover split" -> Scenario.CUTOVER;
             case "switchback verify split" -> Scenario.VERIFY;
             case "switchback approve split" -> pick(List.of(Scenario.APPROVE, Scenario.CONTRACT));
-            case null, default -> Scenario.CONTRACT;
+            default -> Scenario.CONTRACT;
         };
     }
 

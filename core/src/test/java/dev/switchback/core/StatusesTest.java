@@ -23,6 +23,9 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class StatusesTest {
+    private static final Blocker RENAMED =
+            Blocker.of("schema_changed", "a was renamed to b", "run amend, or undo the change and run verify");
+
     @Test
     void eachCommandIsBusyUntilTheStoresHaveReportedIt() {
         Scenario scenario = Scenario.adopted();
@@ -89,6 +92,27 @@ class StatusesTest {
         assertThat(codes(scenario.status().blockers())).containsExactly("differences");
         assertThat(line(scenario.run(REPAIR))).isEqualTo("CONTRACT busy");
         assertThat(line(scenario.settle())).isEqualTo("CONTRACTED null");
+    }
+
+    @Test
+    void amendIsLeftToTheBlockerBecauseOnlyTheStoresCanSayWhetherTheyWouldTakeIt() {
+        Scenario scenario = Scenario.verified();
+        scenario.shards.get(0).faults = List.of(RENAMED);
+
+        assertThat(scenario.settle().status().next()).isNull();
+        assertThat(scenario.status().blockers()).extracting(Blocker::next).containsExactly(RENAMED.next());
+    }
+
+    @Test
+    void nothingAdvisesAmendOnceContractIsCommitted() {
+        Scenario scenario = Scenario.approved().run(CONTRACT);
+        scenario.shards.get(0).faults = List.of(RENAMED);
+
+        assertThat(line(scenario.settle())).isEqualTo("CONTRACT null");
+        assertThat(scenario.status().blockers())
+                .extracting(Blocker::next)
+                .containsExactly("undo the change and run verify");
+        scenario.run(VERIFY);
     }
 
     @Test
