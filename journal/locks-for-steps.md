@@ -33,6 +33,23 @@ The throttle's log showed writers still stalled for 40 to 90 ms at this step on 
 
 If the SQL locks an old table all the same, or a key stays on a copy, the attempt is rolled back and the locked way above runs.
 
+## The application as a deadlock's victim
+We had thought that a wait under the server's `deadlock_timeout` of 1 s made us the one to yield, and then let it grow to 2.4 s on slow machines. A session
+looks for a deadlock once, and is the victim of what it finds. `DeadlockVictimTest` got `40P01` in the application in all four of its cases: two tables or two partitions, and
+
+- a transaction that comes after our own check has passed, and makes its check while we still wait;
+- one that queued while we waited for the first table. `lock_timeout` begins again for each table, so by our reading 800 ms allows this too.
+
+| Option | |
+|---|---|
+| Go back to 800 ms | Leaves the second case, and the slow machines that needed more. |
+| `NOWAIT` for all but the first table | A second table that is always in use is never won. Not built. |
+| One deadline for all the tables | Two tables with transactions of 500 ms each would not fit in it. Not built. |
+| A deadline of 0.8 of `deadlock_timeout`, renewed when `pg_locks` shows that nobody who waits for us holds what we still need. **Chosen.** | The first table keeps the long wait, since a queue behind a mere request is reordered and has no victim. A usual try of 25 ms never reads `pg_locks`. |
+
+Not covered: a transaction that was already waiting for another one's row when that one began to wait for us; a session with a shorter `deadlock_timeout` than
+the agents'; and a lock that the step's later statements ask for just as a waiter makes its check.
+
 ## Chosen by reasoning
 - **Autovacuum** gives way only to a request that has waited a second, which a 25 ms try never has. So each step first takes SHARE UPDATE
   EXCLUSIVE, which holds up no reader or writer, with a long timeout.

@@ -21,7 +21,7 @@ record PatientStep(
         Sessions shard, Consumer<Optional<Blocker>> waiting, BooleanSupplier wanted, BooleanSupplier mayCancel) {
     private static final Duration FIRST_PATIENCE = Duration.ofMillis(25);
 
-    /** Under the server's deadlock check, which could pick the application as its victim. */
+    /** The application queues behind a try. The store shortens any wait that could make it a deadlock's victim. */
     private static final Duration LONGEST_PATIENCE = Duration.ofMillis(800);
 
     /** For a machine so slow that some transaction always outlasts the other limit. It is less than a routed write waits. */

@@ -35,11 +35,13 @@ record Site(Server server, Names names, Slicing slicing, int index) {
     /** The same, with statements that take other locks just before. */
     String lock(String first, List<String> tables, LockMode mode, LockAttempt attempt) {
         Scope scope = inOrder(tables, attempt);
-        return scope.render("shard#lock_weakly") + "\n"
+        return scope.render("locks#weakly") + "\n"
                 + scope.with("waitMillis", attempt.patience().toMillis())
                         .with("mode", mode.sql)
-                        .with("first", first)
-                        .render("shard#lock_tables");
+                        .with("stopsReaders", mode == LockMode.EVERYONE)
+                        .with("holding", !first.isBlank())
+                        .with("first", Sql.literal(first))
+                        .render("locks#strongly");
     }
 
     /**
@@ -48,14 +50,15 @@ record Site(Server server, Names names, Slicing slicing, int index) {
      */
     void commitSwap(Session session, List<String> tables, LockMode mode, LockAttempt attempt, String statements) {
         // This may take seconds, for which no call must stand still.
-        session.execute(inOrder(tables, attempt).render("shard#lock_weakly"));
+        session.execute(inOrder(tables, attempt).render("locks#weakly"));
         String last = lock(tables, mode, attempt) + statements;
         server.standstill(names).during(() -> session.commit(last));
     }
 
     /** A transaction that holds a later table and wants an earlier one defeats us, so the order alternates. */
     private Scope inOrder(List<String> tables, LockAttempt attempt) {
-        return names.scope().with("tables", String.join(", ", attempt.number() % 2 == 0 ? tables : tables.reversed()));
+        List<String> ordered = attempt.number() % 2 == 0 ? tables : tables.reversed();
+        return names.scope().with("tables", String.join(", ", ordered)).with("names", Sql.textArray(ordered));
     }
 
     /** A way out must work even after someone has dropped one of the tables. */

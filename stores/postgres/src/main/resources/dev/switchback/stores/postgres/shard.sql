@@ -49,18 +49,6 @@ LEFT JOIN ${state}.mirror m ON true,
 -- The tables have been altered, or the functions are from a release that had no entry for wrapped SQL.
 (SELECT shape IS DISTINCT FROM ${code}.shape() OR to_regnamespace(${sqlName}) IS NULL FROM ${state}.state)
 
--- name: lock_weakly
--- The weak lock first: it holds up no reader or writer, and waiting a second for it makes autovacuum give way.
-SET LOCAL lock_timeout = '3s';
-LOCK TABLE ${tables} IN SHARE UPDATE EXCLUSIVE MODE;
-
--- name: lock_tables
-SET LOCAL lock_timeout = ${waitMillis};
--- Our own calls take the structure lock before any table, so none of them is left holding one table and wanting the next.
-SELECT pg_advisory_xact_lock(${structureLock});
-${first}
-LOCK TABLE ${tables} IN ${mode} MODE;
-
 -- name: describe_code
 UPDATE ${state}.state SET generation = ${generation}, tables = ${tables}, fields = ${fields};
 

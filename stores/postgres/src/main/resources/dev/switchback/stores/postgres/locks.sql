@@ -1,0 +1,60 @@
+-- How a step locks a dataset's tables.
+
+-- name: weakly
+-- The weak lock first: it holds up no reader or writer, and waiting a second for it makes autovacuum give way.
+SET LOCAL lock_timeout = '3s';
+LOCK TABLE ${tables} IN SHARE UPDATE EXCLUSIVE MODE;
+
+-- name: strongly
+-- A session looks for a deadlock once, when it has waited for deadlock_timeout, and is itself the victim of any that it finds.
+-- So once we hold a table, each wait must end before a session that waits for us, and is in our way, has waited that long.
+-- lock_timeout alone would not do, since it begins again for each table and each partition.
+SET LOCAL lock_timeout = ${waitMillis};
+-- Our own calls take the structure lock before any table, so none of them is left holding one table and wanting the next.
+SELECT pg_advisory_xact_lock(${structureLock});
+DO $switchback$
+DECLARE
+  _safe interval := current_setting('deadlock_timeout')::interval * 0.8;
+  _patience interval := least(interval '${waitMillis} ms', _safe);
+  _tables regclass[] := ARRAY(
+    SELECT m.id FROM unnest(${names}::regclass[]) WITH ORDINALITY t(id, n),
+      LATERAL (SELECT t.id, 0 UNION SELECT relid, level FROM pg_partition_tree(t.id)) m(id, level) JOIN pg_class c ON c.oid = m.id
+    WHERE relkind IN ('r', 'p') AND has_table_privilege(m.id, 'UPDATE') ORDER BY n, level, m.id);
+  _began timestamptz := clock_timestamp();
+  -- Nobody who held one of the tables yet to be locked was then waiting for us.
+  _clear timestamptz := _began;
+  _holding boolean := ${holding};
+  _left interval;
+BEGIN
+  IF _holding THEN
+    PERFORM set_config('lock_timeout', ceil(extract(epoch FROM _patience) * 1000)::text, true);
+    EXECUTE ${first};
+  END IF;
+  -- The last turn is for the fence lock, which a wrapped transaction takes before any table.
+  FOR _n IN 1 .. cardinality(_tables) + 1 LOOP
+    IF _holding THEN
+      _left := CASE WHEN _n > cardinality(_tables) THEN _began ELSE _clear END + _safe - clock_timestamp();
+      IF _left < least(_patience, _safe * 0.9) THEN
+        _clear := clock_timestamp();
+        IF NOT EXISTS (
+          WITH RECURSIVE held AS MATERIALIZED (TABLE pg_locks),
+          waits AS MATERIALIZED (SELECT pid, pg_blocking_pids(pid) AS blockers FROM held WHERE NOT granted),
+          behind(pid) AS (SELECT pg_backend_pid() UNION SELECT w.pid FROM behind b JOIN waits w ON b.pid = ANY (blockers))
+          SELECT FROM held JOIN behind USING (pid) WHERE granted AND pid <> pg_backend_pid()
+            AND CASE WHEN _n > cardinality(_tables) THEN locktype = 'advisory' AND (classid::bigint, objid::bigint) = (${fenceLock})
+                     ELSE relation = ANY (_tables[_n:]) AND (${stopsReaders} OR mode NOT IN ('AccessShareLock', 'RowShareLock')) END)
+        THEN
+          _left := _safe;
+        ELSIF _n <= cardinality(_tables) THEN
+          RAISE lock_not_available USING MESSAGE = 'a transaction that waits for one of the tables holds another';
+        END IF;
+      END IF;
+      PERFORM set_config('lock_timeout', greatest(1, ceil(extract(epoch FROM least(_patience, _left)) * 1000))::text, true);
+    END IF;
+    EXIT WHEN _n > cardinality(_tables);
+    EXECUTE format('LOCK TABLE ONLY %s IN ${mode} MODE', _tables[_n]);
+    _holding := true;
+  END LOOP;
+END $switchback$;
+-- This finds them locked, but for a partition that is another role's.
+LOCK TABLE ${tables} IN ${mode} MODE;
