@@ -22,6 +22,21 @@ The price is that a change made by hand on every shard still needs an `amend`, w
 The run of a server is not a mark, though it was first meant to be. Within a database the verdict is restored together with both layouts. In a move a fence is valid for one run only, and
 the readmit voids the verdict if it finds a loss; an older disk also shows by its marks. What a promotion can change unseen is the release and the collation library, and those are marks.
 
+## Runs, publications and subscriptions
+We went through the sequences by which these could leave a wrong verdict or close the way back. `LastingVerdictTest` and `SubscriptionTest` have those that we ran.
+
+| Sequence | Outcome | Now |
+|---|---|---|
+| A split's table is set `UNLOGGED`, verified, and emptied by a crash | **The verdict stood**, for either layout. Recovery keeps the file's number. | The run is a mark of each unlogged table. |
+| A publication with a slot comes after contract's gate | **Its table was dropped**, and the subscriber was not told. | Contract asks again, before its lock and under it, for subscriptions too. |
+| A crash, with logged tables | Both layouts and the verdict are in one log. | Nothing. Voiding would cost a pass over the table for each restart. |
+| A lagging standby is promoted | For the same reason it has no verdict, or one that is true of its own records. The test restores a copy of the database. | Nothing |
+| A publication is added or altered, on either layout | It changes no row, and the mirror and the rollback go on. | Nothing |
+| A subscription comes and goes | Its writes are captured like any other. | Nothing |
+
+Neither is a mark, because `verify` would clear it and the subscriber would still lose its table. Not run: a publication whose row filter or column list does not
+fit the replica identity makes the server refuse every `UPDATE` of that table, the mirror's too, until it is mended. No verdict could prevent that.
+
 ## What a look costs
 Reading the facts prints definitions, which is slow and takes locks. So a look hashes the versions of the catalog rows that the last reading came from, and reads again only if that moved.
 Medians of 31 calls, three rounds, in ms, on PostgreSQL 15 and a shared, busy machine. The table has 20 columns, an index and a trigger.

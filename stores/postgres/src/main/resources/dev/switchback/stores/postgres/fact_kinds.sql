@@ -180,6 +180,9 @@ LATERAL (SELECT CASE WHEN d.objsubid > 0 THEN 'COLUMN' WHEN named.type = 'table 
 -- A rewrite, a TRUNCATE, and a partition that comes or goes all change rows with no write.
 SELECT holder, root, 'storage', NULL, concat_ws(' ', oid, relfilenode), 'record' FROM t
 UNION ALL
+-- So does a crash, to an unlogged table, and it leaves the same file. A logged one has the same rows in every run.
+SELECT holder, root, 'run', NULL, concat((SELECT token FROM ${state}.boot)), 'record' FROM t WHERE relpersistence = 'u'
+UNION ALL
 -- A trigger that was disabled and enabled again has a new xmin.
 SELECT t.holder, t.root, 'capture', NULL, string_agg(concat_ws(' ', g.oid, g.xmin, g.tgenabled), ',' ORDER BY g.oid), 'capture'
 FROM t JOIN pg_trigger g ON g.tgrelid = t.oid AND g.tgname LIKE '%switchback\_%' GROUP BY t.holder, t.root

@@ -80,14 +80,16 @@ DECLARE
   _tables oid[];
   _with_columns oid[];
   _relations bigint;
+  _run text;
   _others oid[];
 BEGIN
   -- Most of the objects may be partitions and their indexes, so each catalog is asked only for those that it could hold.
   SELECT array_agg(id) FILTER (WHERE relkind IN ('r', 'p')), array_agg(id) FILTER (WHERE relkind IN ('c', 'S')) || _top,
-         sum(hashtextextended(concat(c.xmin, c.ctid), 0) >> 20), array_agg(id) FILTER (WHERE c.oid IS NULL)
-  INTO _tables, _with_columns, _relations, _others FROM unnest(_objects) id LEFT JOIN pg_class c ON c.oid = id;
+         sum(hashtextextended(concat(c.xmin, c.ctid), 0) >> 20), array_agg(id) FILTER (WHERE c.oid IS NULL),
+         CASE WHEN bool_or(relpersistence = 'u') THEN (SELECT token FROM ${state}.boot) END
+  INTO _tables, _with_columns, _relations, _others, _run FROM unnest(_objects) id LEFT JOIN pg_class c ON c.oid = id;
   RETURN (
-  SELECT concat_ws(' ', _top, _relations, count(*), sum(hashtextextended(version, 0)), ARRAY(SELECT row_security_active(id) FROM unnest(_top) id),
+  SELECT concat_ws(' ', _top, _relations, _run, count(*), sum(hashtextextended(version, 0)), ARRAY(SELECT row_security_active(id) FROM unnest(_top) id),
                    ARRAY(SELECT c::text FROM ${code}.circumstances c))
   -- A row's place tells apart two changes in one transaction.
   FROM (SELECT oid::text FROM pg_class WHERE relname = ANY (_words) AND relnamespace::regnamespace::text !~ '^"?switchback'
@@ -221,6 +223,9 @@ BEGIN
   moved AS (
     SELECT DISTINCT CASE WHEN kind = 'storage' AND e.mark IS NOT NULL AND l.mark IS NOT NULL THEN format('%s was rewritten', holder)
                          WHEN kind = 'storage' THEN format('the table %s came or went', holder)
+                         WHEN kind = 'run' AND e.mark IS NOT NULL AND l.mark IS NOT NULL
+                           THEN format('the server has restarted, and %s is unlogged, so a crash would have emptied it', holder)
+                         WHEN kind = 'run' THEN format('%s was made unlogged or logged', holder)
                          WHEN kind = 'capture' THEN format('one of our triggers on %s was disabled or changed', holder)
                          WHEN root_of IS NULL AND holder NOT LIKE 'the %' THEN format('the %s %s changed', kind, holder)
                          ELSE format('the %s of %s changed', rtrim(kind || ' ' || name), holder) END AS words

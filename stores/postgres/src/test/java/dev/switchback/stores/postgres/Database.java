@@ -9,6 +9,7 @@ import java.sql.DriverManager;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -107,6 +108,30 @@ final class Database implements AutoCloseable {
             whileClosed("ALTER DATABASE %s RENAME TO lost_%d; ALTER DATABASE %s RENAME TO %1$s"
                     .formatted(name, COUNT.incrementAndGet(), restored));
         };
+    }
+
+    /** Has a server that {@link OwnServers} started go through crash recovery. */
+    void crash() throws SQLException, InterruptedException {
+        long process = Long.parseLong(texts("SELECT pg_backend_pid()").getFirst());
+        ProcessHandle.of(process).orElseThrow().destroyForcibly();
+        long deadline = System.nanoTime() + Duration.ofMinutes(1).toNanos();
+        // The server ends every other session once it has noticed.
+        while (application.isValid(0) && deadline - System.nanoTime() > 0) {
+            Thread.sleep(10);
+        }
+        close();
+        while (true) {
+            try {
+                owner = connect(server, name, server.owner(), server.ownerPassword());
+                application = connectApplication();
+                return;
+            } catch (SQLException recovering) {
+                if (deadline - System.nanoTime() < 0) {
+                    throw recovering;
+                }
+                Thread.sleep(10);
+            }
+        }
     }
 
     private void whileClosed(String sql) throws SQLException {
