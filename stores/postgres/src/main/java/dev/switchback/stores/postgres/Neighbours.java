@@ -52,7 +52,7 @@ record Neighbours(Session session, Names names) {
                 .formatted(scope.render("publications#identities"), scope.render("backups#grants"));
     }
 
-    /** Catches up with later publications, and with tables that an earlier release made. What is busy waits for the next look. */
+    /** Catches up with later publications and rights, and with tables that an earlier release made. What is busy waits for the next look. */
     void follow() {
         Scope scope = installed();
         for (Identity identity : identities(scope)) {
@@ -105,6 +105,7 @@ record Neighbours(Session session, Names names) {
                                         schema -> "to_regnamespace(" + Sql.literal(schema) + ")")));
         scope = scope.with("ourRelations", scope.render("backups#our_relations"))
                 .with("mayRead", scope.render("backups#may_read"));
+        scope = scope.with("admitted", scope.render("backups#admitted"));
         return scope.with("readers", scope.render("backups#readers"));
     }
 }

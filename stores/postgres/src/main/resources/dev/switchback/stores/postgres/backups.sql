@@ -19,15 +19,22 @@ WHERE rolname !~ '^pg_' AND NOT has_schema_privilege(r.oid, to_regnamespace(${st
             SELECT FROM pg_class c WHERE c.relkind IN ('r', 'p') AND pg_relation_is_publishable(c.oid) AND NOT has_table_privilege(r.oid, c.oid, 'SELECT')
               AND c.relnamespace::regnamespace::text !~ '^"?switchback[a-z]*_'))
 
+-- name: admitted
+SELECT r.oid, r.rolname, ${mayRead} AS may_read FROM pg_namespace n, aclexplode(n.nspacl) x JOIN pg_roles r ON r.oid = x.grantee
+WHERE n.oid = to_regnamespace(${stateName}) AND x.privilege_type = 'USAGE' AND x.grantee <> n.nspowner
+
 -- name: readers
-SELECT r.oid, r.rolname FROM pg_namespace n, aclexplode(n.nspacl) x JOIN pg_roles r ON r.oid = x.grantee
-WHERE n.oid = to_regnamespace(${stateName}) AND x.privilege_type = 'USAGE' AND x.grantee <> n.nspowner AND ${mayRead}
+SELECT oid, rolname FROM (${admitted}) r WHERE may_read
 
 -- name: grants
-SELECT DISTINCT format('GRANT USAGE ON SCHEMA %s TO %I; GRANT SELECT ON %s TO %2$I;', o.schema::regnamespace, r.rolname, o.oid::regclass)
-FROM (${readers}) r, LATERAL (SELECT * FROM (${ourRelations}) o WHERE r.oid IS NOT NULL OFFSET 0) o
+-- A role that may no longer read the dataset keeps the schemas, and so reads our tables again once it may.
+SELECT DISTINCT format(CASE WHEN r.may_read THEN 'GRANT USAGE ON SCHEMA %s TO %I; GRANT SELECT ON %s TO %2$I;' ELSE 'REVOKE SELECT ON %3$s FROM %2$I CASCADE;' END,
+                       o.schema::regnamespace, r.rolname, o.oid::regclass)
+FROM (${admitted} OFFSET 0) r, LATERAL (SELECT * FROM (${ourRelations}) o WHERE r.oid IS NOT NULL OFFSET 0) o
 WHERE (SELECT relkind FROM pg_class WHERE oid = o.oid) IN ('r', 'S')
-  AND NOT (has_table_privilege(r.oid, o.oid, 'SELECT') AND has_schema_privilege(r.oid, o.schema, 'USAGE'))
+  AND CASE WHEN r.may_read THEN NOT (has_table_privilege(r.oid, o.oid, 'SELECT') AND has_schema_privilege(r.oid, o.schema, 'USAGE'))
+           ELSE EXISTS (SELECT FROM pg_class c, aclexplode(c.relacl) x
+                        WHERE c.oid = o.oid AND (x.grantee, x.grantor, x.privilege_type) = (r.oid, c.relowner, 'SELECT') AND x.grantee <> c.relowner) END
 
 -- name: grants_on_new_tables
 -- Of those that this transaction has made.

@@ -60,6 +60,33 @@ class BackupTest {
         });
     }
 
+    @Test
+    void aRoleReadsOurTablesOnlyWhileItMayReadTheDataset() throws Throwable {
+        OwnServers.run(() -> {
+            try (Rig rig = Rig.ofCase(CASE)) {
+                handOver(rig.database);
+                Indexed.feed(rig.adopt());
+                String readable = """
+                        SELECT oid::regclass FROM pg_class
+                        WHERE relnamespace::regnamespace::text ~ '^switchback' AND relkind IN ('r', 'S') AND has_table_privilege('backup', oid, 'SELECT') ORDER BY oid""";
+                List<String> ours = rig.database.texts(readable);
+                assertThat(ours).contains("switchback_things.misfits");
+                for (List<String> change : List.of(
+                        List.of("REVOKE SELECT ON entries FROM backup", "GRANT SELECT ON entries TO backup"),
+                        List.of(
+                                "ALTER TABLE accounts ENABLE ROW LEVEL SECURITY",
+                                "ALTER TABLE accounts DISABLE ROW LEVEL SECURITY"))) {
+                    rig.database.alter(change.getFirst());
+                    rig.mirror();
+                    assertThat(rig.database.texts(readable)).isEmpty();
+                    rig.database.alter(change.getLast());
+                    rig.mirror();
+                    assertThat(rig.database.texts(readable)).isEqualTo(ours);
+                }
+            }
+        });
+    }
+
     /** The database and its tables go to a role that ours is a member of, and another may read them. */
     private static void handOver(Database database) throws SQLException {
         String us = database.texts("SELECT current_user").getFirst();
