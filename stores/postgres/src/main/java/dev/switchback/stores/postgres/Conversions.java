@@ -3,6 +3,8 @@ package dev.switchback.stores.postgres;
 import dev.switchback.protocol.ProblemException;
 import java.util.List;
 import java.util.Objects;
+import java.util.regex.MatchResult;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -15,7 +17,7 @@ record Conversions(List<Replacement> replacements) {
     static final Conversions NONE = new Conversions(List.of());
 
     private static final Pattern SET = Pattern.compile(
-            "(?im)(^\\s*|;\\s*)SET\\s+(?:LOCAL\\s+|SESSION\\s+)?(TIME\\s*ZONE|DateStyle|IntervalStyle|extra_float_digits|bytea_output|lc_monetary)\\b");
+            "(?i)SET\\s+(?:LOCAL\\s+|SESSION\\s+)?\"?(TIME\\s*ZONE|DateStyle|IntervalStyle|extra_float_digits|bytea_output|lc_monetary)\\b\"?");
 
     record Read(String column, String setting) {}
 
@@ -30,11 +32,24 @@ record Conversions(List<Replacement> replacements) {
     }
 
     private static List<String> setIn(String create) {
-        return SET.matcher(create)
-                .results()
-                .map(match -> match.group(2).replaceAll("\\s", ""))
+        return sets(create).stream()
+                .map(match -> match.group(1).replaceAll("\\s", ""))
                 .distinct()
                 .toList();
+    }
+
+    private static List<MatchResult> sets(String create) {
+        return SqlText.statementStarts(create).stream()
+                .map(start -> SET.matcher(create).region(start, create.length()))
+                .filter(Matcher::lookingAt)
+                .map(Matcher::toMatchResult)
+                .toList();
+    }
+
+    private static String withLocalSets(String create) {
+        StringBuilder local = new StringBuilder(create);
+        sets(create).reversed().forEach(set -> local.replace(set.start(), set.end(), "SET LOCAL " + set.group(1)));
+        return local.toString();
     }
 
     /** The plan's SQL, such that its settings stay with the function that converts, and with nothing that comes after. */
@@ -42,7 +57,7 @@ record Conversions(List<Replacement> replacements) {
         List<String> settings = setIn(create);
         return settings.isEmpty()
                 ? create
-                : SET.matcher(create).replaceAll("$1SET LOCAL $2") + "\n;"
+                : withLocalSets(create) + "\n;"
                         + new Scope()
                                 .with("function", function(schema))
                                 .with("settings", Sql.join(" ", settings, name -> "SET " + name + " FROM CURRENT"))

@@ -1,5 +1,6 @@
 package dev.switchback.stores.postgres;
 
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -21,6 +22,10 @@ final class SqlText {
             "--[^\\n]*+|/\\*.*?\\*/|(?<literal>%s)|(?:(?<schema>%s)\\s*+\\.\\s*+)?(?<name>%2$s)(?<call>\\s*+\\()?"
                     .formatted(LITERAL, NAME),
             Pattern.DOTALL);
+    private static final Pattern LEXEME = Pattern.compile(
+            "--[^\\n]*+|/\\*|%s|%s|(?<tag>\\$[\\p{L}\\p{N}_]*+\\$).*?\\k<tag>|\\S".formatted(LITERAL, NAME),
+            Pattern.DOTALL);
+    private static final Pattern COMMENT_EDGE = Pattern.compile("/\\*|\\*/");
     private static final Pattern QUOTED = Pattern.compile("\"[^\"]*+\"|'[^']*+'");
     private static final Pattern RUNS_TEXT = Pattern.compile("(?i)\\bEXECUTE\\b(?!\\s+(?:FUNCTION|PROCEDURE|ON)\\b)");
     private static final Pattern CREATION = Pattern.compile(
@@ -57,6 +62,36 @@ final class SqlText {
             }
         }
         return mentions;
+    }
+
+    /** Where the first word of each statement is. */
+    static List<Integer> statementStarts(String sql) {
+        List<Integer> starts = new ArrayList<>();
+        Matcher lexeme = LEXEME.matcher(sql);
+        boolean isFirst = true;
+        for (int at = 0; lexeme.find(at); ) {
+            boolean opensComment = lexeme.group().equals("/*");
+            at = opensComment ? endOfComment(sql, lexeme.start()) : lexeme.end();
+            if (!opensComment && !lexeme.group().startsWith("--")) {
+                if (isFirst) {
+                    starts.add(lexeme.start());
+                }
+                isFirst = lexeme.group().equals(";");
+            }
+        }
+        return starts;
+    }
+
+    /** Such comments nest. */
+    private static int endOfComment(String sql, int start) {
+        Matcher edge = COMMENT_EDGE.matcher(sql).region(start, sql.length());
+        for (int depth = 0; edge.find(); ) {
+            depth += edge.group().equals("/*") ? 1 : -1;
+            if (depth == 0) {
+                return edge.end();
+            }
+        }
+        return sql.length();
     }
 
     /** The names, without their schemas, of what the statements create. */

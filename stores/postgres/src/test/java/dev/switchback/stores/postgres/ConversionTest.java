@@ -82,6 +82,31 @@ class ConversionTest {
     }
 
     @Test
+    void aSetInsideThePlansOwnTextStaysText() throws SQLException {
+        String words = "first;\nSET timezone = 0; SET DateStyle = ISO";
+        try (Rig rig = new Rig(schema("timestamp", "2026-01-05 12:00"), Json.MAPPER.readTree(TABLES)).adopt()) {
+            String create = """
+                    CREATE TABLE tasks (id integer PRIMARY KEY, due timestamptz);
+                    COMMENT ON COLUMN tasks.id IS '%1$s';
+                    COMMENT ON COLUMN tasks.due IS $own$%1$s$own$; /* /* nested */ ;
+                    SET timezone = 0; */
+                    CREATE FUNCTION zoned() RETURNS integer LANGUAGE sql
+                    SET timezone = 'UTC' RETURN 1;""".formatted(words);
+            assertThatThrownBy(() -> rig.rehearse(replacing(create))).hasMessageContaining("for each TimeZone");
+
+            rig.migrate(replacing("-- It's Tokyo's.\n/* So: */ SET timezone = 'Asia/Tokyo';" + create));
+            assertThat(rig.database.texts(
+                            "SELECT col_description('" + STAGED + "tasks'::regclass, n) FROM generate_series(1, 2) n"))
+                    .containsExactly(words, words);
+        }
+    }
+
+    private static Plan replacing(String create) {
+        return Fixtures.plan(Json.MAPPER.readTree("""
+                {"keep": ["steps"], "create": %s, "tables": {"tasks": {"record_key": ["id"]}}}""".formatted(Json.text(create))));
+    }
+
+    @Test
     void aWritersLanguageDoesNotReachAWrittenMapping() throws SQLException {
         Plan plan = Fixtures.plan(Json.MAPPER.readTree("""
                 {"create": "CREATE TABLE texts (id integer PRIMARY KEY, body text, words tsvector)", "record": "SELECT id, body FROM texts",
