@@ -98,6 +98,7 @@ record Facts(Blueprint blueprint) {
         }
         return String.join(
                 "\n",
+                base.render("clock_words#functions"),
                 reach(session, base),
                 scope.render("facts#functions"),
                 scope.with("ruledTables", ruledTables()).render("changes#views"),

@@ -36,10 +36,11 @@ BEGIN
 END $switchback$;
 
 -- Why this SQL could give another result for the same record, apart from the tables and functions that it names.
-CREATE FUNCTION ${code}.unsteadiness(_sql text) RETURNS text LANGUAGE sql IMMUTABLE
-RETURN 'uses ' || lower(substring(${code}.without_prose(_sql) FROM
+CREATE FUNCTION ${code}.unsteadiness(_sql text) RETURNS text LANGUAGE sql STABLE
+RETURN coalesce('uses ' || lower(substring(${code}.without_prose(_sql) FROM
   '(?i)\m(execute\M|current_(?:date|time|timestamp|user|role)\M|localtime(?:stamp)?\M|session_user\M|age(?=\s*\([^,()]*\))'
-  '|(?:now|(?:clock|statement|transaction)_timestamp|timeofday|current_setting|lo_get|loread|ts_stat|(?:query|table|cursor|schema|database)_to_xml\w*)(?=\s*\())'));
+  '|(?:now|(?:clock|statement|transaction)_timestamp|timeofday|current_setting|lo_get|loread|ts_stat|(?:query|table|cursor|schema|database)_to_xml\w*)(?=\s*\())')),
+  'reads the clock, by taking the word ' || ${code}.clock_word(_sql) || ' for a date or a time');
 
 -- The purpose says what a change of the object would change: nothing but the 'definition' of a table, how a 'record'
 -- reads, what the new layout's 'mapping' gives, or the documents of the index layout with that number.
