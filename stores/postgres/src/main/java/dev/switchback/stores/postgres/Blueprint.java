@@ -180,6 +180,7 @@ record Blueprint(
         MoveCode moving = move == null ? null : new MoveCode(this, move, layouts);
         List<String> parts = new ArrayList<>(List.of(
                 Stamp.FRESH.statements(keys.names()),
+                OwnZone.functions(session, keys.names()),
                 layouts.form().types(),
                 pins().views(),
                 new Facts(this).functions(session),

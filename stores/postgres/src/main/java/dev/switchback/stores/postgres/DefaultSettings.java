@@ -50,7 +50,7 @@ public final class DefaultSettings {
             return session.texts("SELECT reset_val FROM pg_settings WHERE name = ?", setting)
                     .getFirst();
         }
-        return session.texts(new Scope().render("conversions#given_to_role"), setting).stream()
+        return session.texts(givenToRole(setting)).stream()
                 .findFirst()
                 .or(() -> fromASilentLogin(server.login(), setting))
                 .orElseThrow(() -> ProblemException.refused(
@@ -60,8 +60,12 @@ public final class DefaultSettings {
                         "ask psql to SHOW " + setting + ", and begin the statement with SET " + setting + " = '...';"));
     }
 
+    static String givenToRole(String setting) {
+        return new Scope().with("setting", Sql.literal(setting)).render("conversions#given_to_role");
+    }
+
     /** Empty under TLS, where the login cannot be changed, and for a DateStyle that the driver refuses. */
-    private static Optional<String> fromASilentLogin(HikariConfig login, String setting) {
+    static Optional<String> fromASilentLogin(HikariConfig login, String setting) {
         Properties properties = new Properties();
         properties.putAll(login.getDataSourceProperties());
         Optional.ofNullable(login.getUsername()).ifPresent(user -> properties.put("user", user));

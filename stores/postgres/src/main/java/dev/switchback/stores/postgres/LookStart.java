@@ -9,7 +9,7 @@ import java.util.Optional;
  *
  * @param number drawn before anything that the look reports is read
  */
-record LookStart(long number, Present present) {
+record LookStart(long number, Present present, OwnZone zone) {
 
     /** Every step starts from a look, the readmit after a failover too, and TCP may take hours to miss a dead host. */
     private static final Duration REPLY_LIMIT = Duration.ofSeconds(10);
@@ -17,7 +17,7 @@ record LookStart(long number, Present present) {
     /** As of just before the number was drawn. */
     record Present(boolean state, boolean facts, boolean move, boolean feed) {}
 
-    private record Due(long format, boolean neighbours, boolean partitions) {}
+    private record Due(long format, boolean neighbours, boolean partitions, OwnZone zone) {}
 
     /** Notices a restart, follows the catalog, and draws the look's number. Empty if the server holds nothing of ours. */
     static Optional<LookStart> of(Session session, Names names) {
@@ -37,6 +37,7 @@ record LookStart(long number, Present present) {
         Scope scope = names.scope()
                 .with("neighbours", neighbours.behind())
                 .with("partitions", names.scope().render("partitions#any"))
+                .with("zone", OwnZone.query(names))
                 .with("looks", Sql.literal(names.state() + ".looks"));
         Due due = session.records(scope.render("looks#due"), Due.class).getFirst();
         Installed.requireFormat("the schema " + names.state(), due.format(), Installed.FORMAT, Installed.FORMAT);
@@ -47,7 +48,8 @@ record LookStart(long number, Present present) {
             Partitions.follow(session, names);
         }
         String noting = present.facts() ? scope.fill(" FROM ${code}.note_facts()") : "";
-        return Optional.of(new LookStart(session.number(scope.render("shard#begin_look") + noting), present));
+        return Optional.of(
+                new LookStart(session.number(scope.render("shard#begin_look") + noting), present, due.zone()));
     }
 
     /** The query, which has a {@code shape_changed}, with the columns of {@link Stamp#parse} and {@link Changes#fault}. */

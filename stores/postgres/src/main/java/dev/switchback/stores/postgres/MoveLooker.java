@@ -51,6 +51,7 @@ record MoveLooker(Site site, Move move, int link) {
             if (start == null) {
                 return Optional.empty();
             }
+            start.zone().follow(site, session);
             Held stored = held(session, start);
             String boot = stored.boot();
             Optional<Moving> moving = stored.moving();

@@ -67,7 +67,7 @@ record Rehearsal(
 
         boolean shadowed = Shadows.create(session, request.layout(), plan, id);
         if (shadowed) {
-            session.execute(Sql.lines(old.tables(), table -> fill(old, table, id)));
+            OwnZone.execute(session, real, Sql.lines(old.tables(), table -> fill(old, table, id)));
         }
         session.execute("SET LOCAL lock_timeout = '200ms'");
         LayoutId nextId = new LayoutId(request.layout().id().value() + 1);

@@ -59,11 +59,8 @@ record RequestedRows(Blueprint blueprint, RecordForm form, MappedTable table) {
                 : "x." + column.quoted();
         String absent = column.defaultValue() == null
                 ? ""
-                : " ELSE (%s)::%s%s"
-                        .formatted(
-                                column.defaultValue(),
-                                column.type(),
-                                form.asText(column).map("::"::concat).orElse(""));
+                : " ELSE " + OwnZone.evaluated(blueprint.keys().names(), column.defaultValue(), column.type())
+                        + form.asText(column).map("::"::concat).orElse("");
         return "CASE WHEN e.element ? " + Sql.literal(column.name()) + " THEN " + given + absent + " END";
     }
 

@@ -82,8 +82,10 @@ record RoutedCode(Blueprint blueprint, LayoutCode layouts) {
                 Column column = blueprint.old().fields().get(i);
                 assignments.add(new Scope()
                         .with("name", Sql.literal(field.name()))
-                        .with("expression", field.defaultValue())
-                        .with("type", column.type() + (column.fitsJson() || column.isJson() ? "" : "::text"))
+                        .with(
+                                "value",
+                                OwnZone.evaluated(blueprint.keys().names(), field.defaultValue(), column.type())
+                                        + (column.fitsJson() || column.isJson() ? "" : "::text"))
                         .render("routed#default"));
             }
         }

@@ -35,6 +35,6 @@ AS 'BEGIN RETURN _value; END';
 -- name: given_to_role
 -- What ALTER ROLE and ALTER DATABASE have set, the most particular first.
 SELECT option_value FROM pg_db_role_setting, pg_options_to_table(setconfig)
-WHERE lower(option_name) = lower(?) AND setdatabase IN (0, (SELECT oid FROM pg_database WHERE datname = current_database()))
+WHERE lower(option_name) = lower(${setting}) AND setdatabase IN (0, (SELECT oid FROM pg_database WHERE datname = current_database()))
   AND setrole IN (0, (SELECT oid FROM pg_roles WHERE rolname = session_user))
 ORDER BY setrole DESC, setdatabase DESC LIMIT 1

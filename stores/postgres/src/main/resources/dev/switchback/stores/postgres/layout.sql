@@ -77,8 +77,14 @@ BEGIN
 ${comparisons}
   -- Our own triggers skip statements at this depth. What a user's trigger writes is deeper, and is not skipped.
   _ignored := set_config('switchback.storing', pg_trigger_depth()::text, true);
+  IF ${state}.zone() IS NOT NULL THEN
+    _ignored := set_config('TimeZone', ${state}.zone(), true);
+  END IF;
 ${deletes}
 ${updates}
+  IF ${state}.zone() IS NOT NULL THEN
+    _ignored := set_config('TimeZone', 'UTC', true);
+  END IF;
   _ignored := set_config('switchback.storing', _outer, true);
 END $switchback$;
 

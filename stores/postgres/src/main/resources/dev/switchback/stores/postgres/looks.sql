@@ -8,7 +8,9 @@ SELECT format, (
 ${neighbours}
 ) AS neighbours, (
 ${partitions}
-) AS partitions FROM ${state}.state
+) AS partitions, (SELECT to_json(z) FROM (
+${zone}
+) z) AS zone FROM ${state}.state
 
 -- name: with_stamp_and_triggers
 SELECT look.*, (

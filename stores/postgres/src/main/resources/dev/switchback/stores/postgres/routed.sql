@@ -158,6 +158,10 @@ ${keepSpelling}
       FROM (SELECT unnest(_applied) AS a, unnest(_keys) AS key, unnest(_records) AS r) w,
            LATERAL (SELECT (w.key).*) k, LATERAL (SELECT epoch, counter FROM ${state}.versions t WHERE ${versionMatches} OFFSET 0) v;
   END LOOP;
+  -- For the user's deferred triggers, which fire after this call.
+  IF ${state}.zone() IS NOT NULL THEN
+    _ignored := set_config('TimeZone', ${state}.zone(), false);
+  END IF;
   _ignored := ${hearWarnings};
 END $switchback$;
 
@@ -202,7 +206,7 @@ END $switchback$;
 
 -- name: default
     IF NOT _body ? ${name} THEN
-      _implied := _implied || jsonb_build_object(${name}, (${expression})::${type});
+      _implied := _implied || jsonb_build_object(${name}, ${value});
     END IF;
 
 -- name: array_kept

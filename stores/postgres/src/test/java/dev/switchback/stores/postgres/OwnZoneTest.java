@@ -1,0 +1,102 @@
+package dev.switchback.stores.postgres;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.switchback.protocol.Json;
+import dev.switchback.protocol.data.Operation;
+import java.sql.SQLException;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import tools.jackson.databind.JsonNode;
+
+/** The user's defaults, checks and triggers see the database's time zone in our writes, and records read as ever. */
+class OwnZoneTest {
+    private static final JsonNode TABLES = Json.MAPPER.readTree("{\"visits\": [\"id\"], \"stops\": [\"visit\"]}");
+    private static final String SCHEMA = """
+            CREATE TABLE visits (
+              id integer PRIMARY KEY, at timestamptz, day date DEFAULT to_timestamp(0)::date, stamped timestamp,
+              CONSTRAINT in_the_evening CHECK (extract(hour FROM at) >= 18));
+            CREATE TABLE stops (visit integer NOT NULL, n integer, at timestamptz, day date DEFAULT to_timestamp(0)::date, PRIMARY KEY (visit, n));
+            CREATE FUNCTION stamp() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN NEW.stamped := NEW.at; RETURN NEW; END';
+            CREATE TRIGGER stamp BEFORE INSERT OR UPDATE ON visits FOR EACH ROW EXECUTE FUNCTION stamp();
+            """;
+    private static final String AT_COMMIT = """
+            CREATE TABLE seen (zone text);
+            CREATE FUNCTION see() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN INSERT INTO seen VALUES (current_setting('TimeZone')); RETURN NULL; END $$;
+            CREATE CONSTRAINT TRIGGER see AFTER INSERT ON visits INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION see();
+            """;
+    private static final String BODY =
+            "{\"at\": \"2026-01-06T01:00:00Z\", \"stops\": [{\"n\": 1, \"at\": \"2026-01-06T02:00:00\"}]}";
+    private static final String STORED =
+            "SELECT concat_ws(', ', v.day, stamped, s.day) FROM visits v JOIN stops s ON visit = id";
+    private static final String IN_NEW_YORK = "1969-12-31, 2026-01-05 20:00:00, 1969-12-31";
+
+    @ParameterizedTest
+    @EnumSource(names = {"STOCK", "POOLED"})
+    void aRoutedWriteStoresWhatPlainSqlWould(Hosting hosting) throws Throwable {
+        hosting.run(() -> {
+            try (Rig rig = new Rig(SCHEMA + AT_COMMIT + zoned("DATABASE", "America/New_York"), TABLES).adopt()) {
+                assertThat(rig.put("1", BODY).record())
+                        .contains("2026-01-06T01:00:00+00:00", "2026-01-06T02:00:00+00:00")
+                        .isEqualTo(rig.get("1").record());
+                assertThat(rig.database.texts(STORED)).containsExactly(IN_NEW_YORK);
+                assertThat(rig.database.texts("TABLE seen")).containsExactly("America/New_York");
+            }
+        });
+    }
+
+    @Test
+    void aLookFollowsTheServerTheDatabaseAndTheRole() throws Throwable {
+        OwnServers.run(() -> {
+            try (Rig rig = new Rig(SCHEMA + AT_COMMIT, TABLES).adopt()) {
+                rig.mirror();
+                rig.database.alterAsSuperuser("ALTER SYSTEM SET timezone = 'Pacific/Auckland'");
+                rig.database.alterAsSuperuser("SELECT pg_reload_conf()");
+                // The server's processes read the file in their own time.
+                int key = 0;
+                while (!zoneOfAWrite(rig, key++).equals("Pacific/Auckland")) {
+                    assertThat(key).isLessThan(1000);
+                }
+                rig.database.alter(zoned("DATABASE", "Asia/Tokyo"));
+                assertThat(zoneOfAWrite(rig, key++)).isEqualTo("Asia/Tokyo");
+                rig.database.alter(zoned("ROLE CURRENT_USER IN DATABASE", "UTC"));
+                assertThat(zoneOfAWrite(rig, key)).isEqualTo("UTC");
+            }
+        });
+    }
+
+    @Test
+    void bothLayoutsOfOneStoreTakeTheWrite() throws SQLException {
+        try (Rig rig = new Rig(SCHEMA + zoned("DATABASE", "America/New_York"), TABLES).adopt()) {
+            rig.put("1", BODY);
+            rig.migrate(rig.draft("ALTER TABLE visits ALTER id TYPE bigint")).put("2", BODY);
+            assertThat(rig.verify().contract().database.texts(STORED)).containsExactly(IN_NEW_YORK, IN_NEW_YORK);
+        }
+    }
+
+    @Test
+    void bothStoresOfAMoveTakeTheWrite() throws SQLException {
+        try (MoveRig rig = new MoveRig(SCHEMA + zoned("DATABASE", "America/New_York"), TABLES)) {
+            rig.next.add(Database.newStore());
+            rig.next.getFirst().alter(zoned("DATABASE", "America/New_York"));
+            rig.old.alter(
+                    "SET timezone = 'America/New_York'; INSERT INTO visits VALUES (1, '2026-01-05 20:00'); INSERT INTO stops VALUES (1, 1)");
+            Rig.served(rig.start().fill().send(Operation.Kind.PUT, "2", BODY));
+            Rig.served(rig.cutOver().send(Operation.Kind.PUT, "3", BODY));
+            assertThat(rig.verify().faults()).isEmpty();
+            assertThat(rig.old.texts(STORED)).containsExactly(IN_NEW_YORK, IN_NEW_YORK, IN_NEW_YORK);
+        }
+    }
+
+    private static String zoneOfAWrite(Rig rig, int key) throws SQLException {
+        rig.mirror();
+        rig.put(String.valueOf(key), "{}");
+        return rig.database.texts("DELETE FROM seen RETURNING zone").getFirst();
+    }
+
+    private static String zoned(String whose, String zone) {
+        return "DO $$ BEGIN EXECUTE format('ALTER %s %%I SET timezone = %%L', current_database(), '%s'); END $$;"
+                .formatted(whose, zone);
+    }
+}
