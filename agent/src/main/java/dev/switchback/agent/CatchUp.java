@@ -8,6 +8,7 @@ import dev.switchback.stores.api.LockAttempt;
 import dev.switchback.stores.api.Look;
 import dev.switchback.stores.api.Standing;
 import dev.switchback.stores.api.StoreException;
+import java.time.Duration;
 import java.util.Objects;
 
 /**
@@ -19,7 +20,7 @@ final class CatchUp {
     private final Ends ends;
     private final End old;
     private final End next;
-    private final Probation probation = new Probation(System::nanoTime);
+    private final Probation probation = new Probation(Duration.ZERO, Duration.ofSeconds(2), System::nanoTime);
     private volatile Epoch fencedAt = Epoch.NONE;
     private volatile Epoch sentAt = Epoch.NONE;
 

@@ -59,12 +59,11 @@ final class Courier {
 
     /** Why the mirror is not taking records, if it is not. */
     Optional<String> trouble() {
-        return trouble(Rounds.HANGING);
+        return rounds.trouble().or(() -> Optional.ofNullable(notUndone));
     }
 
-    /** The same, where a delivery may take this long. */
-    Optional<String> trouble(Duration patience) {
-        return rounds.trouble(patience).or(() -> Optional.ofNullable(notUndone));
+    Outage outage() {
+        return rounds.outage();
     }
 
     /** Until the sender's fences have reached this epoch, clients no longer wait for the receiver. */

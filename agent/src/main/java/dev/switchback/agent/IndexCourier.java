@@ -208,7 +208,9 @@ final class IndexCourier {
         backlog = taken.size() >= DOCUMENTS_AT_ONCE;
         boolean landed = taken.isEmpty() || deliver(round, taken);
         outage.end();
-        leeway.noteCall(began);
+        if (!taken.isEmpty()) {
+            leeway.noteCall(began);
+        }
         if (landed && !backlog) {
             drainedAsOfNanos = began;
             round.answer(new Done());

@@ -14,6 +14,7 @@ final class IndexPulse {
     private final IndexLayout layout;
     private final Executor threads;
     private final Outage outage;
+    private final Pinger pinger;
     private boolean asking;
     private long dueNanos = System.nanoTime();
     private volatile boolean answers;
@@ -24,6 +25,7 @@ final class IndexPulse {
         this.layout = layout;
         this.threads = threads;
         this.outage = new Outage("the index " + layout.concreteIndex());
+        this.pinger = new Pinger(() -> index.store().ping(layout), threads);
     }
 
     /** Asks the cluster in the background, unless that was done just now. */
@@ -45,6 +47,10 @@ final class IndexPulse {
 
     Outage outage() {
         return outage;
+    }
+
+    Pinger pinger() {
+        return pinger;
     }
 
     private void ask() {

@@ -1,98 +1,87 @@
 package dev.switchback.agent;
 
 import dev.switchback.protocol.Epoch;
+import dev.switchback.protocol.orders.AgentReport;
 import dev.switchback.protocol.search.IndexLayout;
 import dev.switchback.protocol.search.IndexReport;
 import dev.switchback.protocol.search.IndexSuspension;
+import dev.switchback.protocol.spec.WhenDown;
 import dev.switchback.stores.api.Suspensions;
 import java.time.Duration;
-import java.util.Collections;
-import java.util.List;
-import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Tells the controllers when one shard needs a layout suspended, and when it could wait for that layout again. */
 final class IndexVitals {
-    private static final Duration SHORTEST_TRIAL = Duration.ofMillis(500);
-    private static final Duration LONGEST_TRIAL = Duration.ofSeconds(30);
-
-    /** Each suspension holds writers up, so a layout that fails again this soon must stay well for twice as long. */
-    private static final Duration RELAPSE = Duration.ofMinutes(1);
+    /** The rest goes by between two looks. */
+    private static final Duration LOST_AFTER = WhenDown.SUSPEND_AFTER.minus(AgentReport.INTERVAL);
 
     private final Index index;
     private final int shard;
     private final IndexLayout layout;
-    private boolean suspect;
+    private final IndexCourier courier;
+    private final Vitals vitals;
+    private final Probation probation = new Probation(Duration.ofMillis(500), Duration.ofSeconds(1), System::nanoTime);
+    private final Outage noLooks = new Outage("");
     private @Nullable String failure;
-    private @Nullable IndexSuspension step;
-    private @Nullable Long liftedNanos;
-    private Duration trial = SHORTEST_TRIAL;
-    private long unwellNanos = System.nanoTime();
+    private boolean wasSuspended;
 
     IndexVitals(Index index, int shard, IndexLayout layout) {
         this.index = index;
         this.shard = shard;
         this.layout = layout;
+        this.courier = index.courier(shard, layout);
+        this.vitals = new Vitals(
+                index.pulse(layout).pinger(),
+                new Pinger(() -> index.feed(shard).ping(), Thread::startVirtualThread),
+                courier.leeway(),
+                System::nanoTime);
     }
 
     /** For one caller, at each look. */
     IndexReport.Condition condition() {
-        follow(index.orders().suspension(layout.id()).orElse(null));
-        boolean suspended = step != null && !step.lifted();
-        List<Outage> outages = outages(suspended);
-        Leeway leeway = index.courier(shard, layout).leeway();
-        leeway.noteSuspended(suspended);
-        Duration patience = leeway.patience();
-        // Two looks must agree, because after a pause of this process every call under way seems to have hung.
-        Optional<String> lasting = suspect ? lasting(outages, patience) : Optional.empty();
-        suspect = lasting(outages, patience.dividedBy(2)).isPresent();
+        IndexSuspension step = index.orders()
+                .suspension(layout.id())
+                .filter(each -> !each.lifted())
+                .orElse(null);
+        boolean suspended = step != null;
+        if (wasSuspended && !suspended) {
+            probation.noteAttached();
+        }
+        wasSuspended = suspended;
+        courier.leeway().noteSuspended(suspended);
+        Outage looks = looks(suspended);
         // The first words stay, since each change of them would enter the controllers' log.
-        failure = lasting.map(why -> failure == null ? why : failure).orElse(null);
+        failure = vitals.loss(LOST_AFTER, courier.outage(), looks)
+                .map(why -> failure == null ? why : failure)
+                .orElse(null);
 
         Suspensions.Standing standing =
                 index.feed(shard).suspensions(layout.id()).standing().orElse(null);
-        if (!suspended || suspect || standing == null || standing.overflows() > 0 || !isWell(patience)) {
-            unwellNanos = System.nanoTime();
+        if (suspended && (standing == null || standing.overflows() > 0 || !isWell(looks))) {
+            probation.noteUnwell();
         }
         return new IndexReport.Condition(
                 layout.id(),
                 failure,
                 standing == null ? Epoch.NONE : standing.epoch(),
                 shard == 0 && standing != null && standing.barred(),
-                System.nanoTime() - unwellNanos > trial.toNanos(),
+                step != null && probation.isOver(step.epoch()),
                 suspended && index.pulse(layout).isTrusted());
     }
 
-    private void follow(@Nullable IndexSuspension next) {
-        if (next != null && step != null && !next.equals(step)) {
-            if (next.lifted()) {
-                liftedNanos = System.nanoTime();
-            } else if (liftedNanos != null && System.nanoTime() - liftedNanos < RELAPSE.toNanos()) {
-                trial = Collections.min(List.of(trial.multipliedBy(2), LONGEST_TRIAL));
-            } else {
-                trial = SHORTEST_TRIAL;
-            }
-        }
-        step = next;
-    }
-
     /** An agent that has nothing to write suspends nothing by being cut off, unless it keeps the layout trusted. */
-    private List<Outage> outages(boolean suspended) {
-        Outage writes = index.courier(shard, layout).outage();
+    private Outage looks(boolean suspended) {
         if (!suspended && (shard > 0 || !index.orders().maySuspend(layout.id()))) {
-            return List.of(writes);
+            return noLooks;
         }
         IndexPulse pulse = index.pulse(layout);
         pulse.beat();
-        return List.of(writes, pulse.outage());
+        return pulse.outage();
     }
 
-    private boolean isWell(Duration patience) {
-        return index.courier(shard, layout).isCurrent(patience.dividedBy(2))
+    private boolean isWell(Outage looks) {
+        return vitals.loss(LOST_AFTER.dividedBy(2), courier.outage(), looks).isEmpty()
+                && courier.isCurrent(courier.leeway().patience().dividedBy(4))
                 && index.pulse(layout).answers();
-    }
-
-    private static Optional<String> lasting(List<Outage> outages, Duration time) {
-        return outages.stream().flatMap(outage -> outage.lasting(time).stream()).findFirst();
     }
 }

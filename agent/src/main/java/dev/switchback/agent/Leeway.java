@@ -1,14 +1,13 @@
 package dev.switchback.agent;
 
-import dev.switchback.protocol.spec.WhenDown;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.function.LongSupplier;
 
 /**
- * How much longer than {@link WhenDown#SUSPEND_AFTER} a store may be in trouble. Each suspension begins its verification
- * again, so one that is only slow would never be ready. It gets nothing the first time, and after that a multiple of what
- * ordinary calls take, which doubles with each suspension. Where calls are quick, that is nothing for many times more.
+ * For how long a store that answers pings may hold a write. Each suspension begins its verification again, so one that is
+ * only slow would never be ready. It gets as long as a writer waits, or a multiple of what ordinary calls take, which
+ * doubles with each suspension.
  */
 final class Leeway {
     private static final Duration LONGEST = Duration.ofSeconds(20);
@@ -27,8 +26,6 @@ final class Leeway {
     private int suspensions;
     private boolean suspended;
     private long lastSuspendedNanos;
-    private boolean troubled;
-    private long troubledSinceNanos;
 
     Leeway(LongSupplier clockNanos) {
         this.clockNanos = clockNanos;
@@ -51,27 +48,11 @@ final class Leeway {
         suspended = now;
     }
 
-    /** The whole time for which the store may be in trouble. */
     synchronized Duration patience() {
-        if (suspensions == 0) {
-            return WhenDown.SUSPEND_AFTER;
-        }
         long ordinary = Arrays.stream(callNanos).sorted().toArray()[CALLS_KEPT - 1 - OUTLIERS];
         return Duration.ofNanos(Math.clamp(
-                (ordinary * FIRST_MULTIPLE) << Math.min(suspensions - 1, MOST_DOUBLINGS),
-                WhenDown.SUSPEND_AFTER.toNanos(),
+                (ordinary * FIRST_MULTIPLE) << Math.min(suspensions, MOST_DOUBLINGS),
+                Pending.PATIENCE.toNanos(),
                 LONGEST.toNanos()));
-    }
-
-    /** For one who asks at every report, of a trouble that the controllers will give the usual time once it is told. */
-    synchronized boolean isUsedUp(boolean inTrouble) {
-        long now = clockNanos.getAsLong();
-        if (!troubled) {
-            troubledSinceNanos = now;
-        }
-        troubled = inTrouble;
-        return inTrouble
-                && now - troubledSinceNanos
-                        >= patience().minus(WhenDown.SUSPEND_AFTER).toNanos();
     }
 }

@@ -38,9 +38,6 @@ final class LinkWork implements Workplace {
     /** How long an unwrapped SQL write may wait for the courier. */
     private static final Duration TEND_INTERVAL = Duration.ofMillis(25);
 
-    /** With no writes, only a look can find that the new store has stopped answering. */
-    private static final Duration LOOK_HANGS = Duration.ofSeconds(2);
-
     private final String name;
     private final Ends ends;
     private final LinkMirror mirror;
@@ -48,15 +45,13 @@ final class LinkWork implements Workplace {
     private final LinkSweep sweep;
     private final LinkMarks marks;
     private final CatchUp catchUp;
-    private volatile @Nullable Long lookingAtNewSinceNanos;
-    private volatile long newAnsweredNanos = System.nanoTime();
+    private final LinkVitals vitals;
     private volatile boolean suspended;
     private volatile boolean maySweepAlone;
     private final boolean detached;
     private final IntFunction<Fences> oldFencesOfLink;
     private volatile boolean sequencesGathered;
     private final Thinning thinning = new Thinning();
-    private final Leeway leeway = new Leeway(System::nanoTime);
 
     LinkWork(DatasetOrders orders, Ends ends, IntFunction<Fences> oldFencesOfLink) {
         this.oldFencesOfLink = oldFencesOfLink;
@@ -69,6 +64,7 @@ final class LinkWork implements Workplace {
         this.marks = new LinkMarks(ends);
         this.sweep = new LinkSweep(ends, InstantSource.system());
         this.catchUp = new CatchUp(ends);
+        this.vitals = new LinkVitals(ends);
         this.detached = stage(orders) == MigrationOrders.Stage.DETACHED;
     }
 
@@ -96,7 +92,6 @@ final class LinkWork implements Workplace {
                         null);
             }
         }
-        long began = System.nanoTime();
         SideLook old;
         try {
             old = ends.old().side().look(orders, "").orElse(null);
@@ -121,13 +116,11 @@ final class LinkWork implements Workplace {
         }
         suspended = ofOld != null && ofOld.valid() && ofOld.alone() && ofOld.suspended();
         maySweepAlone = suspended && !old.outdated();
-        leeway.noteSuspended(ofOld != null && ofOld.suspended());
-        lookingAtNewSinceNanos = System.nanoTime();
         try {
-            Optional<Look> look =
-                    ends.next().side().look(orders, old.fingerprint()).flatMap(next -> joined(old, next));
-            newAnsweredNanos = System.nanoTime();
-            leeway.noteCall(began);
+            Optional<Look> look = vitals.lookAtNew(
+                            ofOld != null && ofOld.suspended(),
+                            () -> ends.next().side().look(orders, old.fingerprint()))
+                    .flatMap(next -> joined(old, next));
             return new Sighting(own.epoch(), look, false, old.boot(), null);
         } catch (StoreException e) {
             return new Sighting(
@@ -136,8 +129,6 @@ final class LinkWork implements Workplace {
                     false,
                     old.boot(),
                     mirrorUnavailable(e.about(ends.next().name()).getMessage()));
-        } finally {
-            lookingAtNewSinceNanos = null;
         }
     }
 
@@ -330,24 +321,8 @@ final class LinkWork implements Workplace {
 
     @Override
     public Optional<Blocker> trouble() {
-        Optional<String> ofNew = ends.old().courier().trouble(patience()).or(this::silence);
-        boolean lasting = leeway.isUsedUp(ofNew.isPresent());
-        return ends.next()
-                .courier()
-                .trouble()
-                .map(LinkWork::oldStoreRefuses)
-                .or(() -> ofNew.filter(_ -> lasting).map(this::mirrorUnavailable));
-    }
-
-    /** A store that still answers looks is only slow, and on a busy machine a suspension would cost more than the wait. */
-    private Duration patience() {
-        return System.nanoTime() - newAnsweredNanos < Rounds.HANGING.toNanos() ? Pending.PATIENCE : Rounds.HANGING;
-    }
-
-    private Optional<String> silence() {
-        return Optional.ofNullable(lookingAtNewSinceNanos)
-                .filter(since -> System.nanoTime() - since > LOOK_HANGS.toNanos())
-                .map(_ -> ends.next().name() + " does not answer");
+        Optional<Blocker> ofNew = vitals.loss().map(this::mirrorUnavailable);
+        return ends.next().courier().trouble().map(LinkWork::oldStoreRefuses).or(() -> ofNew);
     }
 
     private static Blocker oldStoreRefuses(String why) {

@@ -7,34 +7,43 @@ import org.jspecify.annotations.Nullable;
 
 /** Each loss of an attached store holds its writers up, so one that is lost again and again must stay up for longer each time. */
 final class Probation {
-    private static final Duration SHORTEST = Duration.ofSeconds(2);
     private static final Duration LONGEST = Duration.ofSeconds(30);
     private static final Duration FORGIVEN_AFTER = Duration.ofMinutes(1);
 
+    private final Duration first;
+    private final Duration second;
     private final LongSupplier clockNanos;
     private @Nullable Long attachedNanos;
     private Epoch judged = Epoch.NONE;
     private long backNanos;
     private long waitNanos;
 
-    Probation(LongSupplier clockNanos) {
+    /** The wait doubles from the second on. */
+    Probation(Duration first, Duration second, LongSupplier clockNanos) {
+        this.first = first;
+        this.second = second;
         this.clockNanos = clockNanos;
+        this.waitNanos = first.toNanos();
     }
 
-    /** Each return of the store has an epoch of its own. */
-    synchronized boolean isOver(Epoch cameBackAt) {
+    /** The wait begins anew with each epoch. */
+    synchronized boolean isOver(Epoch step) {
         long now = clockNanos.getAsLong();
-        if (!judged.equals(cameBackAt)) {
-            judged = cameBackAt;
+        if (!judged.equals(step)) {
+            judged = step;
             backNanos = now;
         }
         if (attachedNanos != null) {
             waitNanos = now - attachedNanos > FORGIVEN_AFTER.toNanos()
-                    ? 0
-                    : Math.clamp(2 * waitNanos, SHORTEST.toNanos(), LONGEST.toNanos());
+                    ? first.toNanos()
+                    : Math.clamp(2 * waitNanos, second.toNanos(), LONGEST.toNanos());
             attachedNanos = null;
         }
         return now - backNanos >= waitNanos;
+    }
+
+    synchronized void noteUnwell() {
+        backNanos = clockNanos.getAsLong();
     }
 
     synchronized void noteAttached() {

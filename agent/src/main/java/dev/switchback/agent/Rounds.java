@@ -33,8 +33,7 @@ final class Rounds<T> {
     private List<Waiter<T>> waiters = new ArrayList<>();
     private volatile @Nullable Round current;
     private boolean retired;
-    private volatile @Nullable String failure;
-    private volatile @Nullable Long deliveringSinceNanos;
+    private volatile Outage outage;
 
     /** A {@code thorough} one waits for the round's end, and is told of a failure rather than kept through it. */
     private record Waiter<T>(CompletableFuture<T> done, List<List<String>> keys, boolean thorough) {}
@@ -43,34 +42,23 @@ final class Rounds<T> {
     final class Round {
         private final List<Waiter<T>> members = new ArrayList<>();
 
+        /** A trip that has been abandoned may end at any time, and then tells only an outage that nobody reads. */
+        private final Outage own = outage;
+
         /** Makes the call to the receiver, whose failure or silence is then its {@link #trouble}. */
         <R> R deliver(Supplier<R> call) {
-            note(() -> deliveringSinceNanos = System.nanoTime());
             try {
-                R result = call.get();
-                note(() -> failure = null);
+                R result = own.during(call);
+                own.end();
                 return result;
             } catch (StoreException e) {
-                StoreException named = e.about(receiver);
-                note(() -> failure = named.getMessage());
-                throw named;
-            } finally {
-                note(() -> deliveringSinceNanos = null);
-            }
-        }
-
-        /** A trip that has been abandoned may end at any time, and says nothing about the receiver then. */
-        private void note(Runnable change) {
-            synchronized (Rounds.this) {
-                if (equals(current)) {
-                    change.run();
-                }
+                throw e.about(receiver);
             }
         }
 
         /** For clients, who need not wait for the tidying up. */
         void answerEarly(T result) {
-            failure = null;
+            own.end();
             members.stream()
                     .filter(waiter -> !waiter.thorough())
                     .forEach(waiter -> waiter.done().complete(result));
@@ -89,7 +77,7 @@ final class Rounds<T> {
         }
 
         void answer(T result) {
-            failure = null;
+            own.end();
             members.forEach(waiter -> waiter.done().complete(result));
         }
     }
@@ -98,6 +86,7 @@ final class Rounds<T> {
         this.receiver = receiver;
         this.threads = threads;
         this.trip = trip;
+        this.outage = new Outage(receiver);
     }
 
     /** It fails only by timing out. */
@@ -121,23 +110,17 @@ final class Rounds<T> {
 
     /** Why the receiver is not taking deliveries, if it is not. */
     Optional<String> trouble() {
-        return trouble(HANGING);
+        return outage.trouble(HANGING);
     }
 
-    /** The same, where a delivery may take this long. */
-    Optional<String> trouble(Duration patience) {
-        Long since = deliveringSinceNanos;
-        return Optional.ofNullable(failure)
-                .or(() -> since != null && System.nanoTime() - since > patience.toNanos()
-                        ? Optional.of(receiver + " does not answer")
-                        : Optional.empty());
+    Outage outage() {
+        return outage;
     }
 
     /** Hands those who wait for the trip under way, which may hang for long, to a new one. */
     synchronized void restart() {
         Round abandoned = current;
-        failure = null;
-        deliveringSinceNanos = null;
+        outage = new Outage(receiver);
         if (abandoned != null) {
             waiters.addAll(abandoned.members);
             start();
@@ -192,7 +175,7 @@ final class Rounds<T> {
         members.addAll(waiters);
         waiters = new ArrayList<>();
         members.removeIf(waiter -> waiter.done().isDone());
-        current = !members.isEmpty() || (failure != null && !retired) ? round : null;
+        current = !members.isEmpty() || (outage.hasFailed() && !retired) ? round : null;
         return current != null;
     }
 }

@@ -11,33 +11,22 @@ class LeewayTest {
     private final Leeway leeway = new Leeway(() -> nowNanos);
 
     @Test
-    void aSlowStoreGetsLongerEachTimeButTheFirstUntilItHasStayedUp() {
-        calls(32, Duration.ofMillis(500));
+    void aSlowStoreGetsLongerEachTimeUntilItHasStayedUp() {
+        calls(32, Duration.ofMillis(750));
 
-        assertThat(Stream.generate(this::secondsUntilSuspended).limit(6)).containsExactly(2, 4, 8, 16, 20, 20);
+        assertThat(Stream.generate(this::secondsUntilSuspended).limit(4)).containsExactly(6L, 12L, 20L, 20L);
 
         nowNanos += Duration.ofMinutes(4).toNanos();
         leeway.noteSuspended(false);
-        assertThat(secondsUntilSuspended()).isEqualTo(2);
+        assertThat(secondsUntilSuspended()).isEqualTo(6);
     }
 
     @Test
-    void aQuickStoreThatIsPausedAgainAndAgainCostsWritersNoMore() {
+    void aQuickStoreThatIsStuckAgainAndAgainCostsWritersNoMore() {
         calls(32, Duration.ofMillis(20));
         calls(2, Duration.ofSeconds(9));
 
-        assertThat(Stream.generate(this::secondsUntilSuspended).limit(4)).containsExactly(2, 2, 2, 2);
-    }
-
-    @Test
-    void aTroubleThatEndsIsNotAddedToTheNext() {
-        calls(32, Duration.ofMillis(500));
-        secondsUntilSuspended();
-        leeway.isUsedUp(true);
-        nowNanos += Duration.ofSeconds(1).toNanos();
-        leeway.isUsedUp(false);
-
-        assertThat(secondsUntilSuspended()).isEqualTo(4);
+        assertThat(Stream.generate(this::secondsUntilSuspended).limit(4)).containsExactly(4L, 4L, 4L, 4L);
     }
 
     private void calls(int count, Duration each) {
@@ -46,15 +35,11 @@ class LeewayTest {
         }
     }
 
-    private int secondsUntilSuspended() {
-        int seconds = 2;
-        for (; !leeway.isUsedUp(true); seconds++) {
-            nowNanos += Duration.ofSeconds(1).toNanos();
-        }
-        leeway.isUsedUp(false);
+    private long secondsUntilSuspended() {
+        Duration patience = leeway.patience();
         leeway.noteSuspended(true);
         leeway.noteSuspended(true);
         leeway.noteSuspended(false);
-        return seconds;
+        return patience.toSeconds();
     }
 }

@@ -10,7 +10,7 @@ import org.junit.jupiter.api.Test;
 class ProbationTest {
     private long nowNanos;
     private Epoch epoch = Epoch.NONE;
-    private final Probation probation = new Probation(() -> nowNanos);
+    private final Probation probation = new Probation(Duration.ZERO, Duration.ofSeconds(2), () -> nowNanos);
 
     @Test
     void aStoreThatFlapsWaitsLongerEachTimeUntilItHasStayedUp() {

@@ -51,6 +51,23 @@ class SearchSuspensionIT extends SearchScenario {
     }
 
     @Test
+    void aLayoutThatAnswersPingsIsSuspendedOnlyOnceItHoldsAWrite() {
+        SearchRelay relay = relay();
+        buildIndex();
+
+        try (Rule pings = relay.answer(call -> call.path().contains("/_stats/flush"), relay::pass);
+                Rule _ = relay.hold(call -> call.path().contains("/_bulk"))) {
+            // At most ten a second, so these take longer than a silent layout is given.
+            await("it has been slow for a while", () -> pings.calls() >= 35 || isSuspended(first));
+            assertThat(isSuspended(first)).isFalse();
+
+            sql.run("UPDATE employees SET name = 'Anna' WHERE id = " + ANN);
+            await("the write has been held for too long", () -> isSuspended(first));
+        }
+        assertThat(firstAnswer("")).containsExactly("Anna");
+    }
+
+    @Test
     void searchesRollBackOffABlockedLayoutAndNeverOntoOne() {
         buildIndex();
         startLoad();

@@ -59,6 +59,23 @@ class SuspensionIT extends MoveScenario {
     }
 
     @Test
+    void aStoreWhoseLooksHangIsNotSuspendedWhileItAnswersPings() {
+        start("--wait");
+        SqlSession holder = session(Side.NEW);
+        SqlSession observer = session(Side.NEW);
+        holder.run("BEGIN; LOCK switchbackmv_" + DATASET + ".fences");
+
+        String overdue = "SELECT 1 FROM pg_stat_activity WHERE " + holder.pid()
+                + " = ANY (pg_blocking_pids(pid)) AND query_start < now() - interval '5 s'";
+        await(
+                "a look has waited for longer than a silent store is given",
+                () -> !observer.texts(overdue).isEmpty());
+
+        assertThat(operator.run("history", migration).output()).doesNotContain("suspend");
+        holder.run("COMMIT");
+    }
+
+    @Test
     void theWritesInFlightAreAcknowledgedThoughAnOpenTransactionHoldsTheFence() {
         start("--paused");
         awaitRestAt(Phase.BACKFILL);
