@@ -11,6 +11,8 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
 /** Partitions that come and go under a migration. The ladders cover those that are there from the start. */
@@ -152,6 +154,32 @@ class PartitionTest {
                     .containsExactly("10c", "11d");
             assertThatThrownBy(() -> rig.old.write("DELETE FROM events_1"))
                     .hasMessageContaining("not open as the authority");
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void amendGivesALaterPartitionToTheOtherStoreOfAMove(boolean inOld) throws SQLException {
+        try (MoveRig rig = new MoveRig(SCHEMA, DATASET).start().fill()) {
+            Database next = rig.next.getFirst();
+            if (!inOld) {
+                rig.cutOver();
+            }
+            (inOld ? rig.old : next).alter(NEXT_PARTITION);
+            rig.awaitFault("schema_changed");
+
+            rig.amend();
+            Rig.served(rig.wrapped("INSERT INTO events_1 VALUES (10, 'c')"));
+            for (Database store : List.of(rig.old, next)) {
+                assertThat(store.texts("SELECT id || what FROM events_1")).containsExactly("10c");
+            }
+            if (inOld) {
+                rig.cutOver();
+            }
+            Rig.served(rig.wrapped("INSERT INTO events_1 VALUES (11, 'd')"));
+            for (Database store : List.of(rig.old, next)) {
+                assertThat(store.texts("SELECT id FROM events_1 ORDER BY id")).containsExactly("10", "11");
+            }
         }
     }
 
