@@ -79,7 +79,7 @@ record LookAhead(Inspector inspector, Misfits.OfPlan question) {
                 incomplete = OUT_OF_TIME;
                 break;
             }
-            session.execute(batch.get().statements());
+            OwnZone.execute(session, scratch, batch.get().statements());
             tried += batch.get().size();
             if (session.number("SELECT " + scratch.code() + ".try_records()") > most) {
                 break;

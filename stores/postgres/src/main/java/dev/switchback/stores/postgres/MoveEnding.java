@@ -3,6 +3,7 @@ package dev.switchback.stores.postgres;
 import dev.switchback.protocol.spec.Layout;
 import dev.switchback.stores.api.LockAttempt;
 import java.util.List;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** Ends a move on one server. It brings the statements that the move's design holds for its end up to date, so that they undo nothing that came since. */
@@ -43,9 +44,19 @@ final class MoveEnding {
                 .forEach(table -> session.execute("LOCK TABLE " + table + " IN SHARE UPDATE EXCLUSIVE MODE"));
         String statements = withoutTriggers(planned);
         for (Facts.Key dropped : session.records(names.scope().render("changes#dropped_rules"), Facts.Key.class)) {
-            statements = statementsAbout(dropped).matcher(statements).replaceAll("");
+            statements = statementsAbout(dropped)
+                    .matcher(statements)
+                    .replaceAll(about ->
+                            about.group("adds") != null ? "" : Matcher.quoteReplacement(ifItStillFits(about.group())));
         }
-        return statements + "\n" + Sql.script(session.texts(names.scope().render("changes#at_the_end"))) + "\n";
+        return statements + "\n"
+                + Sql.lines(session.texts(names.scope().render("changes#late_settings")), MoveEnding::ifItStillFits)
+                + "\n" + Sql.script(session.texts(names.scope().render("changes#at_the_end"))) + "\n";
+    }
+
+    /** For a statement about an index or a constraint that may have been dropped since, or made anew. */
+    private static String ifItStillFits(String statement) {
+        return "DO " + Sql.literal(new Scope().with("statement", statement).render("changes#if_it_still_fits")) + ";";
     }
 
     static String withoutTriggers(String planned) {
@@ -56,7 +67,7 @@ final class MoveEnding {
         String name = "\"?" + Pattern.quote(rule.name().replace("\"", "\"\"")) + "\"?";
         String table = Pattern.quote(rule.holder());
         return Pattern.compile(
-                "(?m)^(?:(?:ALTER TABLE %1$s ADD CONSTRAINT %2$s|COMMENT ON CONSTRAINT %2$s on %1$s|(?:COMMENT ON|ALTER) INDEX \\S+\\.%2$s)%3$s|ALTER TABLE %1$s CLUSTER ON %2$s;)"
+                "(?m)^(?:(?:(?<adds>ALTER TABLE %1$s ADD CONSTRAINT %2$s)|COMMENT ON CONSTRAINT %2$s on %1$s|(?:COMMENT ON|ALTER) INDEX \\S+\\.%2$s)%3$s|ALTER TABLE %1$s (?:CLUSTER ON|REPLICA IDENTITY USING INDEX) %2$s;)"
                         .formatted(table, name, TO_ITS_END));
     }
 }

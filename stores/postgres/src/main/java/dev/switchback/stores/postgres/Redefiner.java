@@ -22,6 +22,9 @@ record Redefiner(Names names, List<Redefinition> wanted) {
     /** An enum's value cannot be used in the transaction that adds it, which only a rehearsal tries. */
     private static final String NOT_YET_COMMITTED = "55P04";
 
+    /** The new layout gets its indexes late, and a setting that names one is given again at contract. */
+    private static final String NO_SUCH_INDEX = "42704";
+
     private record Held(
             String holder,
             String kind,
@@ -171,7 +174,9 @@ record Redefiner(Names names, List<Redefinition> wanted) {
         try {
             session.execute("SAVEPOINT redefining;" + each.make() + "\nRELEASE redefining");
         } catch (StoreException e) {
-            if (e.getCause() instanceof SQLException cause && NOT_YET_COMMITTED.equals(cause.getSQLState())) {
+            if (e.getCause() instanceof SQLException cause
+                    && (NOT_YET_COMMITTED.equals(cause.getSQLState())
+                            || (each.key().kind().equals("setting") && NO_SUCH_INDEX.equals(cause.getSQLState())))) {
                 session.execute("ROLLBACK TO redefining");
             } else if (e.kind() == StoreException.Kind.FAILED || e.kind() == StoreException.Kind.REJECTED) {
                 throw cannotCarry(each, Objects.toString(e.getMessage()));

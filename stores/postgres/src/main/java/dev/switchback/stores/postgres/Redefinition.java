@@ -43,6 +43,7 @@ record Redefinition(
             "row security",
             "setting",
             "setting of",
+            "option of",
             "statistics object",
             "cache",
             "owner",

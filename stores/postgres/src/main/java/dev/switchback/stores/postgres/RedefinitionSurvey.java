@@ -9,12 +9,16 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Decides which stores must be given each definition that has changed on some shard. */
 final class RedefinitionSurvey {
     private static final String AS_IT_IS = "";
+    private static final Pattern SCHEMA_OF_INDEX =
+            Pattern.compile("(?<=^ALTER INDEX IF EXISTS )(?:(?:\"[^\"]*+\")++|[^.]++)");
 
     private final Inspection.OfAmendment request;
     private final Set<String> kept;
@@ -132,11 +136,13 @@ final class RedefinitionSurvey {
     }
 
     private void giveToReplacement(Replacement replacement, Redefined change) {
-        String make = change.kind().equals("index")
-                ? "DROP INDEX IF EXISTS "
-                        + Sql.identifier(Staging.schemaOf(request.plan().dataset())) + "."
-                        + Sql.identifier(change.name()) + ";"
-                : SqlText.renamed(Objects.toString(change.make(), AS_IT_IS), Staging.stagedNames(List.of(replacement)));
+        String staging = Sql.identifier(Staging.schemaOf(request.plan().dataset()));
+        String planned = Objects.toString(change.make(), AS_IT_IS);
+        String make = switch (change.kind()) {
+            case "index" -> "DROP INDEX IF EXISTS " + staging + "." + Sql.identifier(change.name()) + ";";
+            case "option of" -> SCHEMA_OF_INDEX.matcher(planned).replaceFirst(Matcher.quoteReplacement(staging));
+            default -> SqlText.renamed(planned, Staging.stagedNames(List.of(replacement)));
+        };
         Facts.Key key = new Facts.Key(replacement.staged(), change.kind(), change.name());
         fresh.add(new Redefinition(number(), true, key, replacement.staged(), change.now(), make, false));
     }
@@ -179,8 +185,9 @@ final class RedefinitionSurvey {
         boolean hasHolder = shardsOf(oldStore)
                 .flatMap(shard -> shard.agreed().stream())
                 .anyMatch(key -> key.holder().equals(change.holder()));
-        // The new store gets some rules, and their comments, late.
-        boolean mayBeLate = change.key().isRule() || change.kind().equals("comment on");
+        // The new store gets some rules, and their comments and settings, late.
+        boolean mayBeLate = change.key().isRule()
+                || Set.of("comment on", "setting", "option of").contains(change.kind());
         return hasHolder && (change.was() == null || mayBeLate || had(oldStore, change.key()));
     }
 

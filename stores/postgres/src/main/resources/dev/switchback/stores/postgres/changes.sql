@@ -66,6 +66,14 @@ SELECT ${code}.agree(json_agg(r)) FROM (SELECT holder, kind, name FROM ${code}.r
 -- name: dropped_rules
 SELECT holder, kind, name FROM ${code}.carried WHERE kind IN ('constraint', 'index')
 
+-- name: late_settings
+-- An amendment may have brought these before their index was built, and the design may hold earlier ones.
+SELECT make FROM ${code}.carried
+WHERE (kind = 'option of' OR kind = 'setting' AND name IN ('cluster', 'replica identity')) AND make <> '' AND NOT (SELECT is_old FROM ${move}.move)
+
+-- name: if_it_still_fits
+BEGIN ${statement} EXCEPTION WHEN undefined_object OR undefined_table OR undefined_column OR wrong_object_type OR feature_not_supported THEN NULL; END
+
 -- name: at_the_end
 -- The user's triggers without their guards, and the comments that came before what they are on.
 WITH fact AS MATERIALIZED (SELECT * FROM ${code}.facts())

@@ -63,7 +63,9 @@ SELECT k.tableoid, k.oid, t.holder, t.root, 'constraint', k.conname::text, pg_ge
        format('ALTER TABLE %s DROP CONSTRAINT IF EXISTS %I;', t.holder, k.conname)
 FROM t JOIN pg_constraint k ON k.conrelid = t.oid AND k.contype IN ('c', 'f', 'p', 'u', 'x') AND k.conparentid = 0 AND k.coninhcount = 0 AND k.conname <> 'proves_not_null'
 UNION ALL
-SELECT c.tableoid, c.oid, t.holder, t.root, 'index', c.relname, CASE WHEN i.indisunique THEN 'UNIQUE' ELSE '' END || substring(pg_get_indexdef(c.oid) FROM ' USING .*'), NULL,
+SELECT c.tableoid, c.oid, t.holder, t.root, 'index', c.relname, CASE WHEN i.indisunique THEN 'UNIQUE' ELSE '' END
+       -- Its storage options are facts of their own, because a change of one needs no rebuild.
+       || regexp_replace(substring(pg_get_indexdef(c.oid) FROM ' USING .*'), ' WITH \(\w+=[^()]*\)', ''), NULL,
        format('DROP INDEX IF EXISTS %s;', c.oid::regclass)
 FROM t JOIN pg_index i ON i.indrelid = t.oid AND i.indisvalid JOIN pg_class c ON c.oid = i.indexrelid AND NOT c.relispartition
 WHERE NOT EXISTS (SELECT FROM pg_constraint WHERE conrelid = t.oid AND conindid = c.oid AND contype <> 'f')
@@ -132,9 +134,20 @@ FROM t, LATERAL (
   SELECT 'row security', '', concat(CASE WHEN t.relrowsecurity THEN 'ENABLE' ELSE 'DISABLE' END, ' ROW LEVEL SECURITY, ',
                                     CASE WHEN NOT t.relforcerowsecurity THEN 'NO ' END, 'FORCE ROW LEVEL SECURITY'), NULL
   UNION ALL
+  SELECT 'setting', 'cluster', 'CLUSTER ON ' || quote_ident(c.relname), 'SET WITHOUT CLUSTER'
+  FROM pg_index JOIN pg_class c ON c.oid = indexrelid WHERE indrelid = t.oid AND indisclustered
+  UNION ALL
   SELECT 'setting', 'replica identity', 'REPLICA IDENTITY ' || CASE t.relreplident WHEN 'f' THEN 'FULL' WHEN 'n' THEN 'NOTHING'
            ELSE 'USING INDEX ' || (SELECT quote_ident(relname) FROM pg_index JOIN pg_class c ON c.oid = indexrelid WHERE indrelid = t.oid AND indisreplident) END, 'REPLICA IDENTITY DEFAULT'
   WHERE t.relreplident <> 'd') s(kind, name, value, reset)
+UNION ALL
+SELECT t.holder, t.root, 'option of', c.relname || ': ' || s.name, s.value, altering || s.value || ';', altering || s.reset || ';'
+FROM t JOIN pg_index i ON i.indrelid = t.oid AND i.indisvalid JOIN pg_class c ON c.oid = i.indexrelid AND NOT c.relispartition,
+     format('ALTER INDEX IF EXISTS %s ', c.oid::regclass) altering, LATERAL (
+  SELECT option_name, format('SET (%I = %L)', option_name, option_value), format('RESET (%I)', option_name) FROM pg_options_to_table(c.reloptions)
+  UNION ALL
+  SELECT 'statistics ' || attnum, format('ALTER %s SET STATISTICS %s', attnum, attstattarget), format('ALTER %s SET STATISTICS -1', attnum)
+  FROM pg_attribute WHERE attrelid = c.oid AND attstattarget >= 0) s(name, value, reset)
 UNION ALL
 SELECT t.holder, t.root, 'setting', 'unlogged', '', NULL, NULL FROM t WHERE t.relpersistence <> 'p'
 UNION ALL
@@ -203,7 +216,10 @@ SELECT DISTINCT pg_describe_object('pg_proc'::regclass, who, 0), why, r.purpose 
   UNION ALL
   SELECT p.oid, CASE WHEN l.lanname IN ('c', 'internal') THEN CASE WHEN p.provolatile = 'v' THEN 'is VOLATILE' END
                      WHEN EXISTS (SELECT FROM pg_depend WHERE (classid, objid, deptype) = (r.class, r.id, 'e')) THEN NULL
-                     WHEN l.lanname IN ('sql', 'plpgsql') THEN ${code}.unsteadiness(concat(p.prosrc, pg_get_function_sqlbody(p.oid)))
+                     WHEN l.lanname IN ('sql', 'plpgsql') THEN ${code}.unsteadiness(format(
+                       -- What it returns is converted with no cast to show for it.
+                       CASE (SELECT typcategory FROM pg_type WHERE oid = p.prorettype) WHEN 'D' THEN E'(%s\n)::date' ELSE '%s' END,
+                       concat(p.prosrc, pg_get_function_sqlbody(p.oid))))
                      ELSE format('is written in %s, which cannot be followed', l.lanname) END
   FROM pg_proc p JOIN pg_language l ON l.oid = p.prolang WHERE (p.tableoid, p.oid) = (r.class, r.id)) h(who, why)
 WHERE r.purpose NOT IN ('definition', 'record') AND why IS NOT NULL

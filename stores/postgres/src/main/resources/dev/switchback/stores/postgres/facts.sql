@@ -84,7 +84,7 @@ DECLARE
   _others oid[];
 BEGIN
   -- Most of the objects may be partitions and their indexes, so each catalog is asked only for those that it could hold.
-  SELECT array_agg(id) FILTER (WHERE relkind IN ('r', 'p')), array_agg(id) FILTER (WHERE relkind IN ('c', 'S')) || _top,
+  SELECT array_agg(id) FILTER (WHERE relkind IN ('r', 'p')), array_agg(id) FILTER (WHERE relkind IN ('c', 'S') OR relkind IN ('i', 'I') AND NOT relispartition) || _top,
          sum(hashtextextended(concat(c.xmin, c.ctid), 0) >> 20), array_agg(id) FILTER (WHERE c.oid IS NULL),
          CASE WHEN bool_or(relpersistence = 'u') THEN (SELECT token FROM ${state}.boot) END
   INTO _tables, _with_columns, _relations, _others, _run FROM unnest(_objects) id LEFT JOIN pg_class c ON c.oid = id;
@@ -269,15 +269,15 @@ kind IN (${ofAColumn}) OR kind = 'constraint' AND concat(was, now) LIKE '%PRIMAR
 -- name: matters_in_one_database
 -- The layouts share all but the tables that contract drops, and a handover takes along what the replaced ones then have.
 CASE WHEN holder <> root THEN false
-     WHEN holder = ANY (${droppedTables}) THEN kind NOT IN ('partition', 'setting', 'setting of', 'statistics object')
-     WHEN holder = ANY (${replacedTables}) THEN kind = 'default of' OR now IS NULL AND kind IN (${rules}) AND was NOT LIKE 'FOREIGN KEY%'
+     WHEN holder = ANY (${droppedTables}) THEN kind NOT IN ('partition', 'setting', 'setting of', 'option of', 'statistics object')
+     WHEN holder = ANY (${replacedTables}) THEN kind IN ('default of', 'setting', 'setting of', 'option of') OR now IS NULL AND kind IN (${rules}) AND was NOT LIKE 'FOREIGN KEY%'
      WHEN holder = ANY (${oldTables}) THEN kind IN (${ofAColumn}) OR kind IN (${rules}) AND (was IS NULL OR holder = ANY (${narrowedTables}))
      WHEN holder = ANY (${stagedTables}) THEN kind IN ('rights for', 'owner', 'policy', 'row security') END
 
 -- name: matters_in_a_move
 -- The new store builds rules of its own while the move runs, and contract keeps them.
 CASE WHEN kind = 'guard on' THEN now IS NULL
-     ELSE ${isOld} OR was IS NOT NULL OR kind NOT IN ('constraint', 'index') END
+     ELSE ${isOld} OR was IS NOT NULL OR kind NOT IN ('constraint', 'index') AND NOT (kind = 'option of' AND now LIKE 'SET (%') END
 
 -- name: rules
 'constraint', 'index', 'NOT NULL on'

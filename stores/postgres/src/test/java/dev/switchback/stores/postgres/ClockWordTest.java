@@ -39,6 +39,7 @@ class ClockWordTest {
                     "(SELECT w::date FROM (SELECT 'to' || 'day' AS w) s)",
                     "'to' || 'day'",
                     "spelled()",
+                    "returned()",
                     "assigned()",
                     "word()::date",
                     "parsed('today')")) {
