@@ -128,7 +128,8 @@ final class LinkWork implements Workplace {
                     Optional.empty(),
                     false,
                     old.boot(),
-                    mirrorUnavailable(e.about(ends.next().name()).getMessage()));
+                    mirrorUnavailable(e.about(ends.next().name()).getMessage()),
+                    ofOld == null ? null : ofOld.highestEpoch());
         }
     }
 
