@@ -191,10 +191,28 @@ final class Transaction {
         try (PreparedStatement statement = session.connection().prepareStatement(sql)) {
             statement.setFetchSize(0);
             statement.execute();
-            Warnings.throwIfStandbysMayLack(statement);
+            long id;
             try (ResultSet row = statement.getResultSet()) {
-                return row.next() ? row.getLong(1) : 0;
+                id = row.next() ? row.getLong(1) : 0;
             }
+            try {
+                Warnings.throwIfStandbysMayLack(statement);
+            } catch (SQLWarning cancelled) {
+                tellReaders(id, cancelled);
+                throw cancelled;
+            }
+            return id;
+        }
+    }
+
+    /** Everyone sees the commit already, and only this session has heard that a failover may lose it. */
+    private void tellReaders(long id, SQLWarning cancelled) {
+        try (PreparedStatement statement =
+                session.connection().prepareStatement(SqlTicket.doubtStatement(stores.dataset(), id) + "; COMMIT")) {
+            statement.setFetchSize(0);
+            statement.execute();
+        } catch (SQLException failed) {
+            cancelled.addSuppressed(failed);
         }
     }
 

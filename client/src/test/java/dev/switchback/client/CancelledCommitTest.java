@@ -56,5 +56,7 @@ class CancelledCommitTest extends SqlFixture {
                 .hasFieldOrPropertyWithValue("SQLState", "08007")
                 .hasMessageContaining("synchronous standby");
         assertThat(main.ids()).containsExactly("1");
+        assertThat(main.texts("SELECT id::text::xid8::xid FROM doubted"))
+                .isEqualTo(main.texts("SELECT xmin FROM notes"));
     }
 }

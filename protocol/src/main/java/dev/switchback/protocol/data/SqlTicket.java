@@ -43,6 +43,11 @@ public record SqlTicket(LayoutId layout, long mark, List<Part> parts, boolean un
         return function(dataset, "reads_stand(?, ?)");
     }
 
+    /** For a transaction whose wait for a synchronous standby was cancelled. Others then show its writes only once a standby has them. */
+    public static String doubtStatement(String dataset, long transactionId) {
+        return function(dataset, "doubt(" + transactionId + ")");
+    }
+
     private static String function(String dataset, String call) {
         return "SELECT \"switchbacksql_" + dataset.replace("\"", "\"\"") + "\"." + call;
     }

@@ -75,6 +75,7 @@ final class Errors {
                         error);
             case "SB410" -> new StoreException(Kind.NOT_READY, CODE_REPLACED, message, error);
             case "SB503" -> new StoreException(Kind.NOT_READY, "shard_not_ready", message, error);
+            case Unconfirmed.CODE -> new StoreException(Kind.NOT_READY, state, message, error);
             case "SB425" -> new StoreException(Kind.NOT_READY, StoreException.OTHER_LINKS, message, error);
             case OPERATION_REFUSED ->
                 new StoreException(Kind.REJECTED, state, message + " " + server.getDetail(), error);

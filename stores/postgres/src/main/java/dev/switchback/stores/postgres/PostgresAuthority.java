@@ -12,6 +12,7 @@ import dev.switchback.stores.api.Authority;
 import dev.switchback.stores.api.StoreException;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.sql.SQLWarning;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
@@ -126,11 +127,20 @@ final class PostgresAuthority implements Authority {
                             (int) rowWait.toMillis()));
         } catch (StoreException e) {
             if (e.kind() == StoreException.Kind.LOST) {
-                site.server()
-                        .standbys()
-                        .doubt(writes.stream().map(Operation::key).toList());
+                doubt(writes, e.getCause() instanceof SQLWarning);
             }
             throw Errors.ofWrite(e);
+        }
+    }
+
+    private void doubt(List<Operation> writes, boolean committed) {
+        site.server().standbys().doubt(writes.stream().map(Operation::key).toList());
+        Runnable note = () -> Unconfirmed.note(site, keyParts(writes), committed);
+        if (committed) {
+            note.run();
+        } else {
+            // The server may be gone, and the reply need not wait to find that out.
+            Thread.startVirtualThread(note);
         }
     }
 
@@ -138,6 +148,10 @@ final class PostgresAuthority implements Authority {
         try {
             return callOnce(sessions, sql, parameters);
         } catch (StoreException e) {
+            if (e.code().equals(Unconfirmed.CODE)) {
+                site.server().standbys().notesOf(site.names()).await(site);
+                return callOnce(sessions, sql, parameters);
+            }
             // A call that waited while the functions were replaced fails, having done nothing. The next one finds the
             // new ones.
             if (e.kind() == StoreException.Kind.FAILED || e.code().equals(Errors.CODE_REPLACED)) {

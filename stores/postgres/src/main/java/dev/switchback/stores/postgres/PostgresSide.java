@@ -49,6 +49,7 @@ record PostgresSide(Site site, Move move, int link) implements Side {
 
     @Override
     public Optional<SideLook> look(DatasetOrders orders, String oldFingerprint) {
+        site.server().standbys().notesOf(site.names()).clearIfDue(site);
         return new MoveLooker(site, asOrdered(orders), link).look(orders, oldFingerprint);
     }
 

@@ -17,45 +17,50 @@ record RoutedCode(Blueprint blueprint, LayoutCode layouts) {
         Blueprint.Migration migration = blueprint.migration();
         boolean moving = blueprint.move() != null;
         return scope.with("firstEpoch", old.layout().firstEpoch())
-                .with("fieldNames", Sql.textArray(Table.names(old.fields())))
-                .with(
-                        "keyAsJson",
-                        Sql.each(", ", keyFields.size(), i -> Sql.literal(keyFields.get(i)) + ", k.k" + (i + 1)))
-                .with("recordHasKey", blueprint.keys().matches("_record.", keyFields))
-                .with("defaults", defaults(keyFields))
-                .with(
-                        "wholeFields",
-                        Sql.textArray(layouts.form().whole().stream()
-                                .map(RecordForm::fieldOf)
-                                .toList()))
-                .with("requestedRows", Sql.lines(requestedRows(), RequestedRows::statements))
-                .with("patchTargets", patchTargets())
-                .with(
-                        "keptChecks",
-                        Sql.lines(requestedRows(), RequestedRows::keptCheck) + "\n"
-                                + (old.adopted() ? arraysKept(keyFields) : mappedKept()))
-                .with(
-                        "mirrorForward",
-                        moving
-                                ? scope.fill("_ignored := ${code}.post(_keys, _atomic);")
-                                : migration == null
-                                        ? ""
-                                        : scope.fill("_ignored := ${code}.mirror_forward(_keys, _records);"))
-                .with(
-                        "epochOfK",
-                        moving ? scope.render("move_outbox#epoch_of_key") : scope.fill("_fences[${sliceOfK} + 1]"))
-                .with("beforeWrite", moving ? scope.render("move_outbox#before_write") : "")
-                .with("afterRead", moving ? scope.render("move_outbox#after_read") : "")
-                .with("beforeList", scope.render(moving ? "move_outbox#before_list" : "routed#before_list"))
-                .with(
-                        "loadAuthority",
-                        migration == null
-                                ? scope.get("loadOld")
-                                : scope.with(
-                                                "loadNew",
-                                                layouts.loadOne(blueprint.pins().records(migration.next())))
-                                        .render("routed#load_authority"))
-                .render("routed#functions");
+                        .with("fieldNames", Sql.textArray(Table.names(old.fields())))
+                        .with(
+                                "keyAsJson",
+                                Sql.each(
+                                        ", ", keyFields.size(), i -> Sql.literal(keyFields.get(i)) + ", k.k" + (i + 1)))
+                        .with("recordHasKey", blueprint.keys().matches("_record.", keyFields))
+                        .with("defaults", defaults(keyFields))
+                        .with(
+                                "wholeFields",
+                                Sql.textArray(layouts.form().whole().stream()
+                                        .map(RecordForm::fieldOf)
+                                        .toList()))
+                        .with("requestedRows", Sql.lines(requestedRows(), RequestedRows::statements))
+                        .with("patchTargets", patchTargets())
+                        .with(
+                                "keptChecks",
+                                Sql.lines(requestedRows(), RequestedRows::keptCheck) + "\n"
+                                        + (old.adopted() ? arraysKept(keyFields) : mappedKept()))
+                        .with(
+                                "mirrorForward",
+                                moving
+                                        ? scope.fill("_ignored := ${code}.post(_keys, _atomic);")
+                                        : migration == null
+                                                ? ""
+                                                : scope.fill("_ignored := ${code}.mirror_forward(_keys, _records);"))
+                        .with(
+                                "epochOfK",
+                                moving
+                                        ? scope.render("move_outbox#epoch_of_key")
+                                        : scope.fill("_fences[${sliceOfK} + 1]"))
+                        .with("beforeWrite", moving ? scope.render("move_outbox#before_write") : "")
+                        .with("afterRead", moving ? scope.render("move_outbox#after_read") : "")
+                        .with("beforeList", scope.render(moving ? "move_outbox#before_list" : "routed#before_list"))
+                        .with(
+                                "loadAuthority",
+                                migration == null
+                                        ? scope.get("loadOld")
+                                        : scope.with(
+                                                        "loadNew",
+                                                        layouts.loadOne(
+                                                                blueprint.pins().records(migration.next())))
+                                                .render("routed#load_authority"))
+                        .render("routed#functions")
+                + "\n" + scope.render("unconfirmed#functions");
     }
 
     private List<RequestedRows> requestedRows() {

@@ -7,6 +7,7 @@ import java.sql.Statement;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
@@ -27,6 +28,7 @@ final class Standbys {
 
     private final AtomicLong cancelled = new AtomicLong();
     private final Set<List<String>> keysInDoubt = ConcurrentHashMap.newKeySet();
+    private final Map<Names, Unconfirmed> notes = new ConcurrentHashMap<>();
     private final ReentrantLock confirming = new ReentrantLock();
     private volatile long confirmed;
 
@@ -70,8 +72,7 @@ final class Standbys {
             long owed = cancelled.get();
             if (confirmed < owed) {
                 session.awaitRepliesFor(CONFIRMING_LIMIT);
-                // A commit waits only if it has written to the log, and this needs no table for that.
-                session.texts("SELECT pg_logical_emit_message(true, 'switchback', '')");
+                commitAndWait(session);
                 confirmed = owed;
                 if (!isOwed()) {
                     keysInDoubt.clear();
@@ -84,7 +85,16 @@ final class Standbys {
         }
     }
 
-    private static StoreException stillOwed() {
+    /** A commit waits only if it has written to the log, and this needs no table for that. */
+    static void commitAndWait(Session session) {
+        session.texts("SELECT pg_logical_emit_message(true, 'switchback', '')");
+    }
+
+    Unconfirmed notesOf(Names dataset) {
+        return notes.computeIfAbsent(dataset, _ -> new Unconfirmed());
+    }
+
+    static StoreException stillOwed() {
         return new StoreException(
                 StoreException.Kind.NOT_READY,
                 "shard_not_ready",

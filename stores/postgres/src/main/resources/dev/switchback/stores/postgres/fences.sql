@@ -17,6 +17,12 @@ BEGIN
   PERFORM pg_advisory_xact_lock_shared(${structureLock});
   -- An assignment, because it needs no executor.
   _here := ${state}.require_shard((${shardOfPlacement})::integer);
+  IF current_setting('synchronous_standby_names') <> '' THEN
+    -- It may read a commit that the standbys lack. This has its own commit wait for them, though it only reads.
+    IF (CASE WHEN EXISTS (SELECT FROM ${state}.unconfirmed) THEN ${code}.is_unconfirmed(NULL) END) THEN
+      PERFORM pg_logical_emit_message(true, 'switchback', '');
+    END IF;
+  END IF;
   RETURN ${code}.begin_sql(placement);
 END $switchback$;
 GRANT EXECUTE ON FUNCTION ${sql}.begin TO PUBLIC;

@@ -125,6 +125,9 @@ ${beforeWrite}
                 WHERE k.round = _round OFFSET 0) decided) k;
 
     IF _refused IS NOT NULL THEN
+      IF current_setting('synchronous_standby_names') <> '' THEN
+        _ignored := ${code}.require_confirmed(ARRAY(SELECT _all[n] FROM unnest(_refused) WHERE _atomic OR outcome = 'PRECONDITION_FAILED'));
+      END IF;
       IF _atomic THEN
         RAISE SQLSTATE 'SB412' USING MESSAGE = (_refused[1]).outcome, DETAIL = concat_ws(' ', (_refused[1]).n, _mark);
       END IF;
@@ -174,6 +177,9 @@ DECLARE
   _ignored text := pg_advisory_xact_lock_shared(${structureLock});
   _fences bigint[] := ${code}.epochs();
 BEGIN
+  IF current_setting('synchronous_standby_names') <> '' THEN
+    _ignored := ${code}.require_confirmed(_keys);
+  END IF;
   RETURN QUERY
     SELECT n::integer, CASE WHEN stale THEN 'STALE' WHEN record IS NULL THEN 'NOT_FOUND' ELSE 'FOUND' END,
            coalesce(nullif(epoch, 0), ${firstEpoch}), coalesce(counter, 0), record, NULL::text[]
@@ -192,6 +198,9 @@ DECLARE
   _result ${code}.result;
   _ignored text := pg_advisory_xact_lock_shared(${structureLock});
 BEGIN
+  IF current_setting('synchronous_standby_names') <> '' THEN
+    _ignored := ${code}.require_confirmed(NULL);
+  END IF;
 ${beforeList}
   FOREACH _key IN ARRAY ${code}.keys_between((${code}.keys_of(_after))[1], NULL, _limit) LOOP
     SELECT 1, 'FOUND', coalesce(nullif(v.epoch, 0), ${firstEpoch}), coalesce(v.counter, 0), to_json(${loadAuthority})::text, ${code}.parts_of(_key)

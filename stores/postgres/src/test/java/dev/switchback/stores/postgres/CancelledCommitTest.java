@@ -4,21 +4,30 @@ import static dev.switchback.stores.postgres.CasesTest.ITEMS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.Json;
+import dev.switchback.protocol.data.ListRequest;
 import dev.switchback.protocol.data.Operation;
+import dev.switchback.protocol.data.SqlTicket;
+import dev.switchback.stores.api.Authority;
 import dev.switchback.stores.api.Outbox;
 import dev.switchback.stores.api.Parcel;
 import dev.switchback.stores.api.StoreException;
+import java.sql.Connection;
+import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.sql.Statement;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.FutureTask;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
 import tools.jackson.databind.JsonNode;
 
 /** A commit whose wait for a synchronous standby is cancelled succeeds with only a warning, and acknowledges nothing. */
 class CancelledCommitTest {
     private static final JsonNode TABLES = Json.MAPPER.readTree("{\"items\": [\"id\"]}");
+    private static final Scope NAMES = Names.of(Fixtures.DATASET).scope();
     private static final String CANCEL = "pg_cancel_backend";
     private static final String HIDING = """
             CREATE FUNCTION hush() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN SET client_min_messages = error; RETURN NULL; END';
@@ -68,6 +77,110 @@ class CancelledCommitTest {
                         () -> other.open(rig.orders(), 0).authority().write(delete, Rig.PATIENT.patience()));
             }
         });
+    }
+
+    @Test
+    void anotherAgentShowsNothingOfItUntilAStandbyHasIt() throws Throwable {
+        OwnServers.run(() -> {
+            try (Rig rig = new Rig(ITEMS, TABLES).adopt();
+                    PostgresDriver driver = new PostgresDriver()) {
+                Authority other = driver.open(rig.orders(), 0).authority();
+                waitForStandby(rig.database, true);
+                assertFails(
+                        StoreException.Kind.LOST, rig.database, CANCEL, () -> rig.patch("1", "{\"code\": \"new\"}"));
+
+                assertThat(read(rig, other, "2")).contains("c2");
+                assertWaits(() -> read(rig, other, "1"));
+                assertWaits(() -> other.list(new ListRequest(Fixtures.DATASET, 0, List.of(), null, 10, Epoch.NONE)));
+                Operation creation = new Operation(
+                        Operation.Kind.PUT, List.of("1"), get(rig, "1").epoch(), "{}", null, List.of("*"));
+                assertWaits(() -> other.write(List.of(creation), Rig.PATIENT.patience()));
+                assertThat(readingTransactionWaits(rig)).isTrue();
+
+                waitForStandby(rig.database, false);
+                assertThat(read(rig, other, "1")).contains("new");
+                while (!rig.database
+                        .texts(NAMES.fill("SELECT id FROM ${state}.unconfirmed"))
+                        .isEmpty()) {
+                    Thread.sleep(10);
+                }
+            }
+        });
+    }
+
+    @Test
+    void noAgentShowsAWrappedCommitThatTheStandbysMayLack() throws Throwable {
+        OwnServers.run(() -> {
+            try (Rig rig = new Rig(ITEMS, TABLES).adopt()) {
+                rig.database.write("UPDATE items SET code = 'earlier' WHERE id = 2");
+                String id = rig.database
+                        .texts("UPDATE items SET code = 'new' WHERE id = 1 RETURNING pg_current_xact_id()")
+                        .getFirst();
+                waitForStandby(rig.database, true);
+                rig.database.write(SqlTicket.doubtStatement(Fixtures.DATASET, Long.parseLong(id)));
+
+                assertThat(rig.get("2").record()).contains("earlier");
+                assertWaits(() -> rig.get("1"));
+                waitForStandby(rig.database, false);
+            }
+        });
+    }
+
+    /** Its agent has given up, so nobody gets the warning. */
+    @Test
+    void aWriteThatOutlivesItsConnectionIsShownOnlyOnceAStandbyHasIt() throws Throwable {
+        OwnServers.run(() -> {
+            try (Rig rig = new Rig(ITEMS, TABLES).adopt()) {
+                waitForStandby(rig.database, true);
+                FutureTask<?> write = new FutureTask<>(() -> {
+                    rig.database.write("UPDATE items SET code = 'new' WHERE id = 1");
+                    return null;
+                });
+                Thread.ofVirtual().start(write);
+                String waiting =
+                        "SELECT pid FROM pg_locks WHERE locktype = 'transactionid' AND pid <> pg_backend_pid()";
+                while (rig.database.texts(waiting).isEmpty()) {
+                    Thread.sleep(10);
+                }
+                Unconfirmed.note(rig.site(), new String[] {"1"}, false);
+                assertThat(rig.get("1").record()).contains("c1");
+
+                while (!write.isDone()) {
+                    rig.database.alterAsSuperuser(
+                            "SELECT pg_cancel_backend(pid) FROM pg_stat_activity WHERE wait_event = 'SyncRep'");
+                }
+                assertWaits(() -> rig.get("1"));
+                waitForStandby(rig.database, false);
+            }
+        });
+    }
+
+    private static Operation get(Rig rig, String key) {
+        return rig.operation(Operation.Kind.GET, List.of(key), null);
+    }
+
+    private static String read(Rig rig, Authority authority, String key) {
+        return Rig.served(authority.read(List.of(get(rig, key))).replies().getFirst())
+                .getFirst()
+                .record();
+    }
+
+    /** Only a transaction that has an id waits for the standbys at its commit. */
+    private static boolean readingTransactionWaits(Rig rig) throws SQLException {
+        try (Connection connection = rig.database.connectApplication();
+                Statement statement = connection.createStatement()) {
+            connection.setAutoCommit(false);
+            statement.execute("SET TRANSACTION READ ONLY; "
+                    + SqlTicket.beginStatement(Fixtures.DATASET).replace("?", "NULL"));
+            ResultSet id = statement.executeQuery("SELECT pg_current_xact_id_if_assigned() IS NOT NULL");
+            return id.next() && id.getBoolean(1);
+        }
+    }
+
+    private static void assertWaits(ThrowingCallable call) {
+        assertThatThrownBy(call)
+                .hasFieldOrPropertyWithValue("kind", StoreException.Kind.NOT_READY)
+                .hasMessageContaining("synchronous standby");
     }
 
     @Test

@@ -1,0 +1,50 @@
+-- A commit whose wait for a synchronous standby is cancelled is visible at once, and only its own session is told. So that session
+-- leaves a note here, and nothing that we serve shows the commit until the standbys have it.
+
+-- name: functions
+-- This is stored, but is made here so that a shard of an earlier release gets it with its next functions.
+CREATE TABLE IF NOT EXISTS ${state}.unconfirmed (
+  id uuid PRIMARY KEY DEFAULT gen_random_uuid(),
+  parts text[],                          -- the keys that it wrote, or null if they are not known
+  since xid);                            -- no version from an earlier transaction is its own; null if any may be
+
+-- Whether a note covers any of these records. Null stands for all of them. Callers ask only where there are synchronous standbys.
+CREATE FUNCTION ${code}.is_unconfirmed(_keys ${code}.key[]) RETURNS boolean LANGUAGE plpgsql STABLE ${pinned} AS $switchback$
+#variable_conflict use_column
+BEGIN
+  RETURN EXISTS (
+    SELECT FROM ${state}.unconfirmed u
+    WHERE u.parts IS NULL AND _keys IS NULL OR EXISTS (
+      SELECT FROM unnest(CASE WHEN u.parts IS NULL THEN _keys ELSE ${code}.keys_of(u.parts) END) k
+      WHERE (_keys IS NULL OR ROW(${keyOfK})::${code}.key = ANY (_keys))
+        AND (u.since IS NULL OR EXISTS (SELECT FROM ${state}.versions t WHERE ${versionMatches} AND age(t.xmin) <= age(u.since) OFFSET 0))));
+END $switchback$;
+
+CREATE FUNCTION ${code}.require_confirmed(_keys ${code}.key[]) RETURNS void LANGUAGE plpgsql STABLE AS $switchback$
+BEGIN
+  IF (CASE WHEN EXISTS (SELECT FROM ${state}.unconfirmed) THEN ${code}.is_unconfirmed(_keys) END) THEN
+    RAISE SQLSTATE 'SB428' USING MESSAGE = 'a commit that a synchronous standby may lack has written it';
+  END IF;
+END $switchback$;
+
+-- The note must not wait for the standbys itself. If one has it, that one has the commit too.
+CREATE FUNCTION ${code}.note_unconfirmed(_parts text[], _since xid) RETURNS void LANGUAGE plpgsql ${pinned} AS $switchback$
+BEGIN
+  -- A key that does not parse failed its write, and as a note would fail every read.
+  PERFORM set_config('synchronous_commit', 'local', true), cardinality(${code}.keys_of(_parts));
+  INSERT INTO ${state}.unconfirmed (parts, since) SELECT _parts, _since WHERE current_setting('synchronous_standby_names') <> '';
+END $switchback$;
+
+CREATE OR REPLACE FUNCTION ${sql}.doubt(transaction_id bigint) RETURNS void LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $switchback$
+BEGIN
+  PERFORM ${code}.note_unconfirmed(NULL, transaction_id::text::xid8::xid);
+END $switchback$;
+GRANT EXECUTE ON FUNCTION ${sql}.doubt TO PUBLIC;
+
+-- name: note
+-- A write that may still be waiting is no older than the oldest transaction that is running.
+SELECT ${code}.note_unconfirmed(?::text[], CASE WHEN NOT ? THEN pg_snapshot_xmin(pg_current_snapshot())::xid END)
+
+-- name: forget
+WITH forgotten AS (DELETE FROM ${state}.unconfirmed WHERE id = ANY (?::text[]::uuid[]))
+SELECT set_config('synchronous_commit', 'local', true)
