@@ -50,7 +50,9 @@ final class IndexSourceWatch {
                         IndexReport.BEHIND,
                         why + ", so " + layout.concreteIndex() + " answers no search until it has caught up"
                                 + (heldUp == null ? "" : ", which is held up: " + heldUp),
-                        "wait for it; it needs that shard, and the search cluster"));
+                        heldUp == null
+                                ? "wait for it; it needs that shard, and the search cluster"
+                                : "it goes on by itself once nothing holds it up"));
     }
 
     void look() throws InterruptedException {

@@ -1,10 +1,6 @@
 package dev.switchback.lab.scenarios;
 
 import dev.switchback.lab.data.Stores;
-import dev.switchback.protocol.Blocker;
-import dev.switchback.protocol.ProblemException;
-import java.util.List;
-import java.util.concurrent.atomic.AtomicReference;
 
 /** A scenario of a split or a move, in which an operator deals with failing machines. */
 abstract class OperationsScenario extends MoveScenario {
@@ -19,33 +15,5 @@ abstract class OperationsScenario extends MoveScenario {
     @Override
     final Stores stores() {
         return moves ? super.stores() : Stores.one(cluster.fleet());
-    }
-
-    /** Returns once {@code status} lists a trouble with this code that names the subject. */
-    final Blocker awaitTrouble(String code, String subject) {
-        AtomicReference<Blocker> found = new AtomicReference<>();
-        await("status says " + code + " of " + subject, () -> {
-            troubles().stream()
-                    .filter(trouble ->
-                            trouble.code().equals(code) && trouble.message().contains(subject))
-                    .forEach(found::set);
-            return found.get() != null;
-        });
-        return found.get();
-    }
-
-    final void awaitNoTrouble(String code) {
-        await(
-                "status no longer says " + code,
-                () -> troubles().stream().noneMatch(trouble -> trouble.code().equals(code)));
-    }
-
-    /** With no leader, the reason for that. */
-    private List<Blocker> troubles() {
-        try {
-            return cluster.status().troubles();
-        } catch (ProblemException noLeader) {
-            return noLeader.problem().blockers();
-        }
     }
 }

@@ -12,6 +12,7 @@ import dev.switchback.protocol.operator.MigrationStatus.Phase;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
@@ -102,6 +103,34 @@ abstract class Scenario {
                 Stream.concat(Stream.of(command), Stream.of("--output", "json")).toArray(String[]::new);
         String output = operator.expect(exitCode, asJson).output();
         return Json.read(output.substring(output.indexOf('{')), Blockers.class);
+    }
+
+    /** Returns once {@code status} lists a trouble with this code that names the subject. */
+    final Blocker awaitTrouble(String code, String subject) {
+        AtomicReference<Blocker> found = new AtomicReference<>();
+        await("status says " + code + " of " + subject, () -> {
+            troubles().stream()
+                    .filter(trouble ->
+                            trouble.code().equals(code) && trouble.message().contains(subject))
+                    .forEach(found::set);
+            return found.get() != null;
+        });
+        return found.get();
+    }
+
+    final void awaitNoTrouble(String code) {
+        await(
+                "status no longer says " + code,
+                () -> troubles().stream().noneMatch(trouble -> trouble.code().equals(code)));
+    }
+
+    /** With no leader, the reason for that. */
+    private List<Blocker> troubles() {
+        try {
+            return cluster.status().troubles();
+        } catch (ProblemException noLeader) {
+            return noLeader.problem().blockers();
+        }
     }
 
     final MigrationStatus status() {

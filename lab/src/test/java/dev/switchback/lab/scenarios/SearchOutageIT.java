@@ -111,11 +111,7 @@ class SearchOutageIT extends SearchScenario {
         await(
                 "status says why",
                 () -> operator.status(INDEX).waiting().toString().contains("no write is acknowledged"));
-        await(
-                "the cluster's status names the index",
-                () -> cluster.status().troubles().stream()
-                        .anyMatch(trouble -> trouble.code().equals("mirror_unavailable")
-                                && trouble.message().contains("wait for the index " + INDEX)));
+        awaitTrouble("mirror_unavailable", "wait for the index " + INDEX);
         records.get(ANN).expect(200);
     }
 }

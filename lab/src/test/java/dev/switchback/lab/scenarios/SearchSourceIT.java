@@ -106,6 +106,24 @@ class SearchSourceIT extends SearchScenario {
     }
 
     @Test
+    void anIndexWhoseFunctionReadsATableAnswersNothingAndCanBeRebuilt() {
+        String function = "CREATE OR REPLACE FUNCTION shown(text) RETURNS text LANGUAGE sql IMMUTABLE AS '%s'";
+        cluster.shards().execute("CREATE TABLE titles (title text);" + function.formatted("SELECT $1"));
+        records.put(ANN, named("Ann")).expect(201);
+        String calling = firstPlan().replace("SELECT id, name,", "SELECT id, shown(name) AS name,");
+        operator.run("start", cluster.file("first.yaml", calling), "--wait");
+
+        cluster.shards().execute(function.formatted("SELECT concat(min(title), $1) FROM public.titles"));
+        awaitBehind("reads table public.titles");
+        searches.begin("", Searches.byId(ANN)).join().expect(503);
+
+        startAndCutOver();
+        assertThat(firstNameFound(ANN)).containsExactly("Ann");
+        finish();
+        expectRecordsIn(migration);
+    }
+
+    @Test
     void whatAShardLosesLeavesTheIndexToo() {
         records.put(ANN, named("Ann")).expect(201);
         records.put(BOB, named("Bob")).expect(201);
@@ -140,14 +158,14 @@ class SearchSourceIT extends SearchScenario {
 
         cluster.kill("main-0");
         standby.promote();
-        awaitTrouble("store_unreachable");
+        awaitTrouble("store_unreachable", "main-0");
         operator.run("readdress", "main-0", elsewhere);
         expectTheOldRecordsOfShardZero();
 
         cluster.kill("other-0");
         Cluster.output(List.of("rm", "-r", cluster.disk("main-0")));
         Cluster.output(List.of("mv", cluster.disk("other-0"), cluster.disk("main-0")));
-        awaitTrouble("store_unreachable");
+        awaitTrouble("store_unreachable", "main-0");
         operator.run("readdress", "main-0", url);
         cluster.restartWhatIsDown();
         assertThat(firstNameFound(ANN)).containsExactly("Annie");
@@ -166,13 +184,6 @@ class SearchSourceIT extends SearchScenario {
 
     private void awaitBehind(String words) {
         await(words, () -> operator.status(INDEX).waiting().toString().contains(words));
-    }
-
-    private void awaitTrouble(String code) {
-        await(
-                code,
-                () -> cluster.status().troubles().stream()
-                        .anyMatch(trouble -> trouble.code().equals(code)));
     }
 
     private List<String> firstNameFound(long id) {

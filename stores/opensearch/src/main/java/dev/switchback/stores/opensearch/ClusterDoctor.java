@@ -4,12 +4,19 @@ import dev.switchback.protocol.doctor.Finding;
 import dev.switchback.stores.api.StoreException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import tools.jackson.databind.JsonNode;
 
 /** Checks that a search cluster answers, has all its shards, and takes writes. */
 record ClusterDoctor(String store, Cluster cluster) {
     /** OpenSearch's default for placing no more shards on a node. */
     private static final int FULL_PERCENT = 85;
+
+    /** Each at OpenSearch's default, as it prints that. */
+    private static final Map<String, String> SLOW_TO_DROP_A_NODE = Map.of(
+            "cluster.fault_detection.follower_check.timeout", "10000ms",
+            "cluster.fault_detection.leader_check.timeout", "10000ms",
+            "cluster.publish.timeout", "30000ms");
 
     List<Finding> examine() {
         List<Finding> findings = new ArrayList<>();
@@ -40,6 +47,26 @@ record ClusterDoctor(String store, Cluster cluster) {
         } else if (status.equals("yellow") && !alone) {
             findings.add(Finding.warning(store, "health", "the cluster is yellow: a replica is missing", fix));
         }
+        if (!alone && isSlowToDropANode()) {
+            findings.add(
+                    Finding.warning(
+                            store,
+                            "silent_node",
+                            "if a node hangs, the cluster waits 30 to 60 s for it, and an index with a copy there answers no search meanwhile",
+                            "if no healthy node pauses for 8 s, set cluster.fault_detection.follower_check.timeout and"
+                                    + " cluster.fault_detection.leader_check.timeout to 2s, and cluster.publish.timeout to 8s"));
+        }
+    }
+
+    /** False if the user may not read the settings. */
+    private boolean isSlowToDropANode() {
+        Reply reply = cluster.send(Call.get("/_cluster/settings?include_defaults&flat_settings"));
+        return reply.isOk()
+                && SLOW_TO_DROP_A_NODE.entrySet().stream()
+                        .anyMatch(setting -> reply.json()
+                                .findPath(setting.getKey())
+                                .asString("")
+                                .equals(setting.getValue()));
     }
 
     private void checkDisks(List<Finding> findings) {

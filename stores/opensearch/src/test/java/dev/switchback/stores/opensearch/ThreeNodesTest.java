@@ -8,6 +8,7 @@ import static dev.switchback.stores.opensearch.Fixtures.layout;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.switchback.fleet.SearchNodes;
+import dev.switchback.protocol.doctor.Finding;
 import dev.switchback.protocol.search.IndexLayout;
 import dev.switchback.protocol.search.SearchStoreSpec;
 import dev.switchback.stores.api.Doors;
@@ -44,6 +45,7 @@ class ThreeNodesTest {
     static Path dir;
 
     private static SearchNodes nodes;
+    private static List<String> asTheFleetSetsIt;
 
     private IndexLayout layout;
 
@@ -56,6 +58,11 @@ class ThreeNodesTest {
                         "/_cluster/settings",
                         "{'persistent':{'cluster.routing.use_adaptive_replica_selection':false,"
                                 + "'cluster.routing.rebalance.enable':'none'}}");
+        asTheFleetSetsIt = checksFound();
+        // So that a paused node is still a member when a test calls it.
+        at("search-0").call("PUT", "/_cluster/settings", """
+                {'persistent':{'cluster.fault_detection.follower_check.timeout':'10000ms',
+                 'cluster.fault_detection.leader_check.timeout':'10000ms','cluster.publish.timeout':'30000ms'}}""");
     }
 
     @AfterAll
@@ -212,6 +219,17 @@ class ThreeNodesTest {
         assertThat(store.runs(layout).continues(before)).isFalse();
         failure(scan::ended);
         expectEveryReadToShow(store, "kept");
+    }
+
+    @Test
+    void theDoctorNamesAClusterThatIsSlowToDropASilentNode() {
+        create("examined", 2);
+        assertThat(checksFound()).contains("silent_node");
+        assertThat(asTheFleetSetsIt).containsOnlyOnce("reachable").doesNotContain("silent_node");
+    }
+
+    private static List<String> checksFound() {
+        return DRIVER.examine(spec("search-0")).stream().map(Finding::check).toList();
     }
 
     /** With one shard. Gives the node that has its primary, which is not the cluster's manager. */
