@@ -2,7 +2,6 @@ package dev.switchback.stores.postgres;
 
 import dev.switchback.protocol.Blocker;
 import dev.switchback.protocol.Json;
-import dev.switchback.protocol.Problem;
 import dev.switchback.protocol.ProblemException;
 import dev.switchback.protocol.spec.Layout;
 import dev.switchback.protocol.spec.Plan;
@@ -13,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Something that contract drops: a column of a kept table or, with no column, a whole table. */
@@ -71,9 +71,15 @@ record Doomed(String table, @Nullable String column) {
     }
 
     static void requireNoDependents(Session session, Names names, List<Doomed> doomed) {
-        dependents(session, names, doomed).ifPresent(blocker -> {
-            throw new ProblemException(Problem.refused(List.of(blocker)));
-        });
+        ReplicationCheck.refuse(inTheWay(session, names, doomed));
+    }
+
+    /** What depends on these, and the subscribers that would lose them. */
+    static List<Blocker> inTheWay(Session session, Names names, List<Doomed> doomed) {
+        return Stream.concat(
+                        dependents(session, names, doomed).stream(),
+                        Neighbours.subscribersOf(session, wholeTables(doomed)).stream())
+                .toList();
     }
 
     /** The objects that stand in the way of dropping these, as one blocker. */
@@ -96,14 +102,28 @@ record Doomed(String table, @Nullable String column) {
                 scope(names).render("catalog#shared_sequences"), SharedSequence.class, Json.text(doomed));
         Map<String, List<SharedSequence>> bySequence =
                 shared.stream().collect(Collectors.groupingBy(SharedSequence::sequence));
-        return Sql.lines(bySequence.values(), Doomed::handOver) + "\n" + dropStatements(doomed);
+        return requireNoReplication(doomed) + "\n" + Sql.lines(bySequence.values(), Doomed::handOver) + "\n"
+                + dropStatements(doomed);
     }
 
-    static String dropStatements(List<Doomed> doomed) {
-        List<String> tables = doomed.stream()
+    /** The server would take a table out of its publications and subscriptions without a word. */
+    private static String requireNoReplication(List<Doomed> doomed) {
+        List<String> touched = doomed.stream().map(Doomed::table).toList();
+        return new Scope()
+                .with("sending", Neighbours.sendingQuery(Sql.textArray(wholeTables(doomed))))
+                .with("feeding", Subscriptions.feedingQuery(Sql.textArray(touched)))
+                .render("publications#require_none_since");
+    }
+
+    private static List<String> wholeTables(List<Doomed> doomed) {
+        return doomed.stream()
                 .filter(each -> each.column() == null)
                 .map(Doomed::table)
                 .toList();
+    }
+
+    static String dropStatements(List<Doomed> doomed) {
+        List<String> tables = wholeTables(doomed);
         List<String> statements = new ArrayList<>();
         if (!tables.isEmpty()) {
             statements.add("DROP TABLE " + String.join(", ", tables) + ";");

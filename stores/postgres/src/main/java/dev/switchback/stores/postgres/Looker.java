@@ -140,14 +140,7 @@ record Looker(Site site) {
 
     /** {@code strays} is a condition that finds rows which belong to no record. */
     static List<Blocker> inTheWayOfDropping(Session session, Names names, List<Doomed> doomed, String strays) {
-        List<Blocker> blockers = new ArrayList<>();
-        Doomed.dependents(session, names, doomed).ifPresent(blockers::add);
-        blockers.addAll(Neighbours.subscribersOf(
-                session,
-                doomed.stream()
-                        .filter(each -> each.column() == null)
-                        .map(Doomed::table)
-                        .toList()));
+        List<Blocker> blockers = new ArrayList<>(Doomed.inTheWay(session, names, doomed));
         // In a transaction for its lock timeout: a look that gave up would leave its server process waiting.
         if (!strays.equals("false") && session.begin("").isTrue("SELECT " + strays)) {
             blockers.add(Blocker.of(

@@ -10,21 +10,28 @@ record Neighbours(Session session, Names names) {
 
     /** Why our own tables, and these to be made or widened, would stop a subscriber. */
     static List<Blocker> subscribersAtRisk(Session session, List<String> made, List<String> widened) {
-        return published(session, "in_the_way", made.toArray(String[]::new), widened.toArray(String[]::new));
+        return published(
+                session,
+                publications().render("publications#in_the_way"),
+                made.toArray(String[]::new),
+                widened.toArray(String[]::new));
     }
 
     /** The subscribers that would lose these tables, unwarned, if they were dropped. */
     static List<Blocker> subscribersOf(Session session, List<String> tables) {
-        return published(session, "sending", (Object) tables.toArray(String[]::new));
+        return published(session, sendingQuery("?::text[]"), (Object) tables.toArray(String[]::new));
+    }
+
+    static String sendingQuery(String tables) {
+        return publications().with("tables", tables).render("publications#sending");
+    }
+
+    private static Scope publications() {
+        return new Scope().with("slots", new Scope().render("publications#slots"));
     }
 
     private static List<Blocker> published(Session session, String query, Object... parameters) {
-        return session.query(
-                new Scope()
-                        .with("slots", new Scope().render("publications#slots"))
-                        .render("publications#" + query),
-                row -> Blocker.of("published", row.getString(1), row.getString(2)),
-                parameters);
+        return session.query(query, row -> Blocker.of("published", row.getString(1), row.getString(2)), parameters);
     }
 
     /** For a transaction that has just generated the functions of these tables. */

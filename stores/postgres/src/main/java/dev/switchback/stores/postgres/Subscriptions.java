@@ -16,8 +16,11 @@ final class Subscriptions {
     static List<Feeding> feeding(Session session, List<String> tables) {
         return tables.isEmpty()
                 ? List.of()
-                : session.records(new Scope().render("subscriptions#feeding"), Feeding.class, (Object)
-                        tables.toArray(String[]::new));
+                : session.records(feedingQuery("?::text[]"), Feeding.class, (Object) tables.toArray(String[]::new));
+    }
+
+    static String feedingQuery(String tables) {
+        return new Scope().with("tables", tables).render("subscriptions#feeding");
     }
 
     /** For a move, which takes all of the dataset's tables. */

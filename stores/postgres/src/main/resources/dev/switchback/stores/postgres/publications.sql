@@ -58,8 +58,20 @@ ORDER BY 1
 -- Dropping a table takes it out of its publications, and nothing tells their subscribers.
 SELECT DISTINCT format('the publication %I sends %s, and its subscribers would get no more of it after contract (slots: %s)', pubname, name, slots),
        format('have them subscribe to the new layout, and then run ALTER PUBLICATION %I DROP TABLE %s', pubname, prrelid::regclass)
-FROM pg_publication p JOIN pg_publication_rel ON prpubid = p.oid, unnest(?::text[]) name, (${slots}) s
+FROM pg_publication p JOIN pg_publication_rel ON prpubid = p.oid, unnest(${tables}) name, (${slots}) s
 WHERE slots IS NOT NULL AND coalesce(pg_partition_root(prrelid), prrelid) = to_regclass(name) ORDER BY 1
+
+-- name: require_none_since
+-- Under contract's lock. Its next try names the one that came.
+DO $switchback$ BEGIN
+  IF EXISTS (
+${sending}
+  ) OR EXISTS (
+${feeding}
+  ) THEN
+    RAISE lock_not_available USING MESSAGE = 'a publication or a subscription came while contract waited for its lock';
+  END IF;
+END $switchback$;
 
 -- name: slots
 SELECT string_agg(slot_name, ', ' ORDER BY slot_name) AS slots FROM pg_replication_slots WHERE database = current_database() AND plugin = 'pgoutput'

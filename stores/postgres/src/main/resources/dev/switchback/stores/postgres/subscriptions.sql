@@ -14,5 +14,5 @@ current_query() IS NULL OR ${code}.has_parent(${tableName})
 
 -- name: feeding
 SELECT DISTINCT name AS table, quote_ident(subname) AS subscription
-FROM pg_subscription_rel JOIN pg_subscription s ON s.oid = srsubid, unnest(?::text[]) name
+FROM pg_subscription_rel JOIN pg_subscription s ON s.oid = srsubid, unnest(${tables}) name
 WHERE coalesce(pg_partition_root(srrelid), srrelid) = to_regclass(name) ORDER BY 1, 2

@@ -5,10 +5,12 @@ import static dev.switchback.stores.postgres.CasesTest.NEW_ROWS;
 import static dev.switchback.stores.postgres.CasesTest.OLD_ROWS;
 import static dev.switchback.stores.postgres.CasesTest.TO_GOODS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.switchback.protocol.orders.MirrorFacts;
 import dev.switchback.stores.api.StoreException;
 import dev.switchback.stores.postgres.Migrating.Way;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -16,6 +18,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a crash, a failover and a later publication do to a verdict. */
 class LastingVerdictTest {
+    private static final String SLOT = "SELECT pg_create_logical_replication_slot('follower', 'pgoutput')";
+    private static final String SENDS = "the publication reports sends public.items";
 
     @ParameterizedTest
     @ValueSource(strings = {"items", "goods"})
@@ -70,6 +74,45 @@ class LastingVerdictTest {
             assertThat(run.rollBack().newTexts(NEW_ROWS)).containsExactly("(1,before)", "(2,after)");
             assertThat(run.old().texts(OLD_ROWS)).containsExactly("(1,before)", "(2,after)");
         }
+    }
+
+    @Test
+    void aPublicationThatComesWhileContractWaitsForItsLockKeepsItsTable() throws Throwable {
+        OwnServers.run(() -> {
+            try (Migrating run = Way.SPLIT.start(ITEMS, TO_GOODS).fill().cutOver()) {
+                run.old().alterAsSuperuser(SLOT);
+                run.old().alter("BEGIN; CREATE PUBLICATION reports FOR TABLE items");
+                CompletableFuture<?> contract = CompletableFuture.runAsync(run::contract, Thread::startVirtualThread);
+                while (!contract.isDone()
+                        && run.old()
+                                .texts("SELECT 1 FROM pg_locks WHERE NOT granted")
+                                .isEmpty()) {
+                    Thread.sleep(5);
+                }
+                run.old().alter("COMMIT");
+
+                assertThatThrownBy(contract::join).hasCauseInstanceOf(StoreException.class);
+                assertThatThrownBy(run::contract).hasMessageContaining(SENDS);
+                assertThat(run.old().texts(OLD_ROWS)).hasSize(6);
+            }
+        });
+    }
+
+    @Test
+    void aPublicationThatAMovesGateDidNotSeeKeepsItsTableUntilItLetsGo() throws Throwable {
+        OwnServers.run(() -> {
+            try (Migrating run = Way.MOVE.start(ITEMS, TO_GOODS).fill().cutOver()) {
+                MoveRig rig = ((Migrating.AcrossStores) run).rig();
+                rig.old.alterAsSuperuser(SLOT);
+                rig.old.alter("CREATE PUBLICATION reports FOR TABLE items");
+
+                rig.commitContract().awaitWaiting(SENDS);
+                assertThat(rig.old.texts(OLD_ROWS)).hasSize(6);
+
+                rig.old.alter("ALTER PUBLICATION reports DROP TABLE items");
+                rig.awaitFacts(facts -> facts.move() == null);
+            }
+        });
     }
 
     private static Rig rigOf(Migrating run) {
