@@ -38,6 +38,15 @@ final class Pace {
     private static final double FIRST_SHARE = 1;
     private static final double CARRIED_SHARE = 3;
     private static final int LARGEST_CHUNK = 4_000;
+
+    /** Under a cap a chunk holds the records of this much time, so that the work is even. */
+    private static final double SHORTEST_TURN_SECONDS = 0.1;
+
+    private static final double LONGEST_TURN_SECONDS = 2;
+
+    /** Where round trips are slow, small chunks would keep every stream and connection busy and still miss the cap. */
+    private static final int STREAMS_FOR_A_CAP = 2;
+
     private static final Duration LAG_LIMIT = Duration.ofSeconds(2);
 
     private final Baseline p90 = new Baseline(0.7);
@@ -48,6 +57,7 @@ final class Pace {
     private double unqueuedShare = FIRST_SHARE;
     private Work work = Work.COPY;
     private double chunk = 128;
+    private double turnSeconds = SHORTEST_TURN_SECONDS;
     private boolean swamped;
     private @Nullable String slowed;
 
@@ -154,6 +164,10 @@ final class Pace {
     }
 
     void chunkTook(int size, int records, Duration took) {
+        if (records > 0) {
+            turnSeconds =
+                    Math.clamp(took.toNanos() / 1e9 / STREAMS_FOR_A_CAP, SHORTEST_TURN_SECONDS, LONGEST_TURN_SECONDS);
+        }
         if (records == size && size == (int) chunk) {
             double ratio = limits.targetP99Millis() * work.partOfTarget * 1e6 / Math.max(1, took.toNanos());
             chunk = Math.clamp(chunk * Math.clamp(Math.sqrt(ratio), 0.5, 1.5), work.smallestChunk, LARGEST_CHUNK);
@@ -163,7 +177,7 @@ final class Pace {
     /** {@code recordsPerSecond} is this shard's part of the cap, or 0. */
     int chunkSize(double recordsPerSecond) {
         int size = isOff() ? LARGEST_CHUNK : (int) chunk;
-        return recordsPerSecond > 0 ? Math.clamp(Math.round(recordsPerSecond / 10), 1, size) : size;
+        return recordsPerSecond > 0 ? Math.clamp(Math.round(recordsPerSecond * turnSeconds), 1, size) : size;
     }
 
     int streams() {

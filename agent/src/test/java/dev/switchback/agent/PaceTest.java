@@ -187,4 +187,16 @@ class PaceTest {
         assertThat(perRecord.multipliedBy(pace.chunkSize(0))).isBetween(Duration.ofMillis(5), Duration.ofMillis(10));
         assertThat(pace.chunkSize(30)).isEqualTo(3);
     }
+
+    @Test
+    void underACapChunksGrowWhileTheirRoundTripsAreSlow() {
+        pace.limit(new Throttle(0, 300));
+
+        pace.chunkTook(30, 30, Duration.ofSeconds(3));
+        assertThat(pace.chunkSize(300)).isEqualTo(450);
+        pace.chunkTook(450, 450, Duration.ofMinutes(1));
+        assertThat(pace.chunkSize(300)).isEqualTo(600);
+        pace.chunkTook(600, 600, CHUNK);
+        assertThat(pace.chunkSize(300)).isEqualTo(30);
+    }
 }
