@@ -50,7 +50,6 @@ final class Server implements AutoCloseable {
     private final Pool foreground;
     private final Pool courier;
     private final Pool background;
-    private final Pool pinging;
     private final Pings pings;
     private final Connections connections;
     private final Standbys standbys;
@@ -76,8 +75,7 @@ final class Server implements AutoCloseable {
         foreground = pool(url, FOREGROUND_CONNECTIONS, Duration.ofSeconds(20), Duration.ofMinutes(10));
         courier = pool(url, COURIER_CONNECTIONS, Duration.ofSeconds(20), Duration.ofMinutes(10));
         background = pool(url, BACKGROUND_CONNECTIONS, Duration.ZERO, Duration.ofSeconds(30));
-        pinging = pool(url, PING_CONNECTIONS, Duration.ofSeconds(10), Duration.ofMinutes(10));
-        pings = new Pings();
+        pings = new Pings(pool(url, PING_CONNECTIONS, Duration.ofSeconds(10), Duration.ofMinutes(10)));
     }
 
     private Server(Server whole, Standstill standstill, @Nullable Place place) {
@@ -87,7 +85,6 @@ final class Server implements AutoCloseable {
         foreground = whole.foreground;
         courier = whole.courier;
         background = whole.background;
-        pinging = whole.pinging;
         pings = whole.pings;
         connections = whole.connections;
         standbys = whole.standbys;
@@ -131,9 +128,9 @@ final class Server implements AutoCloseable {
         return borrow(background);
     }
 
-    /** It waits for none of our other work. */
+    /** It waits for none of our other work, and is answered by a server that is too busy to log anyone in. */
     void ping() {
-        pings.ping(() -> connect(pinging));
+        pings.ping();
     }
 
     /** How its sessions connect. */
@@ -266,7 +263,7 @@ final class Server implements AutoCloseable {
         }
     }
 
-    private static StoreException unreachable(Throwable reason) {
+    static StoreException unreachable(Throwable reason) {
         return new StoreException(
                 StoreException.Kind.UNREACHABLE, "store_unreachable", String.valueOf(reason.getMessage()), reason);
     }
@@ -343,6 +340,6 @@ final class Server implements AutoCloseable {
         foreground.close();
         courier.close();
         background.close();
-        pinging.close();
+        pings.close();
     }
 }

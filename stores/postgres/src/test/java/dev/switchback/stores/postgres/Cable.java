@@ -38,6 +38,10 @@ final class Cable implements AutoCloseable {
         return target.toString().replace(":" + target.getPort() + "/", ":" + entrance.getLocalPort() + "/");
     }
 
+    void refuseNewConnections() throws IOException {
+        entrance.close();
+    }
+
     private void carry(Socket from, Socket to) throws IOException {
         byte[] bytes = new byte[8192];
         for (int length; (length = from.getInputStream().read(bytes)) >= 0; ) {

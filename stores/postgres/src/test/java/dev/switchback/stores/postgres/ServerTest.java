@@ -98,6 +98,22 @@ class ServerTest {
     }
 
     @Test
+    void aServerThatLogsNobodyInAnswersPingsUntilItIsGone() throws Exception {
+        try (Database database = new Database("");
+                Cable cable = new Cable(URI.create(database.url()));
+                Server server = new Server(cable.url())) {
+            server.ping();
+            cable.refuseNewConnections();
+            assertThatThrownBy(server::background).isInstanceOf(StoreException.class);
+
+            server.ping();
+
+            cable.close();
+            assertThatThrownBy(server::ping).isInstanceOf(StoreException.class);
+        }
+    }
+
+    @Test
     void aPoolWhoseFirstConnectionBreaksStillWorks() throws Exception {
         try (Database database = new Database("");
                 Cable cable = new Cable(URI.create(database.url()));
