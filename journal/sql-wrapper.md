@@ -69,6 +69,10 @@ retryable `40001`. The manual also admitted that `SET` was lost at a handoff, wh
 | Read all of `pg_settings` with the source `session` after each transaction | A round trip for everyone. It hides custom settings, and would carry one pool's own set-up to another store. |
 | Note the names that a transaction mentions, and read those back when it ends (built) | A setting that only a function's body names is missed. |
 
+That miss was a wrong answer too, for `SELECT set_tenant(7)` and for `set_config(?, ...)`. A name that is a parameter is now taken from the parameter. The names in
+functions' bodies are looked up only when a connection changes server, in one round trip to the next one, and only if there are any is the session that it leaves asked, since that may hang. Doing so after each transaction would cost everyone that
+round trip, and a list of such functions kept in the client would go stale, and miss triggers. The time that this adds to a handoff was not measured.
+
 A session lock or a `LISTEN` cannot be carried, and to lose a lock in silence is worse than an error. So that connection is closed when it
 has to change server, which is what the plain driver's user sees when a server goes away.
 

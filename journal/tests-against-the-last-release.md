@@ -19,10 +19,10 @@ Taking each fix out of today's code was the other way. It shows less, because la
 | A function reads a table | `HiddenDependencyTest.everyMappingIsRefusedAtPlan` | The plan is accepted. |
 | A replica rolls back | `ThreeNodesTest.aReplicaThatHasRolledBackAnswersNothing` | A search answers with no hit for an acknowledged write. |
 | A second alias | `SearchAliasesIT.anAdoptedIndexsOtherAliasesShowADeleteAfterContract` * | After contract it is still on the adopted index. |
-| A cast reads a setting | `ConversionTest.inBothDirectionsAndThroughContract` * | The value that `ALTER TABLE` would give is refused as a misfit. |
+| A cast reads a setting | `ConversionTest.inBothDirectionsAndThroughContract` * | With New York's zone the layouts hold other moments than `ALTER TABLE` gives. With other settings its value is refused as a misfit. |
 | Large objects | `BoundValuesTest.aLargeObjectIsFoundBehindTextTooAndMovesOnceItIsBytes` | The move is accepted. |
 | Changed definitions | `RedefinitionTest.aMoveEndsAsIfTheChangesHadComeBeforeIt` | Nothing blocks the move. |
-| Keys such as `citext` | `KeyEqualityTest.everyRecordIsCarriedOnceHoweverItsKeyIsSpelled` | Another spelling gives 404, and `ltree` finds no operator. The test stops before the copy. |
+| Keys such as `citext` | `KeyEqualityTest.everyRecordIsCarriedOnceHoweverItsKeyIsSpelled` * | The copy carries four of six rows. Before that, another spelling gives 404. |
 | A cancelled wait for a standby | `CancelledCommitTest`, of the store and of the client | All eight cases report success. |
 | The wrapper | `LikeTheDriverTest` | `public` for `b`, `40001` for `0A000`, and `25P01` for `setBlob`. |
 | An abandoned move's ids | `AbandonedIdsTest` | The next id is 637,534,239, not under 200. The block starts at 10^9, past a narrower column. |

@@ -1,5 +1,6 @@
 package dev.switchback.client;
 
+import dev.switchback.protocol.Backoff;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.HashSet;
@@ -203,6 +204,7 @@ final class LogicalConnection extends Facade {
         Search.Found found = new Search(stores, placementValue, settings, begin, isolation).run(previous);
         session = found.session();
         if (previous != null && previous != found.session()) {
+            boolean isReady = !inheritFrom(previous, found.session());
             previous.retire();
             if (settings.areAnchored()) {
                 found.session().rollBack();
@@ -213,8 +215,29 @@ final class LogicalConnection extends Facade {
                                 + ", and its session locks, LISTEN or latest settings could not follow",
                         "08003");
             }
+            if (!isReady) {
+                found.session().rollBack();
+                return search(begin, isolation);
+            }
         }
         return found;
+    }
+
+    /** Gives whether the next session must begin again. The one that is left may hang, so it is asked only if there is a reason. */
+    private boolean inheritFrom(Session left, Session next) {
+        FunctionSettings ofFunctions;
+        try (Watch unused = watch(next)) {
+            ofFunctions = FunctionSettings.of(next);
+        } catch (SQLException unreadable) {
+            return true;
+        }
+        if (ofFunctions.names().isEmpty()) {
+            return false;
+        }
+        try (Watch unused = new Watch(left, stores.routes(), new Backoff(stores.patience())::isOver)) {
+            settings.inherit(ofFunctions, left);
+        }
+        return true;
     }
 
     /** Between transactions it is only noted, because the next one may not run on this session. */

@@ -116,6 +116,17 @@ final class Settings {
         anchorsTouched = false;
     }
 
+    /** Takes over what functions have set in a session that is being left. */
+    void inherit(FunctionSettings ofFunctions, Session left) {
+        try {
+            bringUp(left);
+            ofFunctions.valuesIn(left).forEach((name, value) -> put(name, on -> write(on, name, value)));
+        } catch (SQLException lost) {
+            // One that the application has named is taken to be as it was last read.
+            untraceable |= !variables.containsAll(ofFunctions.names());
+        }
+    }
+
     /** Makes those that the session lacks, outside any transaction. */
     void bringUp(Session session) throws SQLException {
         session.connection().setAutoCommit(true);

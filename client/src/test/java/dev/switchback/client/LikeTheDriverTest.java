@@ -29,6 +29,11 @@ class LikeTheDriverTest extends SqlFixture {
             SELECT concat_ws('|', current_setting('search_path'), current_setting('application_name'), current_setting('TimeZone'),
                              current_user, nullif(current_setting('app.tenant', true), ''), current_setting('transaction_isolation'))""";
 
+    private static final String SETTERS = """
+            CREATE FUNCTION log_in(text) RETURNS text RETURN set_config('app.tenant', $1, false) || set_config('app.now', '', true);
+            CREATE FUNCTION pick_team() RETURNS void LANGUAGE plpgsql AS $$
+            BEGIN SET SESSION app.team TO 'red'; SET search_path = b, public; END $$""";
+
     private final FakeShard plain = new FakeShard();
     private long epoch = 3;
 
@@ -247,6 +252,39 @@ class LikeTheDriverTest extends SqlFixture {
             insert(local, 3);
         }
         assertThat(leave.ids()).containsExactly("3");
+    }
+
+    @Test
+    void whatAFunctionHasSetFollowsAHandoff() throws SQLException {
+        Stream.of(main, leave).forEach(shard -> shard.execute(SETTERS));
+        try (Connection connection = both().getConnection()) {
+            FakeShard.texts(connection, "SELECT log_in('acme'), pick_team()");
+            cutOver();
+
+            assertThat(
+                            FakeShard.texts(
+                                    connection,
+                                    "SELECT concat_ws(' ', current_setting('app.tenant'), current_setting('app.team'), current_schema)"))
+                    .containsExactly("acme red b");
+        }
+    }
+
+    @Test
+    void aLostSessionClosesTheConnectionOnlyIfAFunctionCouldHaveSetSomething() throws SQLException {
+        main.execute("""
+                CREATE FUNCTION briefly(id int) RETURNS void LANGUAGE plpgsql AS $$
+                BEGIN PERFORM set_config('app.user', abs(id)::text, true); SET LOCAL app.step = 1; END $$""");
+        try (Connection connection = both().getConnection()) {
+            insert(connection, 1);
+            main.endSessions();
+            insert(connection, 2);
+
+            main.execute(SETTERS);
+            FakeShard.texts(connection, "SELECT log_in('acme')");
+            main.endSessions();
+            assertState("08003", () -> insert(connection, 3));
+        }
+        assertThat(main.ids()).containsExactly("1", "2");
     }
 
     private void handOver() {
