@@ -4,7 +4,7 @@
 -- name: functions
 -- This is stored, but is made here so that a shard of an earlier release gets it with its next functions.
 CREATE TABLE IF NOT EXISTS ${state}.unconfirmed (
-  id uuid PRIMARY KEY DEFAULT gen_random_uuid(),
+  id text PRIMARY KEY DEFAULT gen_random_uuid()::text,
   parts text[],                          -- the keys that it wrote, or null if they are not known
   since xid);                            -- no version from an earlier transaction is its own; null if any may be
 
@@ -46,5 +46,5 @@ GRANT EXECUTE ON FUNCTION ${sql}.doubt TO PUBLIC;
 SELECT ${code}.note_unconfirmed(?::text[], CASE WHEN NOT ? THEN pg_snapshot_xmin(pg_current_snapshot())::xid END)
 
 -- name: forget
-WITH forgotten AS (DELETE FROM ${state}.unconfirmed WHERE id = ANY (?::text[]::uuid[]))
+WITH forgotten AS (DELETE FROM ${state}.unconfirmed WHERE id = ANY (?::text[]))
 SELECT set_config('synchronous_commit', 'local', true)
