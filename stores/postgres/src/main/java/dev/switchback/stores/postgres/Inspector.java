@@ -3,13 +3,16 @@ package dev.switchback.stores.postgres;
 import dev.switchback.protocol.ProblemException;
 import dev.switchback.protocol.spec.StoreSpec;
 import dev.switchback.stores.api.StoreException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiFunction;
+import java.util.function.Function;
 import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
 
@@ -17,6 +20,8 @@ import java.util.stream.IntStream;
 record Inspector(BiFunction<StoreSpec, Integer, Server> servers) {
     static final int ENOUGH_SAMPLED = 200;
     private static final int SHARDS_SAMPLED = 8;
+    private static final int TRIES = 4;
+    private static final Duration BETWEEN_TRIES = Duration.ofMillis(300);
 
     /** Asks one shard after another, until the answers cover enough records. */
     <T> List<T> onSomeShards(StoreSpec store, BiFunction<Session, Integer, T> work, ToIntFunction<T> records) {
@@ -62,8 +67,8 @@ record Inspector(BiFunction<StoreSpec, Integer, Server> servers) {
     /** Whatever goes wrong comes out as a refusal that names the shard. */
     <T> T onShard(StoreSpec store, int shard, BiFunction<Session, Integer, T> work) {
         String where = store.shardName(shard) + ": ";
-        try (Session session = servers.apply(store, shard).background()) {
-            return work.apply(session, shard);
+        try {
+            return patiently(servers.apply(store, shard), session -> work.apply(session, shard));
         } catch (ProblemException e) {
             throw Refusals.reworded(e, message -> where + message);
         } catch (StoreException e) {
@@ -80,6 +85,25 @@ record Inspector(BiFunction<StoreSpec, Integer, Server> servers) {
                             "try again once it has ended");
                 case REJECTED, FAILED -> ProblemException.refused("bad_sql", where + e.getMessage(), "");
             };
+        }
+    }
+
+    /**
+     * A check gives a lock up quickly, so that writers do not queue behind it. On a busy machine a short transaction, or
+     * the agent's own work, can outlast one such wait, and the server ends a session whose agent is slow to go on. No check
+     * commits, so it can begin again.
+     */
+    private static <T> T patiently(Server server, Function<Session, T> work) {
+        for (int tries = 1; ; tries++) {
+            try (Session session = server.background()) {
+                return work.apply(session);
+            } catch (StoreException e) {
+                boolean mayPass = e.kind() == StoreException.Kind.CONTENDED || e.kind() == StoreException.Kind.LOST;
+                if (!mayPass || tries == TRIES) {
+                    throw e;
+                }
+            }
+            LockSupport.parkNanos(BETWEEN_TRIES.multipliedBy(tries).toNanos());
         }
     }
 }
