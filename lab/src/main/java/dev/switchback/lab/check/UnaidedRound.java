@@ -26,19 +26,26 @@ public final class UnaidedRound {
                 .sorted(Comparator.comparingLong(History.Entry::number))
                 .toList();
         Stage stage = Stage.NOT_CUT_OVER;
-        long lastRound = 0;
+        long lastEnded = 0;
+        long endedBeforeReturn = 0;
         for (History.Entry entry : entries) {
             switch (entry.action()) {
                 case "cutover", "rollback" -> stage = Stage.NOT_CUT_OVER;
                 case "cutover_reported" -> stage = Stage.CUT_OVER;
                 case "suspend" -> stage = stage.backTo(Stage.CUT_OVER);
-                case "attach" -> stage = stage == Stage.NOT_CUT_OVER ? stage : Stage.BEGUN;
-                case "verify_failed" -> stage = stage.backTo(Stage.BEGUN);
+                case "attach" -> {
+                    stage = stage == Stage.NOT_CUT_OVER ? stage : Stage.BEGUN;
+                    endedBeforeReturn = lastEnded;
+                }
+                case "verify_failed" -> {
+                    stage = stage.backTo(Stage.BEGUN);
+                    lastEnded = Math.max(lastEnded, round(entry));
+                }
                 case "verified" -> {
-                    if (stage == Stage.BEGUN && round(entry) > lastRound) {
+                    if (stage == Stage.BEGUN && round(entry) > endedBeforeReturn) {
                         stage = Stage.PASSED;
                     }
-                    lastRound = Math.max(lastRound, round(entry));
+                    lastEnded = Math.max(lastEnded, round(entry));
                 }
                 case "approve" -> stage = stage == Stage.PASSED ? Stage.APPROVED : stage;
                 case "contract" -> {

@@ -32,6 +32,7 @@ class UnaidedRoundTest {
                 "cutover, cutover_reported, attach new, verify_failed 3, approve, contract",
                 "cutover, cutover_reported, attach new, verified 3, verify_failed 3, approve, contract",
                 "verified 2, cutover, cutover_reported, attach new, verified 2, approve, contract",
+                "verify_failed 2, cutover, cutover_reported, attach new, verified 2, approve, contract",
                 "cutover, cutover_reported, attach new, approve, verified 3, contract",
                 "cutover, cutover_reported, attach new, verified 3, contract, approve",
                 "cutover, cutover_reported, attach new, verified 3, approve, suspend new, contract",
