@@ -36,7 +36,16 @@ final class Chores implements AutoCloseable {
 
     /** The task calls {@link #looked} when it has something to act on. */
     void startLooking(Loops.Task look) {
-        loops.start(name + " look", lookNow, AgentReport.INTERVAL, () -> looking.watch(ANY_ORDERS, look));
+        startLooking(() -> AgentReport.INTERVAL, look);
+    }
+
+    /** A store that is out of reach costs little to ask, and gets no longer {@code rest}, so that its return is seen. */
+    void startLooking(Supplier<Duration> rest, Loops.Task look) {
+        loops.start(
+                name + " look",
+                lookNow,
+                () -> blind().isPresent() ? AgentReport.INTERVAL : rest.get(),
+                () -> looking.watch(ANY_ORDERS, look));
     }
 
     void afterEachLook(String what, Trouble trouble, Loops.Task task) {

@@ -3,6 +3,7 @@ package dev.switchback.agent;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -19,7 +20,12 @@ final class Loops implements AutoCloseable {
     }
 
     /** Runs the task now, then after each pause, or sooner when the signal is raised. */
-    synchronized void start(String name, Signal signal, Duration pause, Task task) {
+    void start(String name, Signal signal, Duration pause, Task task) {
+        start(name, signal, () -> pause, task);
+    }
+
+    /** The same, with a pause that is asked for after each run. */
+    synchronized void start(String name, Signal signal, Supplier<Duration> pause, Task task) {
         threads.add(Thread.ofPlatform().name(name).daemon().start(() -> {
             try {
                 long seen = signal.await(-1, Duration.ZERO);
@@ -29,7 +35,7 @@ final class Loops implements AutoCloseable {
                     } catch (RuntimeException e) {
                         LOG.error("{} failed, and will run again", name, e);
                     }
-                    seen = signal.await(seen, pause);
+                    seen = signal.await(seen, pause.get());
                 }
             } catch (InterruptedException stopped) {
                 LOG.debug("{} stopped", name);

@@ -35,6 +35,7 @@ final class ShardWorker implements AutoCloseable {
     private final Chores chores;
     private final Streams streams = new Streams();
     private final Rate rate = new Rate();
+    private final LookPace lookPace = new LookPace();
     private final Trouble applying;
     private final Trouble filling;
     private final Trouble building;
@@ -82,7 +83,7 @@ final class ShardWorker implements AutoCloseable {
     }
 
     private void startLoops() {
-        chores.startLooking(this::look);
+        chores.startLooking(lookPace::rest, this::look);
         chores.afterEachLook("apply", applying, this::apply);
         chores.afterEachLook("fill", filling, this::fill);
         chores.afterEachLook("build", building, this::build);
@@ -146,7 +147,9 @@ final class ShardWorker implements AutoCloseable {
         DatasetOrders current = orders;
         Optional<ShardFacts> before = latest().map(Look::facts);
         boolean adoptionMayFollow = adopting && current.stage() == DatasetOrders.Stage.RELEASING;
+        long began = System.nanoTime();
         Sighting seen = shard.look(current);
+        lookPace.took(Duration.ofNanos(System.nanoTime() - began));
         Optional<Look> look = seen.look();
         if (look.isEmpty() && adoptionMayFollow) {
             // Reporting this would end the release, and leave behind whatever the adoption then commits.

@@ -55,7 +55,7 @@ record PostgresSide(Site site, Move move, int link) implements Side {
 
     @Override
     public void install(DatasetOrders orders, LockAttempt attempt) {
-        new MoveInstaller(site, asOrdered(orders), attempt).install(orders);
+        InstallQueue.OF_THIS_PROCESS.inTurn(() -> new MoveInstaller(site, asOrdered(orders), attempt).install(orders));
     }
 
     @Override

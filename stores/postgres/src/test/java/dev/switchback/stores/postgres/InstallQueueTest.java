@@ -1,0 +1,34 @@
+package dev.switchback.stores.postgres;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.junit.jupiter.api.Test;
+
+class InstallQueueTest {
+    private final List<String> done = new CopyOnWriteArrayList<>();
+
+    @Test
+    void theSecondWaitsForTheFirst() throws InterruptedException {
+        InstallQueue queue = new InstallQueue(1, Duration.ofMinutes(2));
+        Thread second = new Thread(() -> queue.inTurn(() -> done.add("second")));
+        queue.inTurn(() -> {
+            second.start();
+            while (second.isAlive() && second.getState() != Thread.State.TIMED_WAITING) {
+                Thread.onSpinWait();
+            }
+            done.add("first");
+        });
+        second.join();
+        assertThat(done).containsExactly("first", "second");
+    }
+
+    @Test
+    void oneThatHangsDoesNotStopTheOthers() {
+        InstallQueue queue = new InstallQueue(1, Duration.ofMillis(1));
+        queue.inTurn(() -> queue.inTurn(() -> done.add("second")));
+        assertThat(done).containsExactly("second");
+    }
+}
