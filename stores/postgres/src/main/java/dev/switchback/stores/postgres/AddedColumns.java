@@ -23,7 +23,7 @@ record AddedColumns(Site site, Installed installed, LockAttempt attempt) {
                     .exactColumn(Objects.requireNonNull(added.column()))
                     .orElse(null);
         }
-        if (column == null) {
+        if (column == null || !mayDrop(added)) {
             return false;
         }
         String used = TriggerCode.isNotDefault("", column);
@@ -42,6 +42,19 @@ record AddedColumns(Site site, Installed installed, LockAttempt attempt) {
         }
         alter(added, unseal);
         return false;
+    }
+
+    /** Asked before the column is sealed, since a seal that could not be dropped would refuse writes for good. */
+    private boolean mayDrop(Doomed added) {
+        try (Session session = site.server().background()) {
+            if (!Shelf.hasEventTriggers(session)) {
+                return true;
+            }
+        }
+        return Shelf.allows(() -> alter(
+                added,
+                "SAVEPOINT trial; ALTER TABLE %s DROP COLUMN %s CASCADE; ROLLBACK TO trial;"
+                        .formatted(added.table(), Sql.identifier(Objects.requireNonNull(added.column())))));
     }
 
     private boolean holdsData(Doomed added, String used) {

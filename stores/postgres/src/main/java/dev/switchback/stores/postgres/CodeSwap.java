@@ -29,7 +29,7 @@ record CodeSwap(Names names) {
     }
 
     String dropOld() {
-        return "\nDROP SCHEMA " + oldCode() + " CASCADE;";
+        return Shelf.dropSchemas(oldCode());
     }
 
     /** Records the columns and triggers that the functions were made for. */

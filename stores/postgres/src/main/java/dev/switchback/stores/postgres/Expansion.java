@@ -7,6 +7,7 @@ import dev.switchback.protocol.spec.Plan;
 import dev.switchback.protocol.spec.TableSpec;
 import dev.switchback.stores.postgres.Table.ForeignKey;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -259,10 +260,13 @@ record Expansion(
         return strayChecks.isEmpty() ? "false" : String.join(" OR ", strayChecks);
     }
 
-    /** The statements that drop what {@code create} made. They never cascade. */
-    String dropObjects() {
-
-        return drop(objects);
+    /** The statements that drop what {@code create} made, or else put it on the {@link Shelf}. They never cascade. */
+    static String remove(List<CatalogChange.Added> objects) {
+        return Shelf.dropObjects(
+                drop(objects),
+                objects.stream()
+                        .sorted(Comparator.comparing(object -> DROP_ORDER.getOrDefault(object.type(), 0)))
+                        .toList());
     }
 
     /** Takes the objects newest first. */

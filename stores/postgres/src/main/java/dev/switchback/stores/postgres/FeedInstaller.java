@@ -67,14 +67,12 @@ record FeedInstaller(Site site) {
             session.commit(site.lockExisting(session, locked, dropping ? LockMode.EVERYONE : LockMode.WRITERS, attempt)
                     + Sql.lines(
                             added, layout -> scope.with("layout", layout.id()).render("feed#attach"))
-                    + Sql.lines(removed, id -> scope.with("layout", id).render("feed#detach"))
+                    + Sql.lines(removed, id -> detach(scope.with("layout", id)))
                     + (feeding
                             ? Sql.lines(
                                     open, table -> scope.with("table", table).render("feed#guard_table"))
-                            : Sql.lines(
-                                            guarded,
-                                            table -> "DROP TRIGGER IF EXISTS switchbackix_truncate ON " + table + ";")
-                                    + scope.fill("DROP FUNCTION IF EXISTS ${feed}.ticket;"))
+                            : Sql.lines(guarded, table -> Shelf.dropTrigger("switchbackix_truncate", table))
+                                    + Shelf.dropFunction(scope.fill("${feed}.ticket")))
                     + Partitions.installed(scope).cover()
                     + scope.with("epoch", orders.epoch())
                             .with("released", orders.releasing())
@@ -83,6 +81,14 @@ record FeedInstaller(Site site) {
                 session.execute(scope.render("feed#sweep"));
             }
         });
+    }
+
+    private static String detach(Scope layout) {
+        return Sql.lines(
+                        List.of("inserted_${layout}", "updated_${layout}"),
+                        trigger -> Shelf.dropTrigger(layout.fill(trigger), layout.fill("${state}.versions")))
+                + Shelf.dropFunction(layout.fill("${feed}.documents_${layout}"))
+                + layout.render("feed#detach");
     }
 
     /** Makes some documents with the code that the index would run, in a transaction that is rolled back. */

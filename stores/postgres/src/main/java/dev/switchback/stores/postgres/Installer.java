@@ -308,13 +308,17 @@ final class Installer {
     private void removeExpansion(Installed before, Expansion expansion, Layout old, String alongWith) {
         List<Doomed> unused = new AddedColumns(site, before, attempt).sealUnused(expansion.addedColumns());
         if (unused.size() < expansion.addedColumns().size()) {
-            LOG.warn("{}: keeping the added columns that hold data, of {}", dataset.name(), expansion.addedColumns());
+            LOG.warn(
+                    "{}: keeping the added columns that hold data or may not be dropped, of {}",
+                    dataset.name(),
+                    expansion.addedColumns());
         }
         site.stepFrom(before, before.tables(), LockMode.EVERYONE, session -> {
             // The columns go first, under the lock, because an adopted record is whatever columns there are.
             String locks = site.lockExisting(session, before.tables(), LockMode.EVERYONE, attempt);
             if (!unused.isEmpty()) {
-                session.execute(locks + dropCode() + expansion.dropObjects() + Doomed.dropStatements(unused));
+                session.execute(
+                        locks + dropCode() + Expansion.remove(expansion.objects()) + Doomed.dropStatements(unused));
                 locks = "";
             }
             Blueprint blueprint = site.blueprint(session, before, old, List.of());
@@ -322,7 +326,7 @@ final class Installer {
             session.commit(locks
                     + code.activate(blueprint)
                     + code.dropOld()
-                    + expansion.dropObjects()
+                    + Expansion.remove(expansion.objects())
                     + alongWith
                     + forgetMirror(old)
                     + code.seal());
@@ -352,7 +356,7 @@ final class Installer {
 
     /** For a step that must change the tables before it can generate their functions. */
     private String dropCode() {
-        return scope.fill("\nDROP SCHEMA ${code} CASCADE; CREATE SCHEMA ${code};");
+        return Shelf.dropSchemas(site.names().code()) + scope.fill("CREATE SCHEMA ${code};");
     }
 
     private String finish() {

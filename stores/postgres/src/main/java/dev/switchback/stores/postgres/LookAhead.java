@@ -31,6 +31,7 @@ record LookAhead(Inspector inspector, Misfits.OfPlan question) {
         if (target == null) {
             return MisfitList.joined(inspector.onEveryShard(request.store(), this::inOneStore));
         }
+        FreshColumns.await(inspector, request.store(), realNames());
         MovePlanner.Groundwork groundwork = new MovePlanner(inspector, request, target).groundwork();
         return MisfitList.joined(
                 inspector.onEveryShard(target, (session, shard) -> inAMove(groundwork, target, session, shard)));

@@ -17,7 +17,7 @@ record LookStart(long number, Present present, OwnZone zone) {
     /** As of just before the number was drawn. */
     record Present(boolean state, boolean facts, boolean move, boolean feed) {}
 
-    private record Due(long format, boolean neighbours, boolean partitions, OwnZone zone) {}
+    private record Due(long format, boolean neighbours, boolean partitions, boolean shelf, OwnZone zone) {}
 
     /** Notices a restart, follows the catalog, and draws the look's number. Empty if the server holds nothing of ours. */
     static Optional<LookStart> of(Session session, Names names) {
@@ -38,11 +38,15 @@ record LookStart(long number, Present present, OwnZone zone) {
                 .with("neighbours", neighbours.behind())
                 .with("partitions", names.scope().render("partitions#any"))
                 .with("zone", OwnZone.query(names))
+                .with("shelf", Shelf.due())
                 .with("looks", Sql.literal(names.state() + ".looks"));
         Due due = session.records(scope.render("looks#due"), Due.class).getFirst();
         Installed.requireFormat("the schema " + names.state(), due.format(), Installed.FORMAT, Installed.FORMAT);
         if (due.neighbours()) {
             neighbours.follow();
+        }
+        if (due.shelf()) {
+            Shelf.clear(session);
         }
         if (due.partitions()) {
             Partitions.follow(session, names);

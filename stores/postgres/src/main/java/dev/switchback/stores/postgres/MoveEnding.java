@@ -28,7 +28,7 @@ final class MoveEnding {
                     + ending
                     + code.activate(blueprint)
                     + code.dropOld()
-                    + site.names().scope().fill("DROP SCHEMA ${move} CASCADE;")
+                    + Shelf.dropSchemas(site.names().move())
                     + code.seal());
         });
     }
@@ -51,12 +51,19 @@ final class MoveEnding {
         }
         return statements + "\n"
                 + Sql.lines(session.texts(names.scope().render("changes#late_settings")), MoveEnding::ifItStillFits)
-                + "\n" + Sql.script(session.texts(names.scope().render("changes#at_the_end"))) + "\n";
+                + "\n"
+                + Sql.lines(session.texts(names.scope().render("changes#at_the_end")), MoveEnding::unlessItMustDrop)
+                + "\n";
     }
 
     /** For a statement about an index or a constraint that may have been dropped since, or made anew. */
     private static String ifItStillFits(String statement) {
         return "DO " + Sql.literal(new Scope().with("statement", statement).render("changes#if_it_still_fits")) + ";";
+    }
+
+    /** A constraint trigger is replaced by dropping it. One that keeps its guard fires as it always did. */
+    private static String unlessItMustDrop(String statements) {
+        return statements.startsWith("DROP") ? Shelf.ifAllowed(statements) : statements;
     }
 
     static String withoutTriggers(String planned) {

@@ -7,6 +7,8 @@ package dev.switchback.stores.postgres;
  * @param code the schema of our generated functions, which is replaced whenever the layouts change
  */
 record Names(String dataset, String state, String code) {
+    static final int SHELF_LOCK = 0x53574210;
+
     private static final int FENCE_LOCKS = 0x53574200;
     private static final int STRUCTURE_LOCKS = 0x53574201;
     private static final int HOLD_LOCKS = 0x53574202;
@@ -38,7 +40,7 @@ record Names(String dataset, String state, String code) {
     }
 
     String dropSchemas() {
-        return "\nDROP SCHEMA IF EXISTS " + String.join(", ", code, sql(), move(), feed(), state) + " CASCADE;\n";
+        return Shelf.dropSchemas(code, sql(), move(), feed(), state);
     }
 
     Scope scope() {

@@ -54,7 +54,13 @@ public final class PostgresDriver implements StoreDriver {
         StoreSpec target = request.target();
         Inspector inspector = inspector(request.plan().dataset(), target);
         ReplicationCheck replication = new ReplicationCheck(inspector, request);
+        Names names = Names.of(request.plan().dataset());
+        inspector.onEveryShard(request.store(), (session, shard) -> {
+            Shelf.requireDrops(session, names);
+            return shard;
+        });
         if (target != null) {
+            FreshColumns.await(inspector, request.store(), names);
             replication.ofMove(target);
             return new MovePlanner(inspector, request, target).preview();
         }
@@ -160,6 +166,7 @@ public final class PostgresDriver implements StoreDriver {
         StoreSpec store = request.tables();
         Inspector inspector = inspector(request.plan().dataset(), null);
         ReplicationCheck.ofOurOwnTables(inspector, store);
+        FreshColumns.await(inspector, store, Names.of(request.plan().dataset()));
         List<Feed.Sample> samples = inspector.onSomeShards(
                 store,
                 (session, shard) -> new FeedInstaller(new Site(

@@ -29,7 +29,7 @@ record PostgresRemnant(Site site, Predicate<Moving> isMeant) implements Remnant 
             Moving moving = Moving.read(session, names).filter(isMeant).orElse(null);
             if (moving != null) {
                 String drop =
-                        moving.isOld() ? dropOldTables(session, installed, moving) : Expansion.drop(moving.objects());
+                        moving.isOld() ? dropOldTables(session, installed, moving) : Expansion.remove(moving.objects());
                 session.commit(site.lockExisting(session, installed.tables(), LockMode.EVERYONE, attempt)
                         + (moving.isOld() ? requireNothingNew() + new Skips(names).atContract() : "")
                         + names.dropSchemas()

@@ -82,12 +82,15 @@ record Probe(Session session, Names names, String what, String query) {
     private <T> T throughView(Function<String, T> look) {
         String view = names.state() + ".probed";
         try {
-            session.execute("CREATE VIEW " + view + " AS SELECT * FROM (\n" + query + "\n) q");
+            session.execute("SAVEPOINT probing; CREATE VIEW " + view + " AS SELECT * FROM (\n" + query + "\n) q");
         } catch (StoreException e) {
             throw Refusals.ofSql(what, e);
         }
         T seen = look.apply(view);
-        session.execute("DROP VIEW " + view);
+        // Dropping it keeps the locks on its tables.
+        if (!Shelf.allows(() -> session.execute("DROP VIEW " + view + "; RELEASE probing"))) {
+            session.execute("ROLLBACK TO probing; RELEASE probing");
+        }
         return seen;
     }
 }

@@ -66,6 +66,11 @@ SELECT ${code}.agree(json_agg(r)) FROM (SELECT holder, kind, name FROM ${code}.r
 -- name: dropped_rules
 SELECT holder, kind, name FROM ${code}.carried WHERE kind IN ('constraint', 'index')
 
+-- name: unfollowed_columns
+-- During a migration they wait for amend instead.
+SELECT holder || '.' || name FROM ${code}.redefined
+WHERE kind = 'column' AND (SELECT expansion IS NULL FROM ${state}.state) AND to_regnamespace(${moveName}) IS NULL ORDER BY 1 LIMIT 5
+
 -- name: late_settings
 -- An amendment may have brought these before their index was built, and the design may hold earlier ones.
 SELECT make FROM ${code}.carried

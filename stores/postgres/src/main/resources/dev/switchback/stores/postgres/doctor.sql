@@ -111,9 +111,13 @@ checks(level, "check", message, fix) AS (
          format('ALTER ROLE %s SET %s = 0, or give the store the server''s own URL', login, name)
   FROM defaults, given, names WHERE pooled AND name IN ('statement_timeout', 'lock_timeout', 'transaction_timeout') AND value <> '0'
   UNION ALL
-  SELECT 'warning', 'event_trigger', format('the event trigger %I runs inside our steps, and one that fails a step keeps a migration from starting or being removed', evtname),
+  SELECT 'warning', 'event_trigger', format('the event trigger %I runs inside our steps, and one that fails a step keeps a migration from starting or from contracting', evtname),
          format('have it let %s through', me)
   FROM pg_event_trigger, names WHERE evtenabled IN ('O', 'A') AND evtevent <> 'login'
+  UNION ALL
+  SELECT 'warning', 'leftovers', format('an event trigger kept us from dropping %s, which nothing of ours uses', string_agg(nspname, ', ' ORDER BY nspname)),
+         format('have it let %s through, and the agent of a dataset here drops them; or run DROP SCHEMA %s CASCADE', me, string_agg(nspname, ', ' ORDER BY nspname))
+  FROM pg_namespace, names WHERE nspname ~ '^switchbackgone_' GROUP BY me
   UNION ALL
   SELECT 'warning', 'old_syntax', format('%s is %s; a trigger of yours that one of our writes fires runs without that', name, value),
          format('if one relies on it, ALTER FUNCTION ... SET %s = %s', name, value)

@@ -214,9 +214,6 @@ CREATE OR REPLACE TRIGGER switchbackix_truncate BEFORE TRUNCATE ON ${table} EXEC
 ALTER TABLE ${table} ENABLE ALWAYS TRIGGER switchbackix_truncate;
 
 -- name: detach
-DROP TRIGGER inserted_${layout} ON ${state}.versions;
-DROP TRIGGER updated_${layout} ON ${state}.versions;
-DROP FUNCTION ${feed}.documents_${layout};
 DELETE FROM ${feed}.layouts WHERE layout = ${layout};
 
 -- name: sweep

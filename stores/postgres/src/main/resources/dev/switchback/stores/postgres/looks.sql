@@ -10,7 +10,7 @@ ${neighbours}
 ${partitions}
 ) AS partitions, (SELECT to_json(z) FROM (
 ${zone}
-) z) AS zone FROM ${state}.state
+) z) AS zone, ${shelf} AS shelf FROM ${state}.state
 
 -- name: with_stamp_and_triggers
 SELECT look.*, (
