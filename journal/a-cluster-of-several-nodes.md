@@ -58,7 +58,7 @@ median of 62, 54, 61 and 56 ms in four rounds, against 50, 40, 35 and 48 ms for 
 
 ## What is left
 - Replicas serve only `consistency=eventual`.
-- While a silent node holds a copy, OpenSearch itself holds every write and refresh until it drops that node.
+- While a silent node holds a copy, OpenSearch itself holds every write and refresh [until it drops that node](a-search-node-that-hangs.md).
 - Behind a balancer, the calls of one look may reach different nodes. A look also needs every copy in the routing to answer, which covers a
   node that is cut off from all the others, unless it knows of no other copy.
 - An index that blocks writes has no barrier, and only that second check.

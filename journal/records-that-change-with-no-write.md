@@ -45,6 +45,24 @@ Here the price is an outage of search. So the index takes the functions from the
 | Next month's partition | It is empty. |
 | A table migration's start and contract | Tables that come or go are ignored. |
 
+A re-check's basis was a third reading of the catalog, which moved with every function and enum in the database. It is now a digest of the
+fingerprint and of this source. Folding it in showed that neither saw a type which only the document uses, and that the fingerprint missed a column or an
+attribute that was dropped and added again. Moving the finer lines into the facts too was weighed on paper: the query would only move, and a shard that
+still has the last release's functions has no facts.
+
+## An index from before the upgrade
+
+The upgrade first took every index as it found it. One whose function already read a table went on answering, and a disk from before the upgrade was simply upgraded again.
+
+| Option | Fault |
+|---|---|
+| Compare everything at each upgrade | Every index stops for as long as a `verify`, and until the agent of shard 0 is upgraded too. |
+| Note the upgrade in the index | Shards are upgraded at different times, so it needs a note for each. |
+| Trust only a run of the server that the earlier release admitted (built) | A mere restart before the upgrade costs a comparison. What the earlier release had already missed stays until `verify`. |
+
+A readmit therefore upgrades the feed first. A hidden dependency now holds searches for as long as it is there, and not only when it appears.
+Both were tried once on a fleet that the last release had built: the first search after the restore showed the restored record, in 1.0 s.
+
 ## The connections
 
 The index's feeds were opened once, and kept their URLs through `readdress`. Replacing them showed a second fault: closing the old ones told each
