@@ -17,4 +17,4 @@ All were weighed on paper; only the last was built.
 ## Finding the default
 The JDBC driver names `TimeZone` and `DateStyle` in every login, and the server then shows the client's values even as `reset_val`. What `ALTER ROLE` and `ALTER DATABASE` set is in the catalog, but the
 configuration file is closed to an ordinary role. `log_timezone` would be a guess, and a wrong guess is the original fault. So the draft logs in once more with that parameter taken out of the
-startup message. Under TLS it cannot, and then asks for the setting instead.
+startup message. Under TLS the same filter sits above the socket that the URL asks for.

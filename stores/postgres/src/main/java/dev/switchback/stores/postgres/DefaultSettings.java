@@ -64,14 +64,15 @@ public final class DefaultSettings {
         return new Scope().with("setting", Sql.literal(setting)).render("conversions#given_to_role");
     }
 
-    /** Empty under TLS, where the login cannot be changed, and for a DateStyle that the driver refuses. */
+    /** Empty if the login fails, as it does for a DateStyle that the driver refuses. */
     static Optional<String> fromASilentLogin(HikariConfig login, String setting) {
         Properties properties = new Properties();
         properties.putAll(login.getDataSourceProperties());
         Optional.ofNullable(login.getUsername()).ifPresent(user -> properties.put("user", user));
         properties.put("socketFactory", Omitting.class.getName());
         properties.put("socketFactoryArg", setting);
-        try (Connection connection = DriverManager.getConnection(login.getJdbcUrl(), properties);
+        try (Connection connection =
+                        DriverManager.getConnection(OmittingUnderTls.addedTo(login.getJdbcUrl()), properties);
                 PreparedStatement statement = connection.prepareStatement(
                         "SELECT setting FROM pg_settings WHERE name = ? AND source <> 'client'")) {
             statement.setString(1, setting);
@@ -99,21 +100,21 @@ public final class DefaultSettings {
             return new Socket() {
                 @Override
                 public OutputStream getOutputStream() throws IOException {
-                    return new FilterOutputStream(super.getOutputStream()) {
-                        @Override
-                        public void write(byte[] bytes, int offset, int length) throws IOException {
-                            ByteBuffer message =
-                                    ByteBuffer.wrap(bytes, offset, length).slice();
-                            if (length > HEADER_BYTES
-                                    && message.getInt(0) == length
-                                    && message.getShort(4) == PROTOCOL) {
-                                out.write(withoutParameter(
-                                        new String(bytes, offset, length, StandardCharsets.ISO_8859_1)));
-                            } else {
-                                out.write(bytes, offset, length);
-                            }
-                        }
-                    };
+                    return filter(super.getOutputStream());
+                }
+            };
+        }
+
+        OutputStream filter(OutputStream toServer) {
+            return new FilterOutputStream(toServer) {
+                @Override
+                public void write(byte[] bytes, int offset, int length) throws IOException {
+                    ByteBuffer message = ByteBuffer.wrap(bytes, offset, length).slice();
+                    if (length > HEADER_BYTES && message.getInt(0) == length && message.getShort(4) == PROTOCOL) {
+                        out.write(withoutParameter(new String(bytes, offset, length, StandardCharsets.ISO_8859_1)));
+                    } else {
+                        out.write(bytes, offset, length);
+                    }
                 }
             };
         }

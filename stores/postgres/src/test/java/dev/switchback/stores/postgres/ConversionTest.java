@@ -5,8 +5,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.switchback.protocol.Json;
 import dev.switchback.protocol.spec.Plan;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.sql.SQLException;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -60,6 +63,37 @@ class ConversionTest {
                 assertThat(DefaultSettings.of(server, session, "TimeZone")).isEqualTo("Pacific/Auckland");
             }
         }
+    }
+
+    @Test
+    void andUnderTlsWithTheServerStillChecked(@TempDir Path folder) throws Throwable {
+        OwnServers.run(() -> {
+            try (Database database = new Database("")) {
+                // The server runs this in its own folder, as the user who may read the key.
+                database.alterAsSuperuser("""
+                        COPY (SELECT WHERE false) TO PROGRAM 'openssl req -x509 -newkey rsa:2048 -nodes -subj /CN=other -keyout server.key -out server.crt && chmod 600 server.key';
+                        CREATE TABLE certificate AS SELECT pg_read_file('server.crt'); GRANT SELECT ON certificate TO PUBLIC;
+                        DO $$ BEGIN EXECUTE format('ALTER DATABASE %I RESET timezone', current_database()); END $$""");
+                database.alterAsSuperuser("ALTER SYSTEM SET timezone = 'Pacific/Auckland'");
+                database.alterAsSuperuser("ALTER SYSTEM SET ssl = on");
+                database.alterAsSuperuser("SELECT pg_reload_conf()");
+                Path root = Files.writeString(
+                        folder.resolve("root.crt"),
+                        database.texts("TABLE certificate").getFirst());
+                // A session hears of the reload after the process that takes logins has made it.
+                for (int asked = 0; database.texts("SHOW ssl").contains("off"); asked++) {
+                    assertThat(asked).isLessThan(1_000_000);
+                }
+                String url = database.url() + "&sslrootcert=" + root + "&sslmode=";
+                try (Server trusting = new Server(url + "verify-ca");
+                        Server wantingAnotherName = new Server(url + "verify-full")) {
+                    assertThat(DefaultSettings.fromASilentLogin(trusting.login(), "TimeZone"))
+                            .contains("Pacific/Auckland");
+                    assertThat(DefaultSettings.fromASilentLogin(wantingAnotherName.login(), "TimeZone"))
+                            .isEmpty();
+                }
+            }
+        });
     }
 
     @Test
