@@ -64,6 +64,7 @@ record MovePlanner(Inspector inspector, Inspection.OfPlan request, StoreSpec tar
         });
         Refusals refusals = new Refusals();
         compareDatabases(origins, databases, refusals, remarks);
+        compareZones(remarks);
         List<SequenceBlock> blocks = IntStream.range(0, origin.sequences().size())
                 .mapToObj(i ->
                         origins.stream().map(each -> each.sequences().get(i)).toList())
@@ -148,6 +149,20 @@ record MovePlanner(Inspector inspector, Inspection.OfPlan request, StoreSpec tar
                         shards,
                         null),
                 "the column " + column);
+    }
+
+    private void compareZones(Remarks remarks) {
+        Names names = Names.of(request.plan().dataset());
+        List<String> old = OwnZone.ofShards(inspector, request.store(), names);
+        List<String> next = OwnZone.ofShards(inspector, target, names);
+        if (!old.containsAll(next)) {
+            remarks.warn(
+                    "time_zone",
+                    "the new store's time zone is " + String.join(" or ", next) + " and the old one's "
+                            + String.join(" or ", old)
+                            + ", so from cutover a default such as current_date would give other values",
+                    "run ALTER DATABASE ... SET timezone = " + Sql.literal(old.getFirst()) + " in the new store");
+        }
     }
 
     private void compareDatabases(

@@ -1,9 +1,11 @@
 package dev.switchback.stores.postgres;
 
 import com.zaxxer.hikari.HikariConfig;
+import dev.switchback.protocol.spec.StoreSpec;
 import dev.switchback.stores.api.StoreException;
 import java.time.Duration;
 import java.util.Collections;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -49,7 +51,7 @@ record OwnZone(
 
     /** For a script that creates the dataset's functions. */
     static String functions(Session session, Names names) {
-        OwnZone found = session.records(query(names), OwnZone.class).getFirst();
+        OwnZone found = read(session, names);
         String zone = Objects.requireNonNullElse(found.given, found.ofLog);
         return (found.isKept ? "" : function(names, found.isAllUtc(zone) ? null : zone)) + "\n"
                 + names.scope().render("own_zone#back_in_utc");
@@ -65,7 +67,7 @@ record OwnZone(
 
     /** Runs statements of a transaction in this zone, which the user's checks may read. */
     static void execute(Session session, Names names, String statements) {
-        OwnZone found = session.records(query(names), OwnZone.class).getFirst();
+        OwnZone found = read(session, names);
         String zone = Objects.requireNonNullElse(found.held, "UTC");
         session.execute("SET LOCAL TimeZone = %s;\n%s\nSET LOCAL TimeZone = %s"
                 .formatted(Sql.literal(zone), statements, Sql.literal(found.ofSession)));
@@ -76,7 +78,7 @@ record OwnZone(
         if (!isKept) {
             return;
         }
-        String zone = given != null ? given : ofTheServer(site.server().login());
+        String zone = wanted(site.server());
         if (zone.equals(held) || isAllUtc(zone)) {
             return;
         }
@@ -93,6 +95,27 @@ record OwnZone(
                     zone,
                     e.getMessage());
         }
+    }
+
+    /** Those of a store's shards, each once. */
+    static List<String> ofShards(Inspector inspector, StoreSpec store, Names names) {
+        return inspector
+                .onEveryShard(
+                        store,
+                        (session, shard) ->
+                                read(session, names).wanted(inspector.servers().apply(store, shard)))
+                .stream()
+                .map(zone -> UTC.contains(zone) ? "UTC" : zone)
+                .distinct()
+                .toList();
+    }
+
+    private static OwnZone read(Session session, Names names) {
+        return session.records(query(names), OwnZone.class).getFirst();
+    }
+
+    private String wanted(Server server) {
+        return given != null ? given : ofTheServer(server.login());
     }
 
     private boolean isAllUtc(String zone) {

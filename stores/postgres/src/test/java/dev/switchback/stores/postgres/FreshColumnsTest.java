@@ -11,10 +11,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** A plan may come before the agent has followed an ALTER TABLE. */
 class FreshColumnsTest {
-    private static final String IS_WAITING = """
-            SELECT pid FROM pg_stat_activity WHERE datname = current_database() AND application_name = 'switchback'
-              AND state = 'idle' AND query ~ 'COMMIT' AND query_start > '%s'""";
-
     @ParameterizedTest
     @ValueSource(strings = {"ADD note text DEFAULT 'n'", "RENAME label TO note"})
     void aMovesPlanWaitsForIt(String change) throws SQLException {
@@ -23,8 +19,9 @@ class FreshColumnsTest {
                         Json.MAPPER.readTree("{\"boxes\": [\"id\"]}"));
                 Database next = Database.newStore()) {
             rig.adopt().database.alter("ALTER TABLE boxes " + change);
-            String waiting =
-                    IS_WAITING.formatted(rig.database.texts("SELECT now()").getFirst());
+            String waiting = """
+            SELECT pid FROM pg_stat_activity WHERE datname = current_database() AND application_name = 'switchback'
+              AND state = 'idle' AND query ~ 'COMMIT' AND query_start > '%s'""".formatted(rig.database.texts("SELECT now()").getFirst());
             CompletableFuture<PlanPreview> plan = CompletableFuture.supplyAsync(
                     () -> rig.rehearseMove(Fixtures.plan(Json.MAPPER.readTree("{\"keep\": [\"boxes\"]}")), next),
                     Thread::startVirtualThread);

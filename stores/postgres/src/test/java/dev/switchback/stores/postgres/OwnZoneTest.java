@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.switchback.protocol.Json;
 import dev.switchback.protocol.data.Operation;
+import dev.switchback.protocol.spec.Plan;
 import java.sql.SQLException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -86,6 +87,18 @@ class OwnZoneTest {
             Rig.served(rig.cutOver().send(Operation.Kind.PUT, "3", BODY));
             assertThat(rig.verify().faults()).isEmpty();
             assertThat(rig.old.texts(STORED)).containsExactly(IN_NEW_YORK, IN_NEW_YORK, IN_NEW_YORK);
+        }
+    }
+
+    @Test
+    void planWarnsOfANewStoreInAnotherZone() throws SQLException {
+        Plan plan = Fixtures.plan(Json.MAPPER.readTree("{\"keep\": [\"visits\", \"stops\"]}"));
+        try (Rig rig = new Rig(SCHEMA + zoned("DATABASE", "Asia/Tokyo"), TABLES).adopt();
+                Database next = Database.newStore()) {
+            next.alter(zoned("DATABASE", "Europe/Oslo"));
+            assertThat(rig.rehearseMove(plan, next).warnings().toString()).contains("SET timezone = 'Asia/Tokyo'");
+            next.alter(zoned("DATABASE", "Asia/Tokyo"));
+            assertThat(rig.rehearseMove(plan, next).warnings().toString()).doesNotContain("time_zone");
         }
     }
 
