@@ -75,7 +75,7 @@ The two seeds ran four at once on one machine of 32 cores, at a load average of 
 | 977438653 | Work resumed. One P4, below. | Clean |
 | 1002001656 | Clean | Three migrations missed the 90 s. One new store was suspended, and three others "did not answer". |
 
-**So a starved machine can still fail a run.** Healthy stores are still taken for dead ones there.
+**So a starved machine could still fail a run.** Healthy stores were still taken for dead ones there: see [what came next](slow-or-lost.md).
 
 The P4 said that a rebuild was contracted with no verification since its cutover. **The checker was wrong.** The run's audit log has:
 
