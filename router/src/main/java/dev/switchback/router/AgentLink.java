@@ -75,8 +75,9 @@ final class AgentLink {
      *
      * @param impatient give a read up as soon as the agent seems to hang, and not only at its timeout
      */
-    Future<Outcome> call(String path, Object message, Safety safety, boolean impatient, Budget.Share share) {
-        Call call = new Call(safety, impatient, share);
+    Future<Outcome> call(
+            String path, Object message, Safety safety, Duration timeout, boolean impatient, Budget.Share share) {
+        Call call = new Call(safety, timeout, impatient, share);
         open(HttpMethod.POST, path, limits.suspectAfter().multipliedBy(2))
                 .onComplete(request -> call.send(request, message), unreachable -> {
                     down = true;
@@ -119,11 +120,10 @@ final class AgentLink {
         private long timer = -1;
         private long sentNanos;
 
-        Call(Safety safety, boolean impatient, Budget.Share share) {
+        Call(Safety safety, Duration timeout, boolean impatient, Budget.Share share) {
             this.write = safety == Safety.WRITE;
             this.search = safety == Safety.SEARCH;
-            // An agent keeps a ticket waiting for the other store as long as a write, and then says why.
-            this.timeout = safety == Safety.READ ? limits.readTimeout() : limits.writeTimeout();
+            this.timeout = timeout;
             this.impatient = impatient;
             this.share = share;
         }

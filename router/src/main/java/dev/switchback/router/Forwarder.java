@@ -192,10 +192,15 @@ final class Forwarder {
             }
             AgentLink agent = choose(agents, agentsSkipped);
             boolean believedUp = agent.isBelievedUp();
-            agent.call(path, message, safety, !lostOnce, share)
+            agent.call(path, message, safety, timeout(), !lostOnce, share)
                     // An agent that has just gone down has left the list, and the next one has its place.
                     .onSuccess(outcome ->
                             Steps.guarded(result, () -> decide(outcome, believedUp && !agent.isBelievedUp() ? 0 : 1)));
+        }
+
+        private Duration timeout() {
+            // An agent keeps a ticket waiting for the other store as long as a write, and then says why.
+            return safety == Safety.READ ? limits.readTimeoutAfter(backoff.elapsed()) : limits.writeTimeout();
         }
 
         private void decide(Outcome outcome, int skip) {

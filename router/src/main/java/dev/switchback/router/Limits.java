@@ -2,6 +2,8 @@ package dev.switchback.router;
 
 import dev.switchback.protocol.Problem;
 import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
 
 /**
  * The bounds on a router's time and memory. The sizes are chosen for a heap of 128 MB.
@@ -39,6 +41,15 @@ record Limits(
     static final int DEFAULT_PAGE_RECORDS = 100;
     static final int PAGE_RECORDS = 1000;
     static final int PAGE_BYTES = 1 << 20;
+
+    /**
+     * For an attempt that begins so long after the first. A read is cut short to leave time for another attempt. Where
+     * none could follow, it waits on for a slow agent, until it has taken as long as a write may.
+     */
+    Duration readTimeoutAfter(Duration elapsed) {
+        boolean isLast = elapsed.plus(readTimeout).compareTo(retryFor) >= 0;
+        return isLast ? Collections.max(List.of(readTimeout, writeTimeout.minus(elapsed))) : readTimeout;
+    }
 
     static Problem replyTooLarge() {
         return Problem.of(502, "reply_too_large", "the reply is over the limit of " + REPLY_BYTES + " bytes");
