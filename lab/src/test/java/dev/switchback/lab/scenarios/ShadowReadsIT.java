@@ -46,6 +46,9 @@ class ShadowReadsIT extends OperationsScenario {
         assertThat(repeatUntil(() -> payByRouter(BOB), shadow -> shadow.reads() > 0)
                         .differences())
                 .isZero();
+        awaitStatus(
+                "the test's own plain SQL, which a move remembers for some seconds, is forgotten",
+                status -> !new Blockers(status.blockers()).codes().contains("unwrapped_writers"));
         assertThat(operator.run("cutover", migration).output())
                 .containsSubsequence("in the way of contract", "blocker (not_approved)");
     }
