@@ -22,9 +22,10 @@ The short runs are the scenario's start alone. They were not alternated, and fou
 |---|---|---|
 | As it was | 150, 415, 476, 501, 501 | Failed twice |
 | Slow looks are spaced out | 3, with a longer rest than we kept | About 430, with writes among them |
-| **And an agent installs on one server at a time for each four of its cores** | 8, 0 | 61, all reads |
+| And an agent installs on one server at a time for each four of its cores | 8, 0 | 61, all reads |
+| **And a read's last attempt waits until 8 s after its first, as a write does** | Not run | None, in one run |
 
-**So it is better and not cured.** On these four cores requests took 2 to 3 s even before `start`, while the JVMs were cold.
+**So requests are still slow there, for up to about 6 s, and one clean run is little.** On these four cores requests took 2 to 3 s even before `start`, while the JVMs were cold.
 
 A look's rest is six times what the quicker of the last two took, from 0.2 to 1 s. It changes nothing below 33 ms, or for a look that orders or a step have asked for.
 
@@ -35,4 +36,4 @@ which is the real cure for their cost; and taking a read's late answer from an a
 
 `RedefinitionTest` once had `amend` refused with `held_up` though no transaction of the test was open, and two move tests had an inspection's session ended. A check waited once
 for a lock, for 200 or 500 ms, and the server ends its transaction after 3 idle seconds. We did not find which session held the lock. Longer limits would make writers queue
-for longer, so a check now begins again instead, up to four times.
+for longer, so a check now begins again instead, and has four tries.
