@@ -36,3 +36,20 @@ Faults begin only while work goes on, so the three runs did not meet the same on
 
 On the same cores with no other load, the first write after a move's new store was killed took 2.2 s, and after it was paused 2.2 to 2.3 s, three times each.
 Under a test's load it took 1.6 s for a killed index and 1.9 s for a paused one, once each.
+
+## On virtual machines
+
+Each is one run of `0de8edd` for 3 minutes, on 8 cores. All six were clean.
+
+| Seed | Spinning processes | Suspensions | Of those, with no fault of the store or its network in force |
+|---|---|---|---|
+| 977438653 | 3 | 2 | 0 |
+| 977438653 | 5 | 4 | 2 |
+| 1002001656 | 3 | 8 | 4 |
+| 1002001656 | 5 | 4 | 2 |
+| 7008 | 0 | 3 | 0 |
+| 8101 | 0 | 4 | 0 |
+
+**So work resumed in time, but a starved machine still suspends a healthy store now and then.** Five of those eight were of an index that "does not answer", 8 to 14 s
+after an agent had been killed or restarted. The other three were of a move's new store, 5 s after its `start`. We guess that the first ping is slow, and have not shown it:
+a fresh agent's first ping of an index must find its shards, and that of a new server must log in, while the shard's ping may be warm. Warming them beforehand is untried.
