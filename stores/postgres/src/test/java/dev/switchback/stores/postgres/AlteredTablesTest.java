@@ -133,7 +133,8 @@ class AlteredTablesTest {
                     .extracting(Blocker::message)
                     .containsExactly("public.boxes.label was renamed to note; public.boxes.note was renamed to label");
             rig.old.alter(swap);
-            rig.awaitNoFault();
+            // The last round read the columns under each other's names.
+            assertThat(rig.awaitFault("verdict_void").verify().faults()).isEmpty();
         }
     }
 
