@@ -59,6 +59,12 @@ record Facts(Blueprint blueprint) {
         }
     }
 
+    /** Notes the facts, and gives an expression for the fingerprint after a change to our triggers alone. */
+    static String fingerprintOnceRearmed(Session session, Names names) {
+        note(session, names);
+        return names.code() + (areKept(session, names) ? ".fingerprint_once_rearmed()" : ".fingerprint()");
+    }
+
     /** Takes these definitions, as they are now, for those of both layouts. */
     static void agree(Session session, Names names, Collection<Key> keys) {
         if (!keys.isEmpty()) {
@@ -92,7 +98,7 @@ record Facts(Blueprint blueprint) {
                 .with("oldTables", Sql.textArray(blueprint.old().tableNames()))
                 .with("guard", Sql.literal(GUARD))
                 .with("documents", blueprint.keys().names().scope().render("reach#documents"));
-        Scope scope = base.with("matters", matters(base));
+        Scope scope = base.with("matters", matters(base)).with("digest", base.render("facts#digest"));
         for (String part : List.of("objects", "attachments", "settings", "belongings", "storage", "hidden")) {
             scope = scope.with(part, base.render("fact_kinds#" + part));
         }

@@ -175,17 +175,19 @@ final class PostgresMirror implements Mirror {
             Blueprint blueprint = site.blueprint(session, installed, orders.layout(), List.of())
                     .beside(session, migration.layout(), expansion, why == Arming.TO_ATTACH || installed.attached());
             String triggers = new TriggerCode(blueprint).triggers();
+            String arming = why == Arming.TO_ATTACH ? attaching(session, expansion, triggers) : triggers;
             session.commit(site.lock(installed.tables(), LockMode.WRITERS, attempt)
-                    + (why == Arming.TO_ATTACH ? attaching(expansion, triggers) : triggers)
+                    + arming
                     + scope.fill("UPDATE ${state}.state SET triggers = (SELECT count(*) FROM ${code}.triggers);"));
         });
     }
 
-    private String attaching(Expansion expansion, String triggers) {
+    private String attaching(Session session, Expansion expansion, String triggers) {
+        String fingerprint = Facts.fingerprintOnceRearmed(session, site.names());
         return scope.render("verify#keep_round")
                 + triggers
                 + attachKeys(scope, expansion, false)
-                + scope.render("verify#resume_round");
+                + scope.with("fingerprint", fingerprint).render("verify#resume_round");
     }
 
     private String call(String sql, @Nullable Object... parameters) {

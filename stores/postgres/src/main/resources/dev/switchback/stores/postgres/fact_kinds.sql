@@ -196,9 +196,7 @@ UNION ALL
 -- So does a crash, to an unlogged table, and it leaves the same file. A logged one has the same rows in every run.
 SELECT holder, root, 'run', NULL, concat((SELECT token FROM ${state}.boot)), 'record' FROM t WHERE relpersistence = 'u'
 UNION ALL
--- A trigger that was disabled and enabled again has a new xmin.
-SELECT t.holder, t.root, 'capture', NULL, string_agg(concat_ws(' ', g.oid, g.xmin, g.tgenabled), ',' ORDER BY g.oid), 'capture'
-FROM t JOIN pg_trigger g ON g.tgrelid = t.oid AND g.tgname LIKE '%switchback\_%' GROUP BY t.holder, t.root
+SELECT t.holder, t.root, 'capture', NULL, mark, 'capture' FROM t, ${code}.capture_mark(t.oid) mark WHERE mark IS NOT NULL
 UNION ALL
 -- What could hide rows from us: a parent or child through which writes pass our triggers by, or a policy that binds our role.
 SELECT holder, root, 'blind spots', spots, spots, 'record' FROM t, concat(

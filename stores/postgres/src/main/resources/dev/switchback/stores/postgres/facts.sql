@@ -22,6 +22,11 @@ CREATE VIEW ${code}.circumstances(holder, kind, name, mark) AS
   UNION ALL
   SELECT 'the database', 'collation version', '', pg_database_collation_actual_version(oid) FROM pg_database WHERE datname = current_database();
 
+-- Of our own triggers on a table. One that was disabled and enabled again has a new xmin.
+CREATE FUNCTION ${code}.capture_mark(_table oid) RETURNS text LANGUAGE sql STABLE AS $switchback$
+  SELECT string_agg(concat_ws(' ', oid, xmin, tgenabled), ',' ORDER BY oid) FROM pg_trigger WHERE tgrelid = _table AND tgname LIKE '%switchback\_%'
+$switchback$;
+
 CREATE FUNCTION ${code}.read_facts(OUT facts ${code}.fact[], OUT objects oid[], OUT words name[]) LANGUAGE plpgsql STABLE
 SET search_path = pg_catalog, pg_temp SET timezone = 'UTC' SET datestyle = 'ISO, YMD' SET intervalstyle = 'postgres' SET extra_float_digits = 1
 SET bytea_output = 'hex' SET standard_conforming_strings = on SET quote_all_identifiers = off
@@ -180,9 +185,16 @@ BEGIN RETURN (SELECT fingerprint FROM ${code}.summary());
 END $switchback$;
 
 CREATE VIEW ${code}.summed_up AS
-  SELECT (SELECT md5(string_agg(concat_ws(' ', holder, kind, name, mark), ',' ORDER BY holder COLLATE "C", kind COLLATE "C", name COLLATE "C", purpose))
-          FROM ${code}.facts() WHERE purpose IN ('record', 'mapping', 'capture')) AS fingerprint,
+  SELECT (WITH marked AS (SELECT * FROM ${code}.facts()) ${digest}) AS fingerprint,
          NOT EXISTS (SELECT FROM ${code}.redefined WHERE unsettled) AND NOT EXISTS (SELECT FROM ${code}.hidden_dependencies WHERE purpose = 'mapping') AS settled;
+
+-- For a step that has changed only our triggers since the facts were noted, while writers wait: reading them again takes
+-- tens of milliseconds. If anything else has changed, this matches no fingerprint, and the round starts again.
+CREATE FUNCTION ${code}.fingerprint_once_rearmed() RETURNS text LANGUAGE sql STABLE AS $switchback$
+  WITH marked AS (
+    SELECT holder, kind, name, purpose, CASE WHEN kind = 'capture' THEN ${code}.capture_mark(to_regclass(holder)) ELSE mark END AS mark FROM ${code}.known)
+  ${digest}
+$switchback$;
 
 CREATE FUNCTION ${code}.summary(OUT fingerprint text, OUT settled boolean) LANGUAGE plpgsql STABLE AS $switchback$
 BEGIN
@@ -250,6 +262,10 @@ END $switchback$;
 -- Before the step locks anything, so that writers do not wait for it. What changes after this is noticed.
 INSERT INTO ${code}.agreed SELECT * FROM unnest((${code}.read_facts()).facts)
 WHERE definition IS NOT NULL AND NOT (kind IN (${ofAColumn}) AND holder = ANY (${tables}) AND holder || ' ' || name <> ALL (${columns}));
+
+-- name: digest
+SELECT md5(string_agg(concat_ws(' ', holder, kind, name, mark), ',' ORDER BY holder COLLATE "C", kind COLLATE "C", name COLLATE "C", purpose))
+FROM marked WHERE purpose IN ('record', 'mapping', 'capture')
 
 -- name: of_a_column
 'column', 'default of', 'NOT NULL on', 'identity of', 'expression of'

@@ -165,7 +165,7 @@ END $switchback$;
 UPDATE ${state}.mirror SET round_fingerprint = 'kept' WHERE round_fingerprint = ${code}.fingerprint();
 
 -- name: resume_round
-UPDATE ${state}.mirror SET round_fingerprint = ${code}.fingerprint() WHERE round_fingerprint = 'kept';
+UPDATE ${state}.mirror SET round_fingerprint = ${fingerprint} WHERE round_fingerprint = 'kept';
 
 -- name: ranges_join_up
 SELECT bool_and(verified AND verified_to IS NOT DISTINCT FROM upto AND after IS NOT DISTINCT FROM previous) AND count(*) FILTER (WHERE upto IS NULL) = 1
