@@ -26,7 +26,12 @@ final class CostScenario implements Callable<Integer> {
         BULK,
         BULK_SPLIT,
         NODES,
-        IDLE
+        IDLE;
+
+        /** A flush can cost as much as a lone UPDATE, and on both sides it would pull every ratio toward 1. */
+        boolean hasLoneRequests() {
+            return compareTo(INDEX) <= 0;
+        }
     }
 
     @Option(
@@ -64,8 +69,8 @@ final class CostScenario implements Callable<Integer> {
     @Option(names = "--seed", description = "The first run's seed; each later run adds one. Default: a fresh one.")
     private long seed = new SplittableRandom().nextLong(1_000_000_000);
 
-    @Option(names = "--no-flush", description = "Turn fsync off on every server, the twin too.")
-    private boolean noFlush;
+    @Option(names = "--flush", description = "Leave fsync on for lone requests too, on both sides.")
+    private boolean flush;
 
     @Option(names = "--keep", description = "Keep each stopped fleet's folder, with its logs.")
     private boolean keep;
@@ -90,7 +95,7 @@ final class CostScenario implements Callable<Integer> {
             for (Part part : parts) {
                 Bench.progress("run %d: %s".formatted(run + 1, part.name().toLowerCase(Locale.ROOT)));
                 try (Rig rig = Rig.withoutFleet(new Employees(records, seed + run), keep)) {
-                    measure(part, new CostFleet(rig, checkout, !noFlush));
+                    measure(part, new CostFleet(rig, checkout, flush || !part.hasLoneRequests()));
                     walSegmentMegabytes =
                             rig.shards().sum("SELECT pg_size_bytes(current_setting('wal_segment_size')) >> 20");
                 }
@@ -101,7 +106,7 @@ final class CostScenario implements Callable<Integer> {
                 .put("seed", seed)
                 .put("runs", runs)
                 .put("cores", Runtime.getRuntime().availableProcessors())
-                .put("fsync", !noFlush)
+                .put("lone_requests_flush", flush)
                 .put("wal_segment_mb", walSegmentMegabytes)
                 .put("records", records)
                 .put("calls", calls)
