@@ -45,6 +45,63 @@ An earlier series, with the same flags, had `move` too. `bc562ed` came before a 
 | `move` at `bf7bdb2` | 7.2, 10.1, 13.6 | 68, 44, 31 | 257, 150, 156 | 73, 78, 78 |
 | `move` at `bc562ed` | 14.3, 11.1, 11.9 | 50, 31, 33 | 300, 311, 333 | 117, 89, 86 |
 
-**The split no longer holds 20 ms at this size, in six runs of six,** and a move's worst window has about doubled. The times to verified overlap. We have not
-found the cause. The p99 before `start` has barely moved, and the copy lasts only seconds, so our guess is the first call of the new, larger functions on each
-connection. The guards themselves add 60 to 120 µs to a mirrored write ([rewritten-tables.md](rewritten-tables.md)), which is too little to explain it.
+The split missed 20 ms in six runs of six, and a move's worst window about doubled.
+
+### Why the split's p99 rose
+The copy lasts six seconds, so a stall of 60 ms is 1% of its writes. We logged each statement's CPU time around `start` (`log_statement_stats`, one shard), since
+the machine was shared and wall time said little. Each column is one run, in ms of CPU time.
+
+| | `bf7bdb2` | With the fixes | Plans warmed first | Only the triggers read (chosen) |
+|---|---|---|---|---|
+| Under the lock that ends the copy | 14 | 64 | 42 | 12 |
+| Of that, the new fingerprint | 1.2 | 52 | 32 | under 1 |
+| Under the lock that starts mirroring | 14 | 14 | 12 | 18 |
+
+**The main cause** was the step that attaches the foreign keys. It changes our triggers, and to carry the round's fingerprint over that it read all facts three times while
+writers waited. It now takes the noted facts, and reads only the triggers' marks again. Of our two guesses, the first call on each connection is a smaller cause: 12 to 14 ms, from 6 to 8.
+Looks hold up no writer, but each costs the server about three times what it did.
+
+The same command as above, in turn, on 32 cores that ran nothing else. One run of `bf7bdb2` was stopped at our limit of 75 s. No request failed, and no promise was broken.
+
+| `split` | Seconds to verified | Write p99, ms | Worst 10 s of the whole job, ms | Stall, ms |
+|---|---|---|---|---|
+| `bf7bdb2` | 6.0, 13.5 | 17, 19 | 18, 21 | 18, 21 |
+| With that step mended | 15.9, 6.7, 6.8 | 18, 25, 22 | 60, 56, 41 | 23, 23, 33 |
+
+**It still misses 20 ms in two runs of three, and the job's worst window is two to three times the release's.** We have not found which later step has that window, nor looked at the move's.
+
+### In CPU time
+`bin/bench cost --checkout`, in turn, with all parts side by side on 32 cores that ran nothing else (`nodes` had 8 to itself). The first run of each side was stopped at our limit of 130 s, which leaves two.
+"With the fixes" is `dda5ad3`. Rows without a flush and the index's had 600 calls, and `bulk-split` had 50,000 rows.
+
+| Ratio (our µs) | `bf7bdb2` | With the fixes | With `--flush`: `bf7bdb2`; with the fixes |
+|---|---|---|---|
+| `routed_write` | 5.0, 5.0 (1,100, 1,058) | 4.9, 5.3 (1,364, 1,311) | 3.7, 3.6; 3.8, 3.9 |
+| `mirrored_write` | 8.0, 7.5 (2,496, 2,158) | 7.8, 8.0 (2,192, 2,281) | 5.4, 5.6; 5.8, 5.8 |
+| `cut_over_write` | 5.9, 5.7 (1,973, 2,090) | 6.3, 5.5 (2,098, 2,020) | 5.0, 4.9; 5.0, 5.2 |
+| `moved_write` | 16.0, 15.8 (3,486, 3,438) | 17.4, 17.5 (5,068, 4,681) | 10.5, 10.5; 12.5, 11.7 |
+| `indexed_write` | not run | not run | 7.6, 6.9; 9.5, 9.0 |
+| `sql_write` | 2.6, 2.6 (464, 470) | 2.9, 3.0 (720, 615) | 1.8, 1.9; 2.2, 2.1 |
+| `sql_mirrored_write` | 5.1, 5.1 (1,363, 1,248) | 5.8, 5.8 (1,498, 1,440) | 3.4, 3.3; 3.7, 3.6 |
+| `routed_read` | 3.4, 3.3 (454, 467) | 3.4, 3.4 (561, 559) | 3.4, 3.4; 3.4, 3.6 |
+| `bulk` | 2.7, 2.7 (111, 107) | 2.6, 2.4 (101, 94) | |
+| `bulk_mirrored` | 17.0, 16.4 (653, 643) | 13.9, 18.3 (609, 636) | |
+| `node_us_per_request` | 605, 609 | 615, 624 | |
+| `idle_cores`; PostgreSQL's part | 1.26, 1.15; 0.48, 0.45 | 1.66, 1.51; 0.84, 0.77 | |
+
+The fixes cost a routed write up to 7%, plain SQL 10 to 18%, a moved write 10 to 15%, an indexed write over a quarter, and an idle fleet 30%. The microseconds moved with the
+machine's load, on the twin too, so trust the ratios.
+
+**Choices of method.** We first flushed on both sides. That doubled the base, and the release then met a goal for `sql_mirrored_write_ratio` with no change at all. Without a flush the routed ratios are near
+those of the first trials (5.4, and 8 to 13), so that is the default. `bulk_ratio` is below those trials' 5, perhaps because our base parses and rewrites a JSON history. A twin table on the
+same server was rejected on paper: its time would have had our polling in it.
+
+### Where a lone routed write's time goes
+On a shared machine, with the fixes: self time by `track_functions` over 3,000 writes, which is wall time and includes the tracking.
+
+| µs | `write` itself | `store_old` | `store_new`, `load_new` | `epochs` | `requested`, `keys_of`, `load_old` | All of `write` | Polling (`catalog_mark`) |
+|---|---|---|---|---|---|---|---|
+| Adopted | 587 | 230 | | 95 | 157 | 1,120 | 92 |
+| In a split | 686 | 283 | 419 | 110 | 182 | 1,858 | 168 |
+
+By `perf`, the server spends 22% in starting executors, 13 to 17% in commits with their flush, and 2 to 3% in changing settings. So the number and size of the statements matter more than the settings.
