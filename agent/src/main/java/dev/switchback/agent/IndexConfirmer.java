@@ -1,5 +1,6 @@
 package dev.switchback.agent;
 
+import dev.switchback.protocol.Blocker;
 import dev.switchback.protocol.Problem;
 import dev.switchback.protocol.data.DataReply;
 import dev.switchback.protocol.data.ListRequest;
@@ -19,7 +20,7 @@ record IndexConfirmer(Supplier<List<IndexCourier>> couriers) implements Confirme
         return couriers.get().stream()
                 .flatMap(courier -> courier.refusal().stream())
                 .findFirst()
-                .map(why -> DataReply.failed(503, LinkWork.MIRROR_UNAVAILABLE, why));
+                .map(why -> DataReply.failed(503, Blocker.MIRROR_UNAVAILABLE, why));
     }
 
     /** A record that is written hundreds of times a second could not wait for the index between one write and the next. */
@@ -63,7 +64,7 @@ record IndexConfirmer(Supplier<List<IndexCourier>> couriers) implements Confirme
         }
         return IndexCourier.settleAll(couriers.get().stream(), List.of(), Pending.PATIENCE)
                 .handle((_, late) ->
-                        late == null ? done : DataReply.failed(503, LinkWork.MIRROR_UNAVAILABLE, unconfirmed()));
+                        late == null ? done : DataReply.failed(503, Blocker.MIRROR_UNAVAILABLE, unconfirmed()));
     }
 
     /** A store that speaks of a mirror is ahead of this agent's orders. */
@@ -84,7 +85,7 @@ record IndexConfirmer(Supplier<List<IndexCourier>> couriers) implements Confirme
         if (given instanceof DataReply.Failed(Problem problem)
                 && (problem.status() == 404 || problem.status() == 412)) {
             return settled.handle((_, late) ->
-                    late == null ? given : DataReply.failed(503, LinkWork.MIRROR_UNAVAILABLE, unconfirmed()));
+                    late == null ? given : DataReply.failed(503, Blocker.MIRROR_UNAVAILABLE, unconfirmed()));
         }
         return CompletableFuture.completedFuture(given);
     }

@@ -278,7 +278,7 @@ final class IndexWorker implements AutoCloseable {
                 .findFirst()
                 .map(
                         why -> Blocker.of(
-                                LinkWork.MIRROR_UNAVAILABLE,
+                                Blocker.MIRROR_UNAVAILABLE,
                                 "no write is acknowledged, because " + why,
                                 "mend the index, or go on without it: rollback --detach for a new layout, or release. Unless its plan says when_down: wait, it is suspended as soon as the controllers and the first shard answer"));
     }

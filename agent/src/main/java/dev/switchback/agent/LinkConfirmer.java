@@ -1,5 +1,6 @@
 package dev.switchback.agent;
 
+import dev.switchback.protocol.Blocker;
 import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.data.DataReply;
 import dev.switchback.protocol.data.ListRequest;
@@ -239,7 +240,7 @@ final class LinkConfirmer implements Confirmer {
     }
 
     private static DataReply mirrorUnavailable(String why) {
-        return DataReply.failed(503, LinkWork.MIRROR_UNAVAILABLE, why);
+        return DataReply.failed(503, Blocker.MIRROR_UNAVAILABLE, why);
     }
 
     private static DataReply unknown(String why) {

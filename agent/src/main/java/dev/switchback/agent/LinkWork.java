@@ -33,8 +33,6 @@ import org.jspecify.annotations.Nullable;
 /** A link of a move, which looks to its worker like one shard that holds both layouts. */
 final class LinkWork implements Workplace {
 
-    static final String MIRROR_UNAVAILABLE = "mirror_unavailable";
-
     /** How long an unwrapped SQL write may wait for the courier. */
     private static final Duration TEND_INTERVAL = Duration.ofMillis(25);
 
@@ -335,7 +333,7 @@ final class LinkWork implements Workplace {
 
     private Blocker mirrorUnavailable(String why) {
         return Blocker.of(
-                MIRROR_UNAVAILABLE,
+                Blocker.MIRROR_UNAVAILABLE,
                 (suspended ? "it cannot catch up, because " : "no write is acknowledged, because ") + why,
                 "mend the new store, or go on without it: rollback --detach");
     }

@@ -1,5 +1,6 @@
 package dev.switchback.cli;
 
+import dev.switchback.protocol.Blocker;
 import dev.switchback.protocol.operator.Command;
 import dev.switchback.protocol.operator.CommandReply;
 import dev.switchback.protocol.operator.MigrationStatus;
@@ -80,7 +81,7 @@ final class HandoffVerbs {
         ExitCode judge(MigrationStatus status) {
             boolean back = all ? status.phase() == MigrationStatus.Phase.ROLLED_BACK : status.slicesCutOver() == 0;
             boolean stalled = status.phase() == MigrationStatus.Phase.ROLLBACK
-                    && isBlockedBy(status, "mirror_unavailable", "old_store_restarted", "suspended");
+                    && isBlockedBy(status, Blocker.MIRROR_UNAVAILABLE, "old_store_restarted", "suspended");
             return doneIf(back && !stalled && !isBlockedBy(status, "step_failed"));
         }
     }

@@ -52,7 +52,7 @@ abstract class MigrationVerb extends ChangingVerb {
                         "step_failed",
                         "schema_lost",
                         "log_behind",
-                        "mirror_unavailable",
+                        Blocker.MIRROR_UNAVAILABLE,
                         "old_store_restarted");
     }
 

@@ -26,7 +26,6 @@ import java.util.function.Predicate;
  * run under which its link has reported an intent, so a detach names that run, and any other needs an operator's word.
  */
 public final class Detaches {
-    static final String MIRROR_UNAVAILABLE = "mirror_unavailable";
 
     private Detaches() {}
 

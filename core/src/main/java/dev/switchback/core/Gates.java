@@ -186,7 +186,7 @@ final class Gates {
                 subject.dataset(),
                 shards.and(subject::storeIsLost).and(shard -> !Suspensions.isSuspended(shard)),
                 Blocker.of(
-                        Detaches.MIRROR_UNAVAILABLE,
+                        Blocker.MIRROR_UNAVAILABLE,
                         subject.loss(),
                         "bring it back, or run: switchback rollback --detach "
                                 + subject.migration().name()));

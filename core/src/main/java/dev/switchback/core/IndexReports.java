@@ -3,6 +3,7 @@ package dev.switchback.core;
 import dev.switchback.core.state.Event;
 import dev.switchback.core.state.Index;
 import dev.switchback.core.state.IndexSighting;
+import dev.switchback.protocol.Blocker;
 import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.LayoutId;
 import dev.switchback.protocol.search.IndexOrders;
@@ -43,7 +44,7 @@ final class IndexReports {
             // A shard that holds nothing of a released index may have nothing left to number its looks by.
             boolean cleared = index.releasing() && facts.epoch().equals(Epoch.NONE);
             if (!known.ordersEpoch().equals(index.epoch()) || report.look() >= known.look() || cleared) {
-                boolean lost = report.progress().waitsFor(Detaches.MIRROR_UNAVAILABLE);
+                boolean lost = report.progress().waitsFor(Blocker.MIRROR_UNAVAILABLE);
                 latest.put(
                         report.shard(),
                         new IndexSighting(

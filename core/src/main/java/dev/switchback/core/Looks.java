@@ -5,6 +5,7 @@ import dev.switchback.core.state.Intent;
 import dev.switchback.core.state.Servers;
 import dev.switchback.core.state.Shard;
 import dev.switchback.core.state.Sighting;
+import dev.switchback.protocol.Blocker;
 import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.Route;
 import dev.switchback.protocol.orders.DatasetOrders;
@@ -139,7 +140,7 @@ final class Looks {
                 opened ? link.intent().epoch() : known.trustedAt(),
                 dataset.isIn(MigrationOrders.Stage.MIRRORING)
                         && report.facts() == null
-                        && (known.newIsLost() || report.progress().waitsFor(Detaches.MIRROR_UNAVAILABLE)));
+                        && (known.newIsLost() || report.progress().waitsFor(Blocker.MIRROR_UNAVAILABLE)));
     }
 
     /** The servers take on an epoch before they are reconciled, and open a slice only after. A decline opens it too. */

@@ -55,7 +55,7 @@ public final class Suspensions {
         return progress.of(dataset.name(), link.number())
                 .filter(heard -> heard.recent()
                         && !link.intent().epoch().isAfter(heard.ordersEpoch())
-                        && heard.figures().waitsFor(Detaches.MIRROR_UNAVAILABLE))
+                        && heard.figures().waitsFor(Blocker.MIRROR_UNAVAILABLE))
                 .filter(heard -> heard.lasted()
                                 .compareTo(
                                         heard.reach() == Progress.Reach.ALL

@@ -17,7 +17,7 @@ import java.util.stream.Stream;
 /** The routers, agents, shards and indexes that are unwell, whether or not a migration is waiting for them. */
 public final class Troubles {
     private static final Set<String> OUTAGES =
-            Set.of("store_unreachable", "store_refuses_writes", "old_store_refuses", Detaches.MIRROR_UNAVAILABLE);
+            Set.of("store_unreachable", "store_refuses_writes", "old_store_refuses", Blocker.MIRROR_UNAVAILABLE);
 
     private Troubles() {}
 
@@ -46,7 +46,7 @@ public final class Troubles {
                         .ofIndex(index.name(), shard.number())
                         .filter(Progress.Heard::recent)
                         .map(heard -> heard.figures().waiting())
-                        .filter(blocker -> Set.of(Detaches.MIRROR_UNAVAILABLE, IndexReport.BEHIND)
+                        .filter(blocker -> Set.of(Blocker.MIRROR_UNAVAILABLE, IndexReport.BEHIND)
                                 .contains(blocker.code()))
                         .map(blocker -> blocker.code().equals(IndexReport.BEHIND)
                                 ? blocker
@@ -64,7 +64,7 @@ public final class Troubles {
         return progress.of(dataset.name(), link.number())
                 .filter(Progress.Heard::recent)
                 .map(heard -> heard.figures().waiting())
-                .filter(cause -> cause.code().equals(Detaches.MIRROR_UNAVAILABLE))
+                .filter(cause -> cause.code().equals(Blocker.MIRROR_UNAVAILABLE))
                 .map(cause ->
                         Blocker.of(suspended.code(), suspended.message() + "; " + cause.message(), suspended.next()))
                 .orElse(suspended);
@@ -105,7 +105,7 @@ public final class Troubles {
                     .map(heard -> heard.figures().waiting())
                     .filter(blocker -> OUTAGES.contains(blocker.code()))
                     .filter(blocker ->
-                            !Suspensions.isSuspended(shard) || !blocker.code().equals(Detaches.MIRROR_UNAVAILABLE))
+                            !Suspensions.isSuspended(shard) || !blocker.code().equals(Blocker.MIRROR_UNAVAILABLE))
                     .map(blocker -> Blocker.of(
                             blocker.code(),
                             "its routed writes and its steps wait: " + blocker.message(),

@@ -107,7 +107,7 @@ final class Work {
         String advice = "bring that store back" + (next == null ? "" : ", or do without it: " + next);
         return Optional.of(new Stall(
                 found.stream()
-                        .map(blocker -> Blocker.of(Detaches.MIRROR_UNAVAILABLE, blocker.message(), advice))
+                        .map(blocker -> Blocker.of(Blocker.MIRROR_UNAVAILABLE, blocker.message(), advice))
                         .toList(),
                 next));
     }
@@ -175,7 +175,7 @@ final class Work {
                         && heard.lasted().compareTo(limit) >= 0
                         && !dataset.reportsCountFrom().isAfter(heard.ordersEpoch()))
                 // A shard that answers, and yet cannot reach a store, is speaking of the one that it is to clear.
-                .filter(heard -> heard.figures().waitsFor(Detaches.MIRROR_UNAVAILABLE)
+                .filter(heard -> heard.figures().waitsFor(Blocker.MIRROR_UNAVAILABLE)
                         || (subject.waitsOnOtherStore()
                                 && heard.reach() == Progress.Reach.ALL
                                 && heard.figures().waitsFor("store_unreachable")));

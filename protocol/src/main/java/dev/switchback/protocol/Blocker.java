@@ -9,6 +9,9 @@ import java.util.List;
  * @param next what the operator can do about it
  */
 public record Blocker(String code, String message, List<String> keys, String next) {
+    /** The other layout, which a write must reach too, is out of reach. */
+    public static final String MIRROR_UNAVAILABLE = "mirror_unavailable";
+
     public static Blocker of(String code, String message, String next) {
         return new Blocker(code, message, List.of(), next);
     }

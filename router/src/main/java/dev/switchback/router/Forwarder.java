@@ -3,6 +3,7 @@ package dev.switchback.router;
 import dev.switchback.node.NodeConfig;
 import dev.switchback.node.NodeServer;
 import dev.switchback.protocol.Backoff;
+import dev.switchback.protocol.Blocker;
 import dev.switchback.protocol.Problem;
 import dev.switchback.protocol.ProblemException;
 import dev.switchback.protocol.Route;
@@ -33,7 +34,6 @@ import org.jspecify.annotations.Nullable;
 final class Forwarder {
     // An agent that says "not now" for this long may be the only one that is cut off from the shard.
     private static final Duration REFUSING_BEFORE_NEXT_AGENT = Duration.ofMillis(200);
-    private static final String MIRROR_UNAVAILABLE = "mirror_unavailable";
     private static final String OVERLOADED = "overloaded";
     private static final int HTTP2_WINDOW_BYTES = 1 << 20;
 
@@ -224,7 +224,7 @@ final class Forwarder {
                 // an outage.
                 result.fail(new ProblemException(problem));
             } else if (problem.status() == 503) {
-                if (problem.code().equals(MIRROR_UNAVAILABLE)) {
+                if (problem.code().equals(Blocker.MIRROR_UNAVAILABLE)) {
                     mirrorUnavailable = problem;
                 }
                 if (backoff.elapsed().compareTo(passOverAfter) >= 0) {

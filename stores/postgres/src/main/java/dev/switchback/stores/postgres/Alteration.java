@@ -49,8 +49,8 @@ record Alteration(
             return "the " + kind + " " + name + " of " + relation;
         }
 
-        Facts.Key key() {
-            return new Facts.Key(relation, kind, name);
+        FactKey key() {
+            return new FactKey(relation, kind, name);
         }
     }
 
@@ -92,7 +92,7 @@ record Alteration(
                                 .equals(each.key().name()));
     }
 
-    Alteration withRecord(Blueprint old) {
-        return new Alteration(format, columns, rules, carried, old.old().fields(), old.fields(), redefinitions);
+    Alteration withRecord(List<Table.Column> columnsOfRecord, List<Field> fieldsOfRecord) {
+        return new Alteration(format, columns, rules, carried, columnsOfRecord, fieldsOfRecord, redefinitions);
     }
 }

@@ -25,7 +25,8 @@ record Amender(Inspector inspector, Inspection.OfAmendment request) {
         Alteration alteration = survey.alteration();
         MoveOrders move = request.move();
         if (move != null) {
-            alteration = alteration.withRecord(rehearse(true, request.next(), alteration, this::checkOldStore));
+            Blueprint rehearsed = rehearse(true, request.next(), alteration, this::checkOldStore);
+            alteration = alteration.withRecord(rehearsed.old().fields(), rehearsed.fields());
         }
         Layout next = withAddedColumns(alteration);
         rehearse(

@@ -62,6 +62,15 @@ record Blueprint(
         return new Blueprint(keys, generation, only, Field.of(only, transplant.fields()), null, null);
     }
 
+    /** For the next generation of a moving server's functions. */
+    static Blueprint ofMove(Session session, Move move, Keys keys, Installed installed, Layout old) {
+        long generation = installed.generation() + 1;
+        return (move.isOld()
+                        ? single(session, keys, generation, old, installed.fields(), List.of())
+                        : transplanted(session, keys, generation, move.layout(), move.transplant()))
+                .in(move);
+    }
+
     Blueprint beside(Session session, Layout layout, Expansion expansion, boolean attached) {
         Mapping next = new Resolver(
                         session, keys.names(), keys.slicing().keyColumns(), expansion.doomed(), expansion.heldBack())

@@ -137,7 +137,7 @@ record Carry(Blueprint blueprint, Changes.Found changes) {
     }
 
     private static String widenRows(Session session, CodeSwap code, RecordForm form, MappedTable table) {
-        String field = RecordForm.fieldOf(table);
+        String field = table.field();
         List<String> before = attributes(session, code.oldCode() + "." + RecordForm.rowTypeName(table));
         return "ARRAY(SELECT ROW(%s)::%s FROM unnest(r.%s) e)"
                 .formatted(

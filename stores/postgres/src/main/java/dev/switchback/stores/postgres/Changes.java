@@ -34,8 +34,8 @@ record Changes(Session session, Names names) {
             @Nullable String make,
             @Nullable String unmake,
             boolean unsettled) {
-        Facts.Key key() {
-            return new Facts.Key(holder, kind, name);
+        FactKey key() {
+            return new FactKey(holder, kind, name);
         }
 
         String inWords() {

@@ -63,7 +63,7 @@ record DatasetCheck(DatasetSpec dataset, StoreSpec store) {
         }
         session.begin("");
         requireFitServer(session);
-        ReplicationCheck.refuse(Neighbours.subscribersAtRisk(session, List.of(), List.of()));
+        Refusals.throwIfAny(Neighbours.subscribersAtRisk(session, List.of(), List.of()));
         session.execute("CREATE SCHEMA " + names.state());
         TableSpec rootSpec = dataset.tables().getFirst();
         Table root = Table.require(session, rootSpec.name());
@@ -170,5 +170,22 @@ record DatasetCheck(DatasetSpec dataset, StoreSpec store) {
 
     private static ProblemException badPlacement(String message, String next) {
         return ProblemException.refused("bad_placement", message, next);
+    }
+
+    /** Two spellings of one host, or two names at a pooler, look like two shards until they are asked. */
+    static void requireDistinctShards(Inspector inspector, StoreSpec store) {
+        List<String> databases = inspector.onEveryShard(store, (session, _) -> {
+            requireFitServer(session);
+            return DatabaseTraits.read(session).identity();
+        });
+        for (int shard = 0; shard < databases.size(); shard++) {
+            int first = databases.indexOf(databases.get(shard));
+            if (first < shard) {
+                throw ProblemException.refused(
+                        "same_database",
+                        store.shardName(shard) + " is the same database as " + store.shardName(first),
+                        "give each shard the address of its own");
+            }
+        }
     }
 }

@@ -71,7 +71,7 @@ record Doomed(String table, @Nullable String column) {
     }
 
     static void requireNoDependents(Session session, Names names, List<Doomed> doomed) {
-        ReplicationCheck.refuse(inTheWay(session, names, doomed));
+        Refusals.throwIfAny(inTheWay(session, names, doomed));
     }
 
     /** What depends on these, and the subscribers that would lose them. */

@@ -5,6 +5,7 @@ import dev.switchback.stores.api.StoreException;
 import dev.switchback.stores.api.StoreException.Kind;
 import java.sql.SQLException;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Pattern;
 import org.postgresql.util.PSQLException;
@@ -21,6 +22,9 @@ final class Errors {
 
     /** The code of a call that waited for a lock while the functions were replaced. */
     static final String CODE_REPLACED = "code_replaced";
+
+    /** The constraint that a guard of rewrites.sql names. */
+    static final String REWRITTEN = "switchback_rewritten";
 
     /** The classes in which the server or our own SQL is at fault. A user's trigger may raise any other. */
     private static final Set<String> SYSTEM_CLASSES = Set.of(
@@ -109,5 +113,13 @@ final class Errors {
             case "23505", "23P01" -> "unique_violation";
             default -> "invalid_record";
         };
+    }
+
+    /** The statement that makes a failed call safe to repeat, if a guard of rewrites.sql is what failed it. */
+    static Optional<String> lockAfter(SQLException failure) {
+        ServerErrorMessage server = failure instanceof PSQLException psql ? psql.getServerErrorMessage() : null;
+        return server == null || !REWRITTEN.equals(server.getConstraint())
+                ? Optional.empty()
+                : Optional.of("SELECT " + Names.of(server.getSchema()).code() + ".lock_tables()");
     }
 }

@@ -18,35 +18,6 @@ record Facts(Blueprint blueprint) {
     private static final String GUARD =
             "(current_setting('" + Transplant.LANDING + "'::text, true) IS DISTINCT FROM 'on'::text)";
 
-    /** What tells one fact from every other. */
-    record Key(String holder, String kind, String name) {
-        private static final List<String> OF_THE_HOLDER_ITSELF =
-                List.of("function", "procedure", "type", "sequence", "table", "view", "schema", "collation");
-
-        boolean isRule() {
-            return kind.equals("constraint") || kind.equals("index");
-        }
-
-        boolean isOfAColumn() {
-            return List.of("default of", "NOT NULL on", "identity of", "expression of")
-                    .contains(kind);
-        }
-
-        private boolean isTheHolder() {
-            return OF_THE_HOLDER_ITSELF.contains(kind);
-        }
-
-        String label() {
-            if (isTheHolder()) {
-                return "the " + kind + " " + holder;
-            }
-            return "the " + (kind + " " + name).strip()
-                    + (kind.equals("comment on")
-                            ? ""
-                            : (kind.contains(" of") || kind.contains(" for") ? " in " : " of ") + holder);
-        }
-    }
-
     /** Functions of an earlier release know only the columns and rules, until the agents have replaced them. */
     static boolean areKept(Session session, Names names) {
         return session.hasRelation(names.code() + ".agreed");
@@ -66,7 +37,7 @@ record Facts(Blueprint blueprint) {
     }
 
     /** Takes these definitions, as they are now, for those of both layouts. */
-    static void agree(Session session, Names names, Collection<Key> keys) {
+    static void agree(Session session, Names names, Collection<FactKey> keys) {
         if (!keys.isEmpty()) {
             session.texts("SELECT " + names.code() + ".agree(?::json)", Json.text(keys));
         }
@@ -77,10 +48,10 @@ record Facts(Blueprint blueprint) {
         return areKept(session, names) ? names.scope().render("changes#agree_on_built") : "";
     }
 
-    static Set<Key> agreedKeys(Session session, Names names) {
+    static Set<FactKey> agreedKeys(Session session, Names names) {
         return areKept(session, names)
-                ? Set.copyOf(
-                        session.records(names.scope().fill("SELECT holder, kind, name FROM ${code}.agreed"), Key.class))
+                ? Set.copyOf(session.records(
+                        names.scope().fill("SELECT holder, kind, name FROM ${code}.agreed"), FactKey.class))
                 : Set.of();
     }
 

@@ -23,7 +23,7 @@ final class FeedCalls {
     <T> List<T> ifInstalled(Function<Session, List<T>> query) {
         try (Session session = site.server().foreground()) {
             if (!installed) {
-                if (!FeedInstaller.exists(session, site.names())) {
+                if (!FeedFormat.exists(session, site.names())) {
                     return List.of();
                 }
                 FeedFormat.upgrade(session, site);

@@ -10,7 +10,7 @@ final class FeedFormat {
     /** For a shard that may never have fed an index. */
     static void upgradeIfThere(Site site) {
         try (Session session = site.server().brief()) {
-            if (FeedInstaller.exists(session, site.names())) {
+            if (FeedFormat.exists(session, site.names())) {
                 upgrade(session, site);
             }
         }
@@ -39,5 +39,9 @@ final class FeedFormat {
                     .render("feed_suspensions#to_format_4"));
         }
         Installed.requireFormat(session, names.feed(), "format", CURRENT);
+    }
+
+    static boolean exists(Session session, Names names) {
+        return session.hasSchema(names.feed());
     }
 }

@@ -18,10 +18,6 @@ record FeedInstaller(Site site) {
     private static final int SAMPLE = 200;
     private static final LayoutId REHEARSED = new LayoutId(0);
 
-    static boolean exists(Session session, Names names) {
-        return session.hasSchema(names.feed());
-    }
-
     void apply(IndexOrders orders, LockAttempt attempt) {
         Installed installed = site.installed()
                 .orElseThrow(() ->
@@ -131,7 +127,7 @@ record FeedInstaller(Site site) {
                 .with("pinned", Blueprint.PINNED)
                 .with("dataErrors", Errors.DATA_ERRORS)
                 .with("reasonOfError", new Scope().render("layout#reason_of_error"));
-        if (!exists(session, site.names())) {
+        if (!FeedFormat.exists(session, site.names())) {
             session.execute(scope.with("format", FeedFormat.FIRST)
                     .with("keyOfNew", Sql.columns("NEW.", keys.parts()))
                     .render("feed#schema"));

@@ -58,7 +58,7 @@ record FeedLooker(Site site, String index) {
         try (Session session = site.server().background()) {
             Optional<LookStart> start = LookStart.of(session, site.names());
             Optional<Long> number = start.map(LookStart::number);
-            if (start.isEmpty() || !(start.get().present().feed() || FeedInstaller.exists(session, site.names()))) {
+            if (start.isEmpty() || !(start.get().present().feed() || FeedFormat.exists(session, site.names()))) {
                 return new Seen(number.orElse(0L), Epoch.NONE, Epoch.NONE, false, List.of(), Duration.ZERO);
             }
             FeedFormat.upgrade(session, site);

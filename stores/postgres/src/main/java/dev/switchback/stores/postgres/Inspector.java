@@ -47,23 +47,6 @@ record Inspector(BiFunction<StoreSpec, Integer, Server> servers) {
         }
     }
 
-    /** Two spellings of one host, or two names at a pooler, look like two shards until they are asked. */
-    void requireDistinctShards(StoreSpec store) {
-        List<String> databases = onEveryShard(store, (session, _) -> {
-            DatasetCheck.requireFitServer(session);
-            return DatabaseTraits.read(session).identity();
-        });
-        for (int shard = 0; shard < databases.size(); shard++) {
-            int first = databases.indexOf(databases.get(shard));
-            if (first < shard) {
-                throw ProblemException.refused(
-                        "same_database",
-                        store.shardName(shard) + " is the same database as " + store.shardName(first),
-                        "give each shard the address of its own");
-            }
-        }
-    }
-
     /** Whatever goes wrong comes out as a refusal that names the shard. */
     <T> T onShard(StoreSpec store, int shard, BiFunction<Session, Integer, T> work) {
         String where = store.shardName(shard) + ": ";

@@ -170,7 +170,7 @@ final class Installer {
         site.stepFrom(installed, installed.tables(), LockMode.EVERYONE, session -> {
             session.commit(site.lockExisting(session, installed.tables(), LockMode.EVERYONE, attempt)
                     + new Skips(site.names()).atRelease()
-                    + site.names().dropSchemas());
+                    + Shelf.dropSchemasOf(site.names()));
         });
     }
 

@@ -53,7 +53,7 @@ record Looker(Site site) {
             if (start.isEmpty()) {
                 return Optional.empty();
             }
-            start.get().zone().follow(site, session);
+            start.get().zone().follow(site.server(), site.names(), session);
             String look = Flagged.queries(scope, site.slicing(), site.names().state(), "true")
                     .with("installed", scope.render("shard#installed"))
                     .with("routes", scope.render("shard#routes"))

@@ -18,6 +18,11 @@ record MappedTable(Table table, TableSpec.Source source, List<String> key, List<
         return table.name();
     }
 
+    /** Its field in a record that holds the table's rows whole. */
+    String field() {
+        return table.shortName();
+    }
+
     List<String> storedNames() {
         return Table.names(stored);
     }

@@ -32,7 +32,7 @@ record Mapping(
         return tables.stream()
                 .filter(table -> table.source() == TableSpec.Source.ARRAY
                         && doomed.stream().noneMatch(each -> each.table().equals(table.name())))
-                .map(RecordForm::fieldOf)
+                .map(MappedTable::field)
                 .filter(wholeFields::contains)
                 .toList();
     }

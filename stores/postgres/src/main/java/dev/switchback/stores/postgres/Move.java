@@ -47,15 +47,6 @@ record Move(
         return amendment == null ? planned : planned.amended(Alteration.of(amendment));
     }
 
-    /** For the next generation of this server's functions. */
-    Blueprint blueprint(Session session, Keys keys, Installed installed, Layout old) {
-        long generation = installed.generation() + 1;
-        return (isOld
-                        ? Blueprint.single(session, keys, generation, old, installed.fields(), List.of())
-                        : Blueprint.transplanted(session, keys, generation, layout, transplant()))
-                .in(this);
-    }
-
     List<Integer> ownLinks() {
         return IntStream.range(0, links.routedShards())
                 .filter(link ->

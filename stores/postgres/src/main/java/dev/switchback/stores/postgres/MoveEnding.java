@@ -43,7 +43,7 @@ final class MoveEnding {
                 .filter(session::hasRelation)
                 .forEach(table -> session.execute("LOCK TABLE " + table + " IN SHARE UPDATE EXCLUSIVE MODE"));
         String statements = withoutTriggers(planned);
-        for (Facts.Key dropped : session.records(names.scope().render("changes#dropped_rules"), Facts.Key.class)) {
+        for (FactKey dropped : session.records(names.scope().render("changes#dropped_rules"), FactKey.class)) {
             statements = statementsAbout(dropped)
                     .matcher(statements)
                     .replaceAll(about ->
@@ -70,7 +70,7 @@ final class MoveEnding {
         return TRIGGER_AS_PLANNED.matcher(planned).replaceAll("");
     }
 
-    private static Pattern statementsAbout(Facts.Key rule) {
+    private static Pattern statementsAbout(FactKey rule) {
         String name = "\"?" + Pattern.quote(rule.name().replace("\"", "\"\"")) + "\"?";
         String table = Pattern.quote(rule.holder());
         return Pattern.compile(

@@ -38,8 +38,12 @@ record MoveInstaller(Site site, Move move, LockAttempt attempt) {
         Scope scope = site.names().scope();
         site.step(installed.tables(), LockMode.WRITERS, session -> {
             if (session.isTrue(scope.render("shard#disarmed")) && site.beginFrom(installed, session)) {
-                Blueprint blueprint = move.blueprint(
-                        session, Keys.installed(session, site.names(), site.slicing()), installed, orders.layout());
+                Blueprint blueprint = Blueprint.ofMove(
+                        session,
+                        move,
+                        Keys.installed(session, site.names(), site.slicing()),
+                        installed,
+                        orders.layout());
                 session.commit(site.lock(installed.tables(), LockMode.WRITERS, attempt)
                         + new TriggerCode(blueprint).triggers());
             }
@@ -81,7 +85,7 @@ record MoveInstaller(Site site, Move move, LockAttempt attempt) {
         CodeSwap code = new CodeSwap(site.names());
         site.stepFrom(installed, installed.tables(), LockMode.WRITERS, session -> {
             Keys keys = Keys.installed(session, site.names(), site.slicing());
-            Blueprint blueprint = move.blueprint(session, keys, installed, old);
+            Blueprint blueprint = Blueprint.ofMove(session, move, keys, installed, old);
             if (!isKnown(blueprint.old().fields())
                     || (move.amendment() == null
                             && !RecordForm.of(blueprint)

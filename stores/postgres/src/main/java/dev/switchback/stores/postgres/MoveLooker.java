@@ -51,7 +51,7 @@ record MoveLooker(Site site, Move move, int link) {
             if (start == null) {
                 return Optional.empty();
             }
-            start.zone().follow(site, session);
+            start.zone().follow(site.server(), site.names(), session);
             Held stored = held(session, start);
             String boot = stored.boot();
             Optional<Moving> moving = stored.moving();

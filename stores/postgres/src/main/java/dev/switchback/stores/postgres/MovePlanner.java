@@ -79,7 +79,7 @@ record MovePlanner(Inspector inspector, Inspection.OfPlan request, StoreSpec tar
 
     PlanPreview preview() {
         // First, so that a change which comes while the rest is read is taken for a later one.
-        List<PlannedDefinitions.Fact> definitions = PlannedDefinitions.common(inspector.onEveryShard(
+        List<PlannedFact> definitions = PlannedDefinitions.common(inspector.onEveryShard(
                 request.store(),
                 (session, _) ->
                         PlannedDefinitions.read(session, Names.of(request.plan().dataset()))));
@@ -234,10 +234,7 @@ record MovePlanner(Inspector inspector, Inspection.OfPlan request, StoreSpec tar
     }
 
     private Transplant transplant(
-            Origin origin,
-            Destination.Outcome outcome,
-            List<SequenceBlock> blocks,
-            List<PlannedDefinitions.Fact> definitions) {
+            Origin origin, Destination.Outcome outcome, List<SequenceBlock> blocks, List<PlannedFact> definitions) {
         return new Transplant(
                 Transplant.FORMAT,
                 origin.keyColumns(),

@@ -39,4 +39,14 @@ record Moving(
     boolean isLeftOverBefore(LayoutId later) {
         return !isOld && layout.value() < later.value();
     }
+
+    /** The new ends of the moves before this one. */
+    record Before(LayoutId later) implements Place.Leftovers {
+        @Override
+        public boolean areAllThatIsIn(Session session, Names names) {
+            return read(session, names)
+                    .filter(moving -> moving.isLeftOverBefore(later))
+                    .isPresent();
+        }
+    }
 }

@@ -39,10 +39,6 @@ record Names(String dataset, String state, String code) {
         return Sql.identifier("switchbackix_" + dataset);
     }
 
-    String dropSchemas() {
-        return Shelf.dropSchemas(code, sql(), move(), feed(), state);
-    }
-
     Scope scope() {
         int lock = dataset.hashCode() & Integer.MAX_VALUE;
         return new Scope()

@@ -91,7 +91,7 @@ record Origin(
                             "set it up in the new store if it is needed there"));
         }
         old.tables().stream()
-                .filter(table -> !old.wholeFieldsWithout(doomed).contains(RecordForm.fieldOf(table)))
+                .filter(table -> !old.wholeFieldsWithout(doomed).contains(table.field()))
                 .forEach(table -> warnOfJson(session, table, remarks));
         return new Origin(
                 DatabaseTraits.read(session),

@@ -74,26 +74,22 @@ record OwnZone(
     }
 
     /** Gives the functions the zone that a new session would have now. */
-    void follow(Site site, Session session) {
+    void follow(Server server, Names names, Session session) {
         if (!isKept) {
             return;
         }
-        String zone = wanted(site.server());
+        String zone = wanted(server);
         if (zone.equals(held) || isAllUtc(zone)) {
             return;
         }
-        Scope scope = site.names().scope().with("function", function(site.names(), zone));
+        Scope scope = names.scope().with("function", function(names, zone));
         try {
             session.execute("DO " + Sql.literal(scope.render("own_zone#replace")));
         } catch (StoreException e) {
             if (e.kind() != StoreException.Kind.FAILED && e.kind() != StoreException.Kind.REJECTED) {
                 throw e;
             }
-            LOG.warn(
-                    "{}: writes cannot take up the time zone {}: {}",
-                    site.names().dataset(),
-                    zone,
-                    e.getMessage());
+            LOG.warn("{}: writes cannot take up the time zone {}: {}", names.dataset(), zone, e.getMessage());
         }
     }
 

@@ -1,6 +1,5 @@
 package dev.switchback.stores.postgres;
 
-import dev.switchback.protocol.LayoutId;
 import dev.switchback.protocol.spec.StoreSpec;
 import dev.switchback.stores.api.StoreException;
 import java.util.List;
@@ -9,11 +8,15 @@ import org.jspecify.annotations.Nullable;
 /**
  * The shard of a dataset that a URL is meant to lead to. Its database carries the mark of place.sql.
  *
- * @param replacing a move that may clear away what earlier ones left in this new store, whose servers may have been
- *     listed anew since
+ * @param replacing what earlier moves left in this new store, whose servers may have been listed anew since
  */
 record Place(
-        Names names, StoreSpec store, int shard, @Nullable LayoutId replacing) {
+        Names names, StoreSpec store, int shard, @Nullable Leftovers replacing) {
+
+    /** What may be cleared away in a database, even if it is marked as another shard. A value, since places are compared. */
+    interface Leftovers {
+        boolean areAllThatIsIn(Session session, Names names);
+    }
 
     /** The statement that marks a database which is being given the dataset. */
     String mark() {
@@ -40,19 +43,13 @@ record Place(
         try {
             return session.isTrue("SELECT " + requirement());
         } catch (StoreException e) {
-            if (e.code().equals(StoreException.WRONG_SHARD) && holdsLeftovers(session)) {
+            if (e.code().equals(StoreException.WRONG_SHARD)
+                    && replacing != null
+                    && replacing.areAllThatIsIn(session, names)) {
                 return false;
             }
             throw e;
         }
-    }
-
-    private boolean holdsLeftovers(Session session) {
-        LayoutId later = replacing;
-        return later != null
-                && Moving.read(session, names)
-                        .filter(moving -> moving.isLeftOverBefore(later))
-                        .isPresent();
     }
 
     private Scope scope() {

@@ -5,7 +5,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The old store's definitions as a move's design saw them. A shard may join the move long after that, and what it has
@@ -14,29 +13,20 @@ import org.jspecify.annotations.Nullable;
 final class PlannedDefinitions {
     private PlannedDefinitions() {}
 
-    /** It has no {@code definition} if the shards differ in it, as their sequences may. */
-    record Fact(
-            String holder,
-            String kind,
-            String name,
-            @Nullable String definition,
-            @Nullable String unmake,
-            @Nullable String root) {}
-
-    static List<Fact> read(Session session, Names names) {
+    static List<PlannedFact> read(Session session, Names names) {
         return Facts.areKept(session, names)
-                ? session.records(names.scope().render("changes#to_plan"), Fact.class)
+                ? session.records(names.scope().render("changes#to_plan"), PlannedFact.class)
                 : List.of();
     }
 
-    static List<Fact> common(List<List<Fact>> shards) {
-        Set<Fact> everywhere = new HashSet<>(shards.getFirst());
+    static List<PlannedFact> common(List<List<PlannedFact>> shards) {
+        Set<PlannedFact> everywhere = new HashSet<>(shards.getFirst());
         shards.forEach(shard -> everywhere.retainAll(new HashSet<>(shard)));
         return shards.stream()
                 .flatMap(List::stream)
                 .map(each -> everywhere.contains(each)
                         ? each
-                        : new Fact(each.holder(), each.kind(), each.name(), null, null, each.root()))
+                        : new PlannedFact(each.holder(), each.kind(), each.name(), null, null, each.root()))
                 .distinct()
                 .toList();
     }
@@ -46,7 +36,7 @@ final class PlannedDefinitions {
      *
      * @return statements to follow the design's guards, which make each trigger again as it was planned
      */
-    static String agreeOn(Session session, Names names, List<Fact> planned) {
+    static String agreeOn(Session session, Names names, List<PlannedFact> planned) {
         if (planned.isEmpty()) {
             return "";
         }

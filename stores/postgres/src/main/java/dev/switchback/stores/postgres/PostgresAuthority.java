@@ -76,7 +76,7 @@ final class PostgresAuthority implements Authority {
     @Override
     public Answers read(List<Operation> gets) {
         return separately(ReplyLimit.within(
-                site,
+                site.server(),
                 ReplyLimit.USUAL_BYTES,
                 gets.size() == 1,
                 allowed -> call(() -> site.server().reading(gets), read, allowed, keyParts(gets), epochs(gets))));
@@ -88,7 +88,7 @@ final class PostgresAuthority implements Authority {
                 request.after() == null ? new String[0] : request.after().toArray(String[]::new);
         long[] epochs = request.epochs().stream().mapToLong(Epoch::value).toArray();
         return together(() -> ReplyLimit.within(
-                site,
+                site.server(),
                 LIST_BYTES + ReplyLimit.USUAL_BYTES,
                 true,
                 allowed -> call(site.server()::foreground, list, allowed, after, request.limit(), epochs, LIST_BYTES)));
@@ -110,7 +110,7 @@ final class PostgresAuthority implements Authority {
                 .sum();
         try {
             return ReplyLimit.within(
-                    site,
+                    site.server(),
                     ReplyLimit.USUAL_BYTES + sentBytes,
                     atomic || writes.size() == 1,
                     allowed -> call(
@@ -135,7 +135,7 @@ final class PostgresAuthority implements Authority {
 
     private void doubt(List<Operation> writes, boolean committed) {
         site.server().standbys().doubt(writes.stream().map(Operation::key).toList());
-        Runnable note = () -> Unconfirmed.note(site, keyParts(writes), committed);
+        Runnable note = () -> Unconfirmed.note(site.server(), site.names(), keyParts(writes), committed);
         if (committed) {
             note.run();
         } else {
@@ -149,7 +149,7 @@ final class PostgresAuthority implements Authority {
             return callOnce(sessions, sql, parameters);
         } catch (StoreException e) {
             if (e.code().equals(Unconfirmed.CODE)) {
-                site.server().standbys().notesOf(site.names()).await(site);
+                site.server().standbys().notesOf(site.names()).await(site.server(), site.names());
                 return callOnce(sessions, sql, parameters);
             }
             // A call that waited while the functions were replaced fails, having done nothing. The next one finds the

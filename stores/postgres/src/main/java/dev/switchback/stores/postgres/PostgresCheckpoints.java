@@ -18,7 +18,7 @@ record PostgresCheckpoints(Site site, LayoutId layout) implements Checkpoints {
     public Optional<Trust> trust() {
         // Searches wait for it.
         try (Session session = site.server().foreground()) {
-            if (!FeedInstaller.exists(session, site.names())) {
+            if (!FeedFormat.exists(session, site.names())) {
                 return Optional.empty();
             }
             return session
@@ -39,7 +39,7 @@ record PostgresCheckpoints(Site site, LayoutId layout) implements Checkpoints {
     @Override
     public Optional<Place> place() {
         try (Session session = site.server().background()) {
-            return FeedInstaller.exists(session, site.names())
+            return FeedFormat.exists(session, site.names())
                     ? session.records(statement("place"), Place.class, layout.value()).stream()
                             .findFirst()
                     : Optional.empty();

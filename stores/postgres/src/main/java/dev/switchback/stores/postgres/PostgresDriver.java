@@ -35,7 +35,7 @@ public final class PostgresDriver implements StoreDriver {
     public Slicing inspect(Inspection.OfDataset request) {
         StoreSpec store = request.store();
         Inspector inspector = new Inspector(this::server);
-        inspector.requireDistinctShards(store);
+        DatasetCheck.requireDistinctShards(inspector, store);
         DatasetCheck check = new DatasetCheck(request.dataset(), store);
         List<DatasetCheck.Shape> shapes = inspector.onEveryShard(store, check::check);
         for (int shard = 1; shard < shapes.size(); shard++) {
@@ -56,7 +56,9 @@ public final class PostgresDriver implements StoreDriver {
         ReplicationCheck replication = new ReplicationCheck(inspector, request);
         Names names = Names.of(request.plan().dataset());
         inspector.onEveryShard(request.store(), (session, shard) -> {
-            Shelf.requireDrops(session, names);
+            if (Installed.exists(session, names)) {
+                Shelf.requireDrops(session, names);
+            }
             return shard;
         });
         if (target != null) {
@@ -224,7 +226,9 @@ public final class PostgresDriver implements StoreDriver {
     }
 
     private Server server(String dataset, StoreSpec store, int shard, @Nullable LayoutId replacing) {
-        return server(store, shard).at(new Place(Names.of(dataset), store, shard, replacing));
+        return server(store, shard)
+                .at(new Place(
+                        Names.of(dataset), store, shard, replacing == null ? null : new Moving.Before(replacing)));
     }
 
     private Server server(StoreSpec store, int shard) {

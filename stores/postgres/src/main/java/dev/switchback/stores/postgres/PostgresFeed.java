@@ -66,7 +66,7 @@ final class PostgresFeed implements Feed {
     @Override
     public boolean predates(LayoutId layout) {
         try (Session session = site.server().brief()) {
-            return FeedInstaller.exists(session, site.names())
+            return FeedFormat.exists(session, site.names())
                     ? session.number(scope.render("feed#applied"), index) < layout.value()
                     : Installed.exists(session, site.names());
         }

@@ -32,7 +32,7 @@ record PostgresRemnant(Site site, Predicate<Moving> isMeant) implements Remnant 
                         moving.isOld() ? dropOldTables(session, installed, moving) : Expansion.remove(moving.objects());
                 session.commit(site.lockExisting(session, installed.tables(), LockMode.EVERYONE, attempt)
                         + (moving.isOld() ? requireNothingNew() + new Skips(names).atContract() : "")
-                        + names.dropSchemas()
+                        + Shelf.dropSchemasOf(names)
                         + drop);
             }
         });

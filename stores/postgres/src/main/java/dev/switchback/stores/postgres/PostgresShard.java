@@ -30,7 +30,7 @@ record PostgresShard(Site site) implements Shard {
 
     @Override
     public Optional<Look> look(DatasetOrders orders) {
-        site.server().standbys().notesOf(site.names()).clearIfDue(site);
+        site.server().standbys().notesOf(site.names()).clearIfDue(site.server(), site.names());
         Optional<Look> look = new Looker(site).look(orders);
         if (look.isEmpty() && orders.stage() == DatasetOrders.Stage.RELEASING) {
             Adoptions.requireNone(site);

@@ -49,7 +49,7 @@ record PostgresSide(Site site, Move move, int link) implements Side {
 
     @Override
     public Optional<SideLook> look(DatasetOrders orders, String oldFingerprint) {
-        site.server().standbys().notesOf(site.names()).clearIfDue(site);
+        site.server().standbys().notesOf(site.names()).clearIfDue(site.server(), site.names());
         return new MoveLooker(site, asOrdered(orders), link).look(orders, oldFingerprint);
     }
 
@@ -60,12 +60,12 @@ record PostgresSide(Site site, Move move, int link) implements Side {
 
     @Override
     public void warmCourier() {
-        site.server().warming().courier(site, link);
+        site.server().warming().courier(site.server(), site.names(), link);
     }
 
     @Override
     public void warmTraffic(int sessions) {
-        site.server().warming().traffic(site, link, sessions);
+        site.server().warming().traffic(site.server(), site.names(), link, sessions);
     }
 
     @Override

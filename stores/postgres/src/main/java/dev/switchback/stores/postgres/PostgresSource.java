@@ -40,7 +40,7 @@ record PostgresSource(FeedCalls calls, Site site, LayoutId layout) implements So
     public Optional<State> look(IndexPlan plan) {
         try (Session session = site.server().background()) {
             session.awaitRepliesFor(REPLY_LIMIT);
-            return FeedInstaller.exists(session, site.names())
+            return FeedFormat.exists(session, site.names())
                     ? session.records(statement("look"), Seen.class, layout.value()).stream()
                             .findFirst()
                             .map(seen -> judge(session, seen, plan))

@@ -68,18 +68,14 @@ record RecordForm(
 
     private static boolean hasWhole(Mapping next, MappedTable table) {
         return tables(next, next.wholeFields()).stream()
-                .anyMatch(other -> fieldOf(other).equals(fieldOf(table))
+                .anyMatch(other -> other.field().equals(table.field())
                         && Table.names(other.table().columns()).containsAll(Table.names(columns(table))));
     }
 
     private static List<MappedTable> tables(Mapping mapping, List<String> fields) {
         return mapping.tables().stream()
-                .filter(table -> table.source() == TableSpec.Source.ARRAY && fields.contains(fieldOf(table)))
+                .filter(table -> table.source() == TableSpec.Source.ARRAY && fields.contains(table.field()))
                 .toList();
-    }
-
-    static String fieldOf(MappedTable table) {
-        return table.table().shortName();
     }
 
     /** Those of a row in a record, which has the record's key already. */
@@ -92,13 +88,13 @@ record RecordForm(
 
     /** The table whose rows this field holds as they are. */
     Optional<MappedTable> tableOf(String field) {
-        return whole.stream().filter(table -> fieldOf(table).equals(field)).findFirst();
+        return whole.stream().filter(table -> table.field().equals(field)).findFirst();
     }
 
     /** Takes a table of either layout. */
     boolean holds(MappedTable table) {
         return table.source() == TableSpec.Source.ARRAY
-                && tableOf(fieldOf(table)).isPresent();
+                && tableOf(table.field()).isPresent();
     }
 
     String rowType(MappedTable table) {
@@ -107,13 +103,13 @@ record RecordForm(
 
     /** The same in every generation of the functions, and short enough whatever the table is called. */
     static String rowTypeName(MappedTable table) {
-        byte[] name = fieldOf(table).getBytes(StandardCharsets.UTF_8);
+        byte[] name = table.field().getBytes(StandardCharsets.UTF_8);
         return Sql.identifier("rows_" + UUID.nameUUIDFromBytes(name));
     }
 
     /** What both stores must agree on, for each field that holds rows. */
     Map<String, String> rowDefinitions() {
-        return whole.stream().collect(Collectors.toMap(RecordForm::fieldOf, this::rowDefinition));
+        return whole.stream().collect(Collectors.toMap(MappedTable::field, this::rowDefinition));
     }
 
     String rowDefinition(MappedTable table) {
@@ -171,9 +167,9 @@ record RecordForm(
 
     /** A query over records in this form, named {@code record}, for the rows of a table that it {@link #holds}. */
     String rows(MappedTable table) {
-        List<String> held = Table.names(columns(tableOf(fieldOf(table)).orElseThrow()));
+        List<String> held = Table.names(columns(tableOf(table.field()).orElseThrow()));
         return new Scope()
-                .with("field", Sql.identifier(fieldOf(table)))
+                .with("field", Sql.identifier(table.field()))
                 .with("columns", Sql.list(table.stored(), column -> {
                     int keyPart = table.key().indexOf(column.name());
                     String value = keyPart >= 0
@@ -192,7 +188,7 @@ record RecordForm(
 
     /** In the old table's order and types, which the layout's own may have changed. */
     private String rowsOf(MappedTable old, Mapping mapping) {
-        MappedTable own = tables(mapping, List.of(fieldOf(old))).getFirst();
+        MappedTable own = tables(mapping, List.of(old.field())).getFirst();
         List<Column> order = MappedTable.ownKey(old.table()).stream()
                 .map(old.table()::column)
                 .toList();

@@ -32,8 +32,8 @@ record Redefiner(Names names, List<Redefinition> wanted) {
             @Nullable String definition,
             boolean altered,
             int amendment) {
-        Facts.Key key() {
-            return new Facts.Key(holder, kind, name);
+        FactKey key() {
+            return new FactKey(holder, kind, name);
         }
     }
 
@@ -85,7 +85,7 @@ record Redefiner(Names names, List<Redefinition> wanted) {
         if (!Facts.areKept(session, names)) {
             throw StoreException.notReady("the functions of an earlier release have yet to be replaced");
         }
-        Map<Facts.Key, Held> before = held(session);
+        Map<FactKey, Held> before = held(session);
         List<Redefinition> due = wanted.stream()
                 .filter(now)
                 .filter(each -> !before.containsKey(each.key())
@@ -109,7 +109,7 @@ record Redefiner(Names names, List<Redefinition> wanted) {
         }
         session.execute("SET LOCAL check_function_bodies = on");
         if (!toCompare.isEmpty()) {
-            Map<Facts.Key, Held> after = held(session);
+            Map<FactKey, Held> after = held(session);
             toCompare.forEach(each -> requireEqual(each, after.get(each.key())));
         }
         Facts.agree(
@@ -127,7 +127,7 @@ record Redefiner(Names names, List<Redefinition> wanted) {
     }
 
     /** Such as the comment that goes with a dropped index. */
-    private Stream<Facts.Key> sideEffects(Session session, Map<Facts.Key, Held> before, List<Redefinition> made) {
+    private Stream<FactKey> sideEffects(Session session, Map<FactKey, Held> before, List<Redefinition> made) {
         Set<String> holders = made.stream().map(each -> each.key().holder()).collect(Collectors.toSet());
         return holders.isEmpty()
                 ? Stream.empty()
@@ -156,7 +156,7 @@ record Redefiner(Names names, List<Redefinition> wanted) {
     }
 
     /** The other store may use a function of that name for something else, which must not be written over. */
-    private static boolean hasNamesake(Session session, Facts.Key key) {
+    private static boolean hasNamesake(Session session, FactKey key) {
         return key.kind().equals("function") && session.isTrue("SELECT to_regprocedure(?) IS NOT NULL", key.holder());
     }
 
@@ -199,7 +199,7 @@ record Redefiner(Names names, List<Redefinition> wanted) {
                 "make the same change on every shard of both layouts and run amend again, or undo it");
     }
 
-    private Map<Facts.Key, Held> held(Session session) {
+    private Map<FactKey, Held> held(Session session) {
         return session.records(names.scope().render("changes#held"), Held.class).stream()
                 .collect(Collectors.toMap(Held::key, each -> each, (first, _) -> first));
     }

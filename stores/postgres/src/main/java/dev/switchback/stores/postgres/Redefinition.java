@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 record Redefinition(
         int amendment,
         boolean inOldStore,
-        Facts.Key key,
+        FactKey key,
         @Nullable String root,
         @Nullable String definition,
         @Nullable String make,

@@ -29,7 +29,7 @@ final class RedefinitionSurvey {
     private final List<Rule> rebuilt = new ArrayList<>();
 
     /** @param agreed the keys of the definitions that it had before */
-    record OnShard(boolean inOldStore, boolean gainedColumns, List<Redefined> changes, Set<Facts.Key> agreed) {}
+    record OnShard(boolean inOldStore, boolean gainedColumns, List<Redefined> changes, Set<FactKey> agreed) {}
 
     /** {@code kept} has the old tables that the new layout has as they are. */
     RedefinitionSurvey(
@@ -43,8 +43,8 @@ final class RedefinitionSurvey {
         this.replacements = replacements;
         this.shards = shards;
         this.refusals = refusals;
-        Map<Facts.Key, Redefined> inOld = changesIn(true);
-        Map<Facts.Key, Redefined> inNew = changesIn(false);
+        Map<FactKey, Redefined> inOld = changesIn(true);
+        Map<FactKey, Redefined> inNew = changesIn(false);
         inOld.values().forEach(change -> take(change, true, inNew.get(change.key())));
         inNew.values().forEach(change -> take(change, false, inOld.get(change.key())));
     }
@@ -70,8 +70,8 @@ final class RedefinitionSurvey {
                         && each.key().equals(rule.key()));
     }
 
-    private Map<Facts.Key, Redefined> changesIn(boolean oldStore) {
-        Map<Facts.Key, Redefined> found = new LinkedHashMap<>();
+    private Map<FactKey, Redefined> changesIn(boolean oldStore) {
+        Map<FactKey, Redefined> found = new LinkedHashMap<>();
         shardsOf(oldStore).flatMap(shard -> shard.changes().stream()).forEach(change -> {
             Redefined other = found.putIfAbsent(change.key(), change);
             if (other != null && !isExcused(change)) {
@@ -143,7 +143,7 @@ final class RedefinitionSurvey {
             case "option of" -> SCHEMA_OF_INDEX.matcher(planned).replaceFirst(Matcher.quoteReplacement(staging));
             default -> SqlText.renamed(planned, Staging.stagedNames(List.of(replacement)));
         };
-        Facts.Key key = new Facts.Key(replacement.staged(), change.kind(), change.name());
+        FactKey key = new FactKey(replacement.staged(), change.kind(), change.name());
         fresh.add(new Redefinition(number(), true, key, replacement.staged(), change.now(), make, false));
     }
 
@@ -179,7 +179,7 @@ final class RedefinitionSurvey {
                             .flatMap(shard -> shard.changes().stream())
                             .anyMatch(user -> user.unsettled() && hasPlaceIn(oldStore, user));
         }
-        if (change.key().isOfAColumn() && !had(oldStore, new Facts.Key(change.holder(), "column", change.name()))) {
+        if (change.key().isOfAColumn() && !had(oldStore, new FactKey(change.holder(), "column", change.name()))) {
             return false;
         }
         boolean hasHolder = shardsOf(oldStore)
@@ -211,7 +211,7 @@ final class RedefinitionSurvey {
         if (change.kind().equals("trigger")
                 && request.move() != null
                 && (change.was() == null
-                        || had(fromOldStore, new Facts.Key(change.holder(), "guard on", change.name())))) {
+                        || had(fromOldStore, new FactKey(change.holder(), "guard on", change.name())))) {
             return TriggerGuard.guarded(make);
         }
         // Its own rights follow, PUBLIC's among them.
@@ -224,12 +224,12 @@ final class RedefinitionSurvey {
         fresh.add(new Redefinition(
                 number(), oldStore, change.key(), change.root(), change.now(), make, change.was() == null));
         if (change.kind().equals("trigger")) {
-            Facts.Key guard = new Facts.Key(change.holder(), "guard on", change.name());
+            FactKey guard = new FactKey(change.holder(), "guard on", change.name());
             fresh.add(new Redefinition(number(), oldStore, guard, change.root(), null, AS_IT_IS, false));
         }
     }
 
-    private boolean had(boolean oldStore, Facts.Key key) {
+    private boolean had(boolean oldStore, FactKey key) {
         return shardsOf(oldStore).anyMatch(shard -> shard.agreed().contains(key));
     }
 

@@ -122,7 +122,7 @@ record Refit(
 
     Blueprint blueprint(Session session, Installed installed) {
         return move != null
-                ? move.blueprint(session, Keys.installed(session, site.names(), site.slicing()), installed, old)
+                ? Blueprint.ofMove(session, move, Keys.installed(session, site.names(), site.slicing()), installed, old)
                 : site.blueprint(session, installed, old, List.of())
                         .beside(session, next, Objects.requireNonNull(installed.expansion()), installed.attached());
     }

@@ -30,6 +30,10 @@ final class Refusals {
     }
 
     void throwIfAny() {
+        throwIfAny(blockers);
+    }
+
+    static void throwIfAny(List<Blocker> blockers) {
         if (!blockers.isEmpty()) {
             throw new ProblemException(Problem.refused(List.copyOf(blockers)));
         }

@@ -1,8 +1,6 @@
 package dev.switchback.stores.postgres;
 
 import dev.switchback.protocol.Blocker;
-import dev.switchback.protocol.Problem;
-import dev.switchback.protocol.ProblemException;
 import dev.switchback.protocol.orders.Inspection;
 import dev.switchback.protocol.spec.StoreSpec;
 import dev.switchback.protocol.spec.TableSpec;
@@ -14,12 +12,6 @@ import java.util.stream.Stream;
 /** Refuses a plan that would stop logical replication, out of a shard or into it. */
 record ReplicationCheck(Inspector inspector, Inspection.OfPlan request) {
 
-    static void refuse(List<Blocker> blockers) {
-        if (!blockers.isEmpty()) {
-            throw new ProblemException(Problem.refused(blockers));
-        }
-    }
-
     /** For a step that makes no table but ours. */
     static void ofOurOwnTables(Inspector inspector, StoreSpec store) {
         require(inspector, store, session -> Neighbours.subscribersAtRisk(session, List.of(), List.of()));
@@ -27,7 +19,7 @@ record ReplicationCheck(Inspector inspector, Inspection.OfPlan request) {
 
     private static void require(Inspector inspector, StoreSpec store, Function<Session, List<Blocker>> check) {
         inspector.onEveryShard(store, (session, _) -> {
-            refuse(check.apply(session));
+            Refusals.throwIfAny(check.apply(session));
             return true;
         });
     }

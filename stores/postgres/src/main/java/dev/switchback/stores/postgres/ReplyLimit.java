@@ -34,7 +34,7 @@ final class ReplyLimit {
     }
 
     /** {@code call} takes the bytes allowed. */
-    static <T> T within(Site site, long expectedBytes, boolean oneRequest, LongFunction<T> call) {
+    static <T> T within(Server owner, long expectedBytes, boolean oneRequest, LongFunction<T> call) {
         try {
             return call.apply(expectedBytes);
         } catch (StoreException e) {
@@ -42,7 +42,6 @@ final class ReplyLimit {
                 throw e;
             }
         }
-        Server owner = site.server();
         awaitTurn(owner);
         try {
             return call.apply(Math.max(expectedBytes, MOST_BYTES));

@@ -69,7 +69,7 @@ record RequestedRows(Blueprint blueprint, RecordForm form, MappedTable table) {
     }
 
     private Scope named() {
-        String field = RecordForm.fieldOf(table);
+        String field = table.field();
         return blueprint.scope().with("field", Sql.identifier(field)).with("name", Sql.literal(field));
     }
 }

@@ -1,20 +1,15 @@
 package dev.switchback.stores.postgres;
 
-import java.sql.SQLException;
 import java.util.List;
-import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
-import org.postgresql.util.PSQLException;
-import org.postgresql.util.ServerErrorMessage;
 
 /**
  * Fills in rewrites.sql, and gives its guard to every generated function that reads a table in its caller's snapshot, so that no
  * template can forget it. A call that the guard turns away is made again by {@link Session}, with the tables locked first.
  */
 record Rewrites(Blueprint blueprint) {
-    private static final String REWRITTEN = "switchback_rewritten";
     private static final Pattern FUNCTION = Pattern.compile(
             "^(CREATE (?:OR REPLACE )?FUNCTION [^;$]*?)\\$switchback\\$(.*?)\\$switchback\\$",
             Pattern.MULTILINE | Pattern.DOTALL);
@@ -22,20 +17,12 @@ record Rewrites(Blueprint blueprint) {
     private static final Pattern FIRST_STATEMENT = Pattern.compile("^BEGIN\\b", Pattern.MULTILINE);
     private static final Pattern COMMENT_OR_LITERAL = Pattern.compile("--.*|'[^']*'|(\"[^\"]*\")");
 
-    /** The statement that makes a failed call safe to repeat, if a guard is what failed it. */
-    static Optional<String> lockAfter(SQLException failure) {
-        ServerErrorMessage server = failure instanceof PSQLException psql ? psql.getServerErrorMessage() : null;
-        return server == null || !REWRITTEN.equals(server.getConstraint())
-                ? Optional.empty()
-                : Optional.of("SELECT " + Names.of(server.getSchema()).code() + ".lock_tables()");
-    }
-
     /** The script, after this file's functions, and with the guards in its own. */
     String guarding(String script) {
         return blueprint
                         .scope()
                         .with("tables", Sql.list(blueprint.tables(), blueprint.pins()::table))
-                        .with("rewritten", Sql.literal(REWRITTEN))
+                        .with("rewritten", Sql.literal(Errors.REWRITTEN))
                         .with("dataset", Sql.literal(blueprint.keys().names().dataset()))
                         .render("rewrites#functions")
                 + "\n"

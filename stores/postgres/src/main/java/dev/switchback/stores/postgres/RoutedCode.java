@@ -27,7 +27,7 @@ record RoutedCode(Blueprint blueprint, LayoutCode layouts) {
                         .with(
                                 "wholeFields",
                                 Sql.textArray(layouts.form().whole().stream()
-                                        .map(RecordForm::fieldOf)
+                                        .map(MappedTable::field)
                                         .toList()))
                         .with("requestedRows", Sql.lines(requestedRows(), RequestedRows::statements))
                         .with("patchTargets", patchTargets())

@@ -99,7 +99,7 @@ record SampledRecords(RecordForm old, RecordForm form) {
 
     /** A record's array is named after its table, and our own tables may have any of those names. */
     private String nameOf(MappedTable table) {
-        return schemaOfRows() + "." + Sql.identifier(RecordForm.fieldOf(table));
+        return schemaOfRows() + "." + Sql.identifier(table.field());
     }
 
     private String schemaOfRows() {

@@ -151,7 +151,7 @@ final class Session implements AutoCloseable {
             if (wrapped) {
                 rollBackAfter(e);
             }
-            Optional<String> lock = began ? Optional.empty() : Rewrites.lockAfter(e);
+            Optional<String> lock = began ? Optional.empty() : Errors.lockAfter(e);
             return runAfter(lock.orElseThrow(() -> Errors.translate(e)), sql, call);
         }
     }

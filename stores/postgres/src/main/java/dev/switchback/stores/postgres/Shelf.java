@@ -80,7 +80,6 @@ final class Shelf {
     /** A migration that could not contract must not begin. It leaves a transaction for the session's end to roll back. */
     static void requireDrops(Session session, Names names) {
         if (hasEventTriggers(session)
-                && Installed.exists(session, names)
                 && !allows(() -> session.begin("").execute(names.scope().render("shelf#trial")))) {
             throw ProblemException.refused(
                     "event_trigger",
@@ -123,5 +122,10 @@ final class Shelf {
                 .with("keyword", scope.render("shelf#keyword"))
                 .with("shelfLock", Names.SHELF_LOCK + ", 0");
         return scope.with("due", scope.render("shelf#due"));
+    }
+
+    /** All that a dataset has on a shard. */
+    static String dropSchemasOf(Names names) {
+        return dropSchemas(names.code(), names.sql(), names.move(), names.feed(), names.state());
     }
 }

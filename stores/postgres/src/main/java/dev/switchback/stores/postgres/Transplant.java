@@ -38,7 +38,7 @@ record Transplant(
         String unguardOld,
         List<Sequence> sequences,
         Map<String, String> wholeRows,
-        List<PlannedDefinitions.Fact> definitions) {
+        List<PlannedFact> definitions) {
 
     static final int FORMAT = 2;
 

@@ -21,18 +21,18 @@ final class Unconfirmed {
     private long dueNanos = System.nanoTime() + BETWEEN_CLEARINGS.toNanos();
 
     /** For a write of unknown outcome. Unless it is known to have {@code committed}, it may still be waiting for the standbys. */
-    static void note(Site site, String[] keyParts, boolean committed) {
-        try (Session session = site.server().reading(List.of())) {
-            session.texts(site.names().scope().render("unconfirmed#note"), keyParts, committed);
+    static void note(Server server, Names names, String[] keyParts, boolean committed) {
+        try (Session session = server.reading(List.of())) {
+            session.texts(names.scope().render("unconfirmed#note"), keyParts, committed);
         } catch (StoreException e) {
             LoggerFactory.getLogger(Unconfirmed.class).debug("a write of unknown outcome was not noted", e);
         }
     }
 
     /** Returns once the standbys have the noted commits, and fails if that takes long. */
-    void await(Site site) {
+    void await(Server server, Names names) {
         try {
-            clear(site).get(READERS_WAIT.toMillis(), TimeUnit.MILLISECONDS);
+            clear(server, names).get(READERS_WAIT.toMillis(), TimeUnit.MILLISECONDS);
         } catch (ExecutionException | TimeoutException e) {
             throw Standbys.stillOwed();
         } catch (InterruptedException e) {
@@ -42,28 +42,28 @@ final class Unconfirmed {
     }
 
     /** For the notes that no read comes across. It does not wait, and a failure is left to the next time. */
-    synchronized void clearIfDue(Site site) {
+    synchronized void clearIfDue(Server server, Names names) {
         if (System.nanoTime() - dueNanos >= 0) {
-            var _ = clear(site);
+            var _ = clear(server, names);
         }
     }
 
     /** One at a time and with no limit, since a session that was given up would go on waiting in the server. */
-    private synchronized CompletableFuture<Void> clear(Site site) {
+    private synchronized CompletableFuture<Void> clear(Server server, Names names) {
         if (clearing.isDone()) {
             dueNanos = System.nanoTime() + BETWEEN_CLEARINGS.toNanos();
-            clearing = CompletableFuture.runAsync(() -> clearNow(site), Thread::startVirtualThread);
+            clearing = CompletableFuture.runAsync(() -> clearNow(server, names), Thread::startVirtualThread);
         }
         return clearing;
     }
 
-    private static void clearNow(Site site) {
-        String table = site.names().state() + ".unconfirmed";
-        try (Session session = site.server().background()) {
+    private static void clearNow(Server server, Names names) {
+        String table = names.state() + ".unconfirmed";
+        try (Session session = server.background()) {
             List<String> notes = session.hasRelation(table) ? session.texts("SELECT id FROM " + table) : List.of();
             if (!notes.isEmpty()) {
                 Standbys.commitAndWait(session);
-                session.texts(site.names().scope().render("unconfirmed#forget"), (Object) notes.toArray(String[]::new));
+                session.texts(names.scope().render("unconfirmed#forget"), (Object) notes.toArray(String[]::new));
             }
         }
     }

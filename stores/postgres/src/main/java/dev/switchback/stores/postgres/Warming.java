@@ -16,29 +16,29 @@ final class Warming {
 
     private final Map<Names, Long> warmedAtNanos = new HashMap<>();
 
-    void courier(Site site, int link) {
-        try (Session session = site.server().courier()) {
-            session.texts(site.names().scope().fill("SELECT ${code}.warm_courier(?)"), link);
+    void courier(Server server, Names names, int link) {
+        try (Session session = server.courier()) {
+            session.texts(names.scope().fill("SELECT ${code}.warm_courier(?)"), link);
         } catch (StoreException e) {
             LOG.debug("a courier's session stays cold", e);
         }
     }
 
     /** Links take turns, or between them they would borrow the whole pool. */
-    synchronized void traffic(Site site, int link, int sessions) {
-        Long last = warmedAtNanos.get(site.names());
+    synchronized void traffic(Server server, Names names, int link, int sessions) {
+        Long last = warmedAtNanos.get(names);
         if (last == null || System.nanoTime() - last > LASTS.toNanos()) {
-            warm(site, link, sessions);
-            warmedAtNanos.put(site.names(), System.nanoTime());
+            warm(server, names, link, sessions);
+            warmedAtNanos.put(names, System.nanoTime());
         }
     }
 
     /** One at a time, to leave the processors to the clients. Each stays borrowed, or the pool would lend it again. */
-    private static void warm(Site site, int link, int sessions) {
-        try (Session session = site.server().foreground()) {
-            session.texts(site.names().scope().fill("SELECT ${code}.warm_traffic(?)"), link);
+    private static void warm(Server server, Names names, int link, int sessions) {
+        try (Session session = server.foreground()) {
+            session.texts(names.scope().fill("SELECT ${code}.warm_traffic(?)"), link);
             if (sessions > 1 && !session.isPooled()) {
-                warm(site, link, sessions - 1);
+                warm(server, names, link, sessions - 1);
             }
         } catch (StoreException e) {
             LOG.debug("a session for clients stays cold", e);

@@ -142,7 +142,7 @@ class CancelledCommitTest {
                 while (rig.database.texts(waiting).isEmpty()) {
                     Thread.sleep(10);
                 }
-                Unconfirmed.note(rig.site(), new String[] {"1"}, false);
+                Unconfirmed.note(rig.site().server(), rig.site().names(), new String[] {"1"}, false);
                 assertThat(rig.get("1").record()).contains("c1");
 
                 while (!write.isDone()) {
