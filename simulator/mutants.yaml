@@ -7,7 +7,7 @@
 # Fences and versions
 - name: write-fence
   rule: A routed write needs the fence at its epoch
-  file: postgres/routed.sql
+  file: postgres/codegen/routed.sql
   text: 'k.epoch IS DISTINCT FROM ${epochOfK}'
   replacement: '${epochOfK} IS NULL'
   model:
@@ -16,7 +16,7 @@
     replacement: 'return operation.kind() != Operation.Kind.GET ? server.servingEpoch(Items.id(operation.key())) == null : !operation.epoch().equals('
 - name: read-fence
   rule: So does a routed read
-  file: postgres/routed.sql
+  file: postgres/codegen/routed.sql
   text: 'k.asked IS DISTINCT FROM ${epochOfK}'
   replacement: 'false'
   model:
@@ -25,31 +25,31 @@
     replacement: 'return operation.kind() != Operation.Kind.GET && !operation.epoch().equals('
 - name: fence-lock
   rule: Raising a fence waits for the transactions past it
-  file: postgres/fences.sql
+  file: postgres/codegen/fences.sql
   text: 'PERFORM pg_advisory_xact_lock(${fenceLock});'
   replacement: ''
   test: lab OpenTransactionIT#aMisfitThatCommitsBetweenTheGateAndTheFenceHasTheCutoverDeclined
 - name: late-open
   rule: A late opening does nothing
-  file: postgres/move_fences.sql
+  file: postgres/move/move_fences.sql
   text: '(epoch, authority) < (_epochs[bucket + 1], true) AND'
   replacement: ''
   model: {file: MemoryFences.java, text: 'if (behind && ', replacement: 'if ('}
 - name: split-copy
   rule: The copy within a database is guarded
-  file: postgres/backfill.sql
+  file: postgres/codegen/backfill.sql
   text: 'IF cardinality(_claimed) < cardinality(_keys) THEN'
   replacement: '_claimed := _keys; IF false THEN'
   test: lab CopyRaceIT#version7NeverLandsAfterARoutedWrite
 - name: move-copy
   rule: The copy between stores is guarded
-  file: postgres/move_ranges.sql
+  file: postgres/move/move_ranges.sql
   text: &guard 'NOT IN (SELECT (key).* FROM unnest(_held)));'
   replacement: 'IS NOT NULL);'
   model: {file: MemoryRanges.java, text: &held '!side.disk().versions.containsKey(item.key())', replacement: 'true'}
 - name: tombstones
   rule: A tombstone stops the copy too
-  file: postgres/move_ranges.sql
+  file: postgres/move/move_ranges.sql
   text: *guard
   replacement: 'NOT IN (SELECT (key).* FROM unnest(_held) WHERE (key).k1 IN (SELECT id FROM things)));'
   model:
@@ -60,25 +60,25 @@
 # Layouts in different stores
 - name: version-guard
   rule: A record lands only over a lower version
-  file: postgres/move_landing.sql
+  file: postgres/move/move_landing.sql
   text: 'WHERE NOT EXISTS (SELECT FROM ${state}.versions t WHERE ${versionMatches} AND (t.epoch, t.counter) >= (i.epoch, i.counter) OFFSET 0)'
   replacement: 'WHERE true'
   model: {file: MemoryOutbox.java, text: 'item.version().compareTo(disk.versionOf(item.key())) > 0', replacement: 'true'}
 - name: stamp
   rule: A record lands only where the fence is (stamp, mirror)
-  file: postgres/move_landing.sql
+  file: postgres/move/move_landing.sql
   text: 'epoch = _stamps[bucket + 1] AND NOT authority'
   replacement: 'true'
   model: {file: stores/Cargo.java, text: 'throw MemoryServer.notReady("its fence is at another epoch");', replacement: ''}
 - name: run-token
   rule: A fence is valid only in the run that recorded it
-  file: postgres/move_fences.sql
+  file: postgres/move/move_fences.sql
   text: 'WHERE boot = (SELECT token FROM ${code}.running);'
   replacement: "WHERE boot <> '';"
   model: {file: stores/Disk.java, text: 'link.boot.equals(boot)', replacement: '!link.boot.isEmpty()'}
 - name: named-run
   rule: A readmit or detach takes only the run that it names
-  file: postgres/move_fences.sql
+  file: postgres/move/move_fences.sql
   text: 'IF _boot IS DISTINCT FROM (SELECT token FROM ${code}.running) OR'
   replacement: '_boot := (SELECT token FROM ${code}.running); IF _boot IS NULL OR'
   model:
@@ -87,140 +87,140 @@
     replacement: 'private boolean recordRun(Epoch epoch, String named) { String boot = String.valueOf(side.disk().boot);'
 - name: verify-copied
   rule: Verification never goes ahead of the copy
-  file: postgres/move_ranges.sql
+  file: postgres/move/move_ranges.sql
   text: "(r.copied OR '${progress}' = 'copied')"
   replacement: 'true'
   model: {file: stores/Progress.java, text: '(pass == Pass.COPY || copy.done)', replacement: 'true'}
 - name: repair-readmit
   rule: A repair takes nothing from a store that has restarted under it
-  file: agent/Drill.java
+  file: agent/move/Drill.java
   text: 'requireNoReadmit();'
   replacement: ''
   test: simulator FoundSchedulesTest#aRepairTakesNoDeleteFromAStoreThatHasLostItsCopy
 - name: settled-survey
   rule: The copy's last key rests only on settled deletes
-  file: agent/LinkMirror.java
+  file: agent/move/LinkMirror.java
   text: 'ends.settle();'
   replacement: ''
   test: simulator FoundSchedulesTest#theCopyCoversALastRecordWhoseDeleteARestoreTakesBack
 - name: copy-forgets
   rule: What the copy did not find was deleted, though no tombstone was left
-  file: postgres/move_tombstones.sql
+  file: postgres/move/move_tombstones.sql
   text: 'NOT ${isOld} AND _epoch < ${code}.first_mark(${linkOfK})'
   replacement: 'false'
   model: {file: MemoryTombstones.java, text: '(swept || beforeTheCopy)', replacement: 'swept'}
   sequences: true
 - name: unfenced-settled
   rule: What plain SQL wrote on a disk from before the move gets a later version
-  file: postgres/unfenced.sql
+  file: postgres/codegen/unfenced.sql
   text: 'PERFORM ${code}.bump(_kept, 1);'
   replacement: ''
   test: stores/postgres UnfencedWritesTest#writesThatMeetNoLaterOneReachTheNewStore
 - name: recall
   rule: A readmit makes the tombstones again that an old disk lacks
-  file: agent/LinkSteps.java
+  file: agent/move/LinkSteps.java
   text: 'reconciler.recallDeletes();'
   replacement: ''
   sequences: true
 - name: horizon-passed-on
   rule: A restored store learns what the other has forgotten
-  file: agent/Reconciler.java
+  file: agent/move/Reconciler.java
   text: 'to.side().tombstones().takeHorizon(epoch, forgotten);'
   replacement: ''
   sequences: true
 - name: journal-break
   rule: No mark from before a suspension counts
-  file: postgres/move_fences.sql
+  file: postgres/move/move_fences.sql
   text: 'PERFORM ${code}.break_journal(_link);'
   replacement: ''
   model: {file: MemoryFences.java, text: 'new MemoryJournal(side).breakOff();', replacement: ''}
 - name: earlier-mark
   rule: Journals are read from the earlier of two marks
-  file: agent/Suspects.java
+  file: agent/move/Suspects.java
   text: 'Math.min(ofOld.inNew(), ofNew.inNew())'
   replacement: 'Math.max(ofOld.inNew(), ofNew.inNew())'
   sequences: true
 - name: contract-takes-all
   rule: Contract does not wait for the old store to take a write back
-  file: agent/LinkSteps.java
+  file: agent/move/LinkSteps.java
   text: 'reconciler.takeBack(next.courier()::drain);'
   replacement: 'next.courier().drain();'
   test: simulator FoundSchedulesTest#contractEndsThoughBothStoresRestartOverAWriteThatTheOldOneRejects
 - name: late-contract
   rule: A readmit is carried out where a late contract step overtook it
-  file: agent/LinkWork.java
+  file: agent/move/LinkWork.java
   text: 'alone && stage(orders) == MigrationOrders.Stage.CONTRACTING;'
   replacement: 'false;'
   test: simulator FoundSchedulesTest#contractEndsThoughItsStepArrivesAfterAReadmitWasOrdered
 - name: settled-writes
   rule: A write is settled before it is acknowledged
-  file: agent/LinkConfirmer.java
+  file: agent/move/LinkConfirmer.java
   text: '} else if (mirrored == null) {'
   replacement: '} else if (mirrored == null || pending.isWrite()) {'
 - name: settled-reads
   rule: A read returns only settled versions
-  file: agent/LinkConfirmer.java
+  file: agent/move/LinkConfirmer.java
   text: 'mirrored.unsettled().contains(i)'
   replacement: 'false'
 - name: fresh-round
   rule: Only a round that began after a write settles it
-  file: agent/Rounds.java
+  file: agent/traffic/Rounds.java
   text: 'void answerEarly(T result) {'
   replacement: 'void answerEarly(T result) { members.addAll(waiters);'
 - name: vouched-reads
   rule: The old store vouches for each read of the new one
-  file: agent/LinkConfirmer.java
+  file: agent/move/LinkConfirmer.java
   text: '!vouched.isEmpty() && vouched.get(bucket).equals(epoch)'
   replacement: 'true'
 - name: restarted-write
   rule: A write is not acknowledged across its store's restart
-  file: agent/LinkConfirmer.java
+  file: agent/move/LinkConfirmer.java
   text: 'taken.admittedAt().isAfter(first.epoch())'
   replacement: 'false'
 - name: undone-write
   rule: An undone write is not acknowledged
-  file: agent/LinkConfirmer.java
+  file: agent/move/LinkConfirmer.java
   text: 'return taken.mark() == mark'
   replacement: 'return true'
 - name: undone-read
   rule: An undone write is not shown
-  file: agent/LinkConfirmer.java
+  file: agent/move/LinkConfirmer.java
   text: '&& taken.mark() == mark;'
   replacement: ';'
 - name: restarted-sql
   rule: Wrapped SQL is not settled across its store's restart
-  file: agent/LinkConfirmer.java
+  file: agent/move/LinkConfirmer.java
   text: 'epoch.isAfter(Epoch.NONE) && taken.admittedAt().isAfter(epoch)'
   replacement: 'false'
 - name: handoff-drain
   rule: A handoff drains the outbox after the close
-  file: agent/LinkSteps.java
+  file: agent/move/LinkSteps.java
   text: '!areAt(from.courier().drain().epochs(), epochs)'
   replacement: 'false'
   test: simulator FoundSchedulesTest#aHandoffCarriesOverAWriteThatCommitsJustBeforeTheClose
 - name: reconcile-new
   rule: A readmit brings the new store what it lost
-  file: agent/LinkSteps.java
+  file: agent/move/LinkSteps.java
   text: 'reconciler.send(old);'
   replacement: ''
 - name: catch-up-first
   rule: A catch-up sends what the new store missed
-  file: agent/CatchUp.java
+  file: agent/move/CatchUp.java
   text: 'reconciler.send(old);'
   replacement: ''
 - name: catch-up-second
   rule: A catch-up sends what was written during its first pass
-  file: agent/CatchUp.java
+  file: agent/move/CatchUp.java
   text: 'reconciler.send(old, epoch);'
   replacement: ''
 - name: suspension-fenced
   rule: No write is acknowledged with one copy until the old store has recorded the suspension
-  file: agent/Courier.java
+  file: agent/move/Courier.java
   text: 'latest.fence().getAsBoolean()'
   replacement: 'true'
 - name: reconcile-old
   rule: A readmit brings the old store what it lost
-  file: agent/LinkSteps.java
+  file: agent/move/LinkSteps.java
   text: 'reconciler.send(next);'
   replacement: ''
 
@@ -289,25 +289,25 @@
 # Search
 - name: search-fence
   rule: A search that overlapped a switch runs again
-  file: agent/Searches.java
+  file: agent/index/Searches.java
   text: 'after.equals(fence)'
   replacement: 'true'
   test: lab SearchSwitchIT#aSearchThatOverlapsASwitchRunsAgain
 - name: search-refresh
   rule: A search waits for a refresh
-  file: agent/Searches.java
+  file: agent/index/Searches.java
   text: '!request.eventual() &&'
   replacement: 'false &&'
   test: lab SearchSwitchIT#noRequestFailsAcrossSwitchesAndTheAliasFollowsEach
 - name: search-drain
   rule: A switch drains its target
-  file: agent/IndexSwitch.java
+  file: agent/index/IndexSwitch.java
   text: 'index.drain(target, IntStream.range(0, index.slicing().shards()), PATIENCE);'
   replacement: ''
   test: lab SearchSwitchIT#aSwitchWaitsUntilItsTargetHasWhatASearchHasAlreadyShown
 - name: search-settled
   rule: Every index is settled before the acknowledgement
-  file: agent/IndexConfirmer.java
+  file: agent/index/IndexConfirmer.java
   text: 'if (attached.isEmpty()) {'
   replacement: 'if (true) {'
   test: lab SearchRaceIT#aWriteWhoseItemKeepsFailingIsNotAcknowledged

@@ -1,5 +1,8 @@
 package dev.switchback.agent;
 
+import dev.switchback.agent.index.IndexRehearsal;
+import dev.switchback.agent.traffic.Payloads;
+import dev.switchback.agent.worker.Signal;
 import dev.switchback.node.NodeConfig;
 import dev.switchback.node.NodeServer;
 import dev.switchback.protocol.data.DataReply;

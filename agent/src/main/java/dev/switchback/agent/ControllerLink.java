@@ -1,5 +1,7 @@
 package dev.switchback.agent;
 
+import dev.switchback.agent.worker.Loops;
+import dev.switchback.agent.worker.Signal;
 import dev.switchback.node.NodeConfig;
 import dev.switchback.protocol.ApiClient;
 import dev.switchback.protocol.ProblemException;

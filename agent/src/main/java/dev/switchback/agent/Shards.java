@@ -1,5 +1,20 @@
 package dev.switchback.agent;
 
+import dev.switchback.agent.index.IndexConfirmer;
+import dev.switchback.agent.index.Indexes;
+import dev.switchback.agent.move.Ends;
+import dev.switchback.agent.move.LinkTraffic;
+import dev.switchback.agent.move.LinkWork;
+import dev.switchback.agent.throttle.Hops;
+import dev.switchback.agent.throttle.WriteLatency;
+import dev.switchback.agent.traffic.Admission;
+import dev.switchback.agent.traffic.Serving;
+import dev.switchback.agent.traffic.Traffic;
+import dev.switchback.agent.worker.Loops;
+import dev.switchback.agent.worker.ShadowReads;
+import dev.switchback.agent.worker.ShardWorker;
+import dev.switchback.agent.worker.Signal;
+import dev.switchback.agent.worker.Workplace;
 import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.LayoutId;
 import dev.switchback.protocol.ProblemException;

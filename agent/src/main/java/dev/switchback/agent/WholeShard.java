@@ -1,5 +1,9 @@
 package dev.switchback.agent;
 
+import dev.switchback.agent.worker.MisfitRetry;
+import dev.switchback.agent.worker.PatientStep;
+import dev.switchback.agent.worker.Sweep;
+import dev.switchback.agent.worker.Workplace;
 import dev.switchback.protocol.Blocker;
 import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.orders.AgentReport;
@@ -24,7 +28,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** An ordinary shard. After a move it also clears its share of the other store. */
-final class WholeShard implements Workplace {
+public final class WholeShard implements Workplace {
 
     private final String name;
     private final int index;
@@ -36,7 +40,7 @@ final class WholeShard implements Workplace {
     private final Sweep sweep;
     private volatile @Nullable Leftovers cleared;
 
-    WholeShard(
+    public WholeShard(
             DatasetOrders orders,
             int index,
             Shard shard,

@@ -1,5 +1,8 @@
 package dev.switchback.agent;
 
+import dev.switchback.agent.index.IndexConfirmer;
+import dev.switchback.agent.traffic.Serving;
+import dev.switchback.agent.traffic.Traffic;
 import dev.switchback.protocol.data.DataReply;
 import dev.switchback.protocol.data.DataRequest;
 import dev.switchback.protocol.data.ListRequest;

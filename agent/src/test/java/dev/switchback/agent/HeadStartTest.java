@@ -2,6 +2,8 @@ package dev.switchback.agent;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.switchback.agent.traffic.Lanes;
+import dev.switchback.agent.traffic.Pending;
 import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.data.Operation;
 import java.time.Duration;

@@ -1,5 +1,8 @@
 package dev.switchback.agent;
 
+import dev.switchback.agent.move.Ends;
+import dev.switchback.agent.move.LinkSweep;
+import dev.switchback.agent.worker.Signal;
 import dev.switchback.protocol.data.DataReply;
 import dev.switchback.protocol.data.DataRequest;
 import dev.switchback.protocol.data.SettleRequest;

@@ -1,5 +1,6 @@
 package dev.switchback.stores.postgres;
 
+import dev.switchback.stores.postgres.sql.Sql;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;

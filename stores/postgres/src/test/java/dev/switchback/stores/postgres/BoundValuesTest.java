@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.catchThrowableOfType;
 import dev.switchback.protocol.Blocker;
 import dev.switchback.protocol.Json;
 import dev.switchback.protocol.ProblemException;
+import dev.switchback.stores.postgres.sql.Sql;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;

@@ -4,6 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.switchback.stores.api.StoreException;
+import dev.switchback.stores.postgres.jdbc.Server;
+import dev.switchback.stores.postgres.jdbc.Session;
+import dev.switchback.stores.postgres.model.Transplant;
+import dev.switchback.stores.postgres.move.Builder;
+import dev.switchback.stores.postgres.sql.Names;
 import java.net.URI;
 import java.sql.SQLException;
 import java.time.Duration;

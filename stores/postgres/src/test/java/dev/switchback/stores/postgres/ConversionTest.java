@@ -5,6 +5,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.switchback.protocol.Json;
 import dev.switchback.protocol.spec.Plan;
+import dev.switchback.stores.postgres.catalog.DefaultSettings;
+import dev.switchback.stores.postgres.jdbc.Server;
+import dev.switchback.stores.postgres.jdbc.Session;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;

@@ -1,6 +1,8 @@
 package dev.switchback.stores.postgres;
 
 import dev.switchback.fleet.LoneServer;
+import dev.switchback.stores.postgres.sql.Names;
+import dev.switchback.stores.postgres.sql.Sql;
 import java.io.IOException;
 import java.io.StringReader;
 import java.io.UncheckedIOException;

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.switchback.protocol.Json;
 import dev.switchback.stores.api.LockAttempt;
 import dev.switchback.stores.api.StoreException;
+import dev.switchback.stores.postgres.shard.Site;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;

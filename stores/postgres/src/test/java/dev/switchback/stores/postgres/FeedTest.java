@@ -16,6 +16,9 @@ import dev.switchback.stores.api.Feed;
 import dev.switchback.stores.api.Ranges;
 import dev.switchback.stores.api.SearchStore.Mark;
 import dev.switchback.stores.api.Verification;
+import dev.switchback.stores.postgres.shard.PostgresShard;
+import dev.switchback.stores.postgres.sql.Names;
+import dev.switchback.stores.postgres.sql.Scope;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -215,7 +218,7 @@ class FeedTest {
         attach(1);
         Scope names = rig.site().names().scope();
         rig.database.write("DELETE FROM orders WHERE id = 4");
-        rig.database.alter(names.with("layout", LAYOUT).render("feed#detach"));
+        rig.database.alter(names.with("layout", LAYOUT).render("index/feed#detach"));
         rig.database.alter(names.fill("UPDATE ${state}.fences SET epoch = epoch + 1"));
         Indexed.goBackToFormat(rig, 1);
 

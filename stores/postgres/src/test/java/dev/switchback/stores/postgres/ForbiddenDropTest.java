@@ -8,6 +8,7 @@ import dev.switchback.protocol.data.Operation;
 import dev.switchback.protocol.doctor.Finding;
 import dev.switchback.protocol.spec.Plan;
 import dev.switchback.stores.api.Feed;
+import dev.switchback.stores.postgres.plan.ShardDoctor;
 import java.sql.SQLException;
 import java.util.List;
 import org.junit.jupiter.api.Test;

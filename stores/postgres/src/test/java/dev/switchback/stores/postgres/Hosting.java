@@ -2,6 +2,7 @@ package dev.switchback.stores.postgres;
 
 import dev.switchback.fleet.LonePooler;
 import dev.switchback.fleet.LoneServer;
+import dev.switchback.stores.postgres.sql.Sql;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;

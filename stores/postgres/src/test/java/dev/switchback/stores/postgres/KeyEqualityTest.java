@@ -8,6 +8,7 @@ import dev.switchback.protocol.data.Operation.Kind;
 import dev.switchback.stores.api.Feed;
 import dev.switchback.stores.api.Ranges;
 import dev.switchback.stores.postgres.Migrating.Way;
+import dev.switchback.stores.postgres.sql.Sql;
 import java.sql.SQLException;
 import java.util.HashMap;
 import java.util.List;

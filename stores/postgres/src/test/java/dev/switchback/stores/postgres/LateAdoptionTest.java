@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.switchback.protocol.orders.DatasetOrders;
 import dev.switchback.stores.api.Shard;
+import dev.switchback.stores.postgres.shard.PostgresShard;
 import java.sql.SQLException;
 import java.util.List;
 import org.junit.jupiter.api.Test;

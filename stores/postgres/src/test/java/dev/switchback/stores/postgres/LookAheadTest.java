@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.switchback.protocol.Json;
 import dev.switchback.protocol.operator.Misfits;
+import dev.switchback.stores.postgres.plan.Rehearsal;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.switchback.fleet.LonePooler;
 import dev.switchback.protocol.Json;
 import dev.switchback.protocol.data.Operation;
+import dev.switchback.stores.postgres.sql.Names;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.ResultSet;

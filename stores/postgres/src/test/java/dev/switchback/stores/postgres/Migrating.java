@@ -5,6 +5,7 @@ import dev.switchback.protocol.data.DataReply;
 import dev.switchback.protocol.data.Operation;
 import dev.switchback.stores.api.Mirror;
 import dev.switchback.stores.api.Ranges;
+import dev.switchback.stores.postgres.shard.PostgresShard;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.switchback.stores.api.Shard;
 import dev.switchback.stores.postgres.Migrating.Way;
+import dev.switchback.stores.postgres.shard.PostgresShard;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;

@@ -6,6 +6,8 @@ import dev.switchback.protocol.Json;
 import dev.switchback.protocol.data.Operation.Kind;
 import dev.switchback.stores.api.Journal;
 import dev.switchback.stores.api.Ranges;
+import dev.switchback.stores.postgres.sql.Names;
+import dev.switchback.stores.postgres.sql.Scope;
 import java.sql.SQLException;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;

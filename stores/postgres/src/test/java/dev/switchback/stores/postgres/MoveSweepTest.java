@@ -6,6 +6,8 @@ import dev.switchback.protocol.Json;
 import dev.switchback.protocol.Version;
 import dev.switchback.protocol.data.Operation.Kind;
 import dev.switchback.stores.api.Parcel;
+import dev.switchback.stores.postgres.sql.Names;
+import dev.switchback.stores.postgres.sql.Scope;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;

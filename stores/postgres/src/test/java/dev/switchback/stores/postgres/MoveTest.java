@@ -10,6 +10,8 @@ import dev.switchback.protocol.data.Operation.Kind;
 import dev.switchback.protocol.orders.MigrationOrders;
 import dev.switchback.stores.api.Ranges;
 import dev.switchback.stores.api.StoreException;
+import dev.switchback.stores.postgres.sql.Names;
+import dev.switchback.stores.postgres.sql.Scope;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

@@ -13,6 +13,7 @@ import dev.switchback.protocol.doctor.Finding;
 import dev.switchback.protocol.spec.Plan;
 import dev.switchback.stores.api.Feed;
 import dev.switchback.stores.postgres.Migrating.Way;
+import dev.switchback.stores.postgres.plan.ShardDoctor;
 import java.util.List;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;

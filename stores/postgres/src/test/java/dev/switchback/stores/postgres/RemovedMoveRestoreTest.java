@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.switchback.protocol.Json;
 import dev.switchback.protocol.data.Operation.Kind;
+import dev.switchback.stores.postgres.sql.Names;
 import java.sql.SQLException;
 import java.util.List;
 import org.junit.jupiter.api.Test;

@@ -10,6 +10,7 @@ import dev.switchback.stores.api.Feed;
 import dev.switchback.stores.api.Parcel;
 import dev.switchback.stores.api.Ranges;
 import dev.switchback.stores.api.Side;
+import dev.switchback.stores.postgres.shard.PostgresShard;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;

@@ -3,6 +3,7 @@ package dev.switchback.stores.postgres;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.switchback.protocol.Json;
+import dev.switchback.stores.postgres.model.Transplant;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;

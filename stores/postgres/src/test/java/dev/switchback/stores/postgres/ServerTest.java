@@ -5,6 +5,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.switchback.stores.api.StoreException;
+import dev.switchback.stores.postgres.jdbc.Server;
+import dev.switchback.stores.postgres.jdbc.Session;
+import dev.switchback.stores.postgres.jdbc.SessionSettings;
+import dev.switchback.stores.postgres.jdbc.Turns;
+import dev.switchback.stores.postgres.sql.Names;
 import java.net.URI;
 import java.sql.Connection;
 import java.util.ArrayList;

@@ -3,6 +3,7 @@ package dev.switchback.stores.postgres;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.switchback.protocol.doctor.Finding;
+import dev.switchback.stores.postgres.plan.ShardDoctor;
 import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.util.List;

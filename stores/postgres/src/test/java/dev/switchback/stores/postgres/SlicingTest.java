@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.switchback.protocol.spec.Placement.Rule;
 import dev.switchback.protocol.spec.Slicing;
 import dev.switchback.protocol.spec.Slicing.ValueType;
+import dev.switchback.stores.postgres.catalog.Keys;
 import java.sql.SQLException;
 import java.util.List;
 import org.junit.jupiter.api.Test;

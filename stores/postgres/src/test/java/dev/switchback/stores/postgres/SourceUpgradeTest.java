@@ -11,6 +11,7 @@ import dev.switchback.protocol.orders.ShardOrders;
 import dev.switchback.stores.api.SearchStore.Mark;
 import dev.switchback.stores.api.Source;
 import dev.switchback.stores.api.Source.Change;
+import dev.switchback.stores.postgres.shard.PostgresShard;
 import java.sql.SQLException;
 import java.util.Collections;
 import java.util.List;

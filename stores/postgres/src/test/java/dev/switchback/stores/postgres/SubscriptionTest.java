@@ -10,6 +10,7 @@ import dev.switchback.protocol.Json;
 import dev.switchback.protocol.doctor.Finding;
 import dev.switchback.stores.api.Feed;
 import dev.switchback.stores.postgres.Migrating.Way;
+import dev.switchback.stores.postgres.plan.ShardDoctor;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.Json;
 import dev.switchback.stores.api.Fences;
+import dev.switchback.stores.postgres.move.PostgresFences;
+import dev.switchback.stores.postgres.move.PostgresSide;
 import java.sql.SQLException;
 import org.junit.jupiter.api.Test;
 

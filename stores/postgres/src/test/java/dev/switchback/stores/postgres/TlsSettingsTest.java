@@ -2,6 +2,7 @@ package dev.switchback.stores.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.switchback.stores.postgres.jdbc.TlsSettings;
 import java.util.Map;
 import java.util.Properties;
 import org.junit.jupiter.api.Test;

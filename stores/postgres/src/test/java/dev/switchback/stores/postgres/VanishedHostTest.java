@@ -4,6 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.switchback.stores.api.StoreException;
+import dev.switchback.stores.postgres.jdbc.Connections;
+import dev.switchback.stores.postgres.jdbc.Server;
+import dev.switchback.stores.postgres.jdbc.Session;
+import dev.switchback.stores.postgres.jdbc.SessionSettings;
 import java.io.IOException;
 import java.net.URI;
 import java.sql.Connection;

@@ -1,0 +1,59 @@
+package dev.switchback.agent.index;
+
+import dev.switchback.protocol.Epoch;
+import dev.switchback.protocol.Version;
+import dev.switchback.protocol.search.IndexLayout;
+import dev.switchback.stores.api.Feed;
+import dev.switchback.stores.api.SearchStore;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** How a record's key and version are spelled in an index. */
+final class Documents {
+
+    private static final int COUNTER_BITS = 32;
+
+    /** An outsider's update raises a version by one. Our next one still lands, and we can tell that one from our own. */
+    private static final int SLACK_BITS = 8;
+
+    private Documents() {}
+
+    static String idOf(List<String> key) {
+        return key.size() == 1
+                ? key.getFirst()
+                : key.stream()
+                        .map(part -> part.replace("%", "%25").replace("/", "%2F"))
+                        .collect(Collectors.joining("/"));
+    }
+
+    /** Empty if no key of this width has the id. */
+    static Optional<List<String>> keyOf(String id, int width) {
+        List<String> key = width == 1
+                ? List.of(id)
+                : Stream.of(id.split("/", -1))
+                        .map(part -> part.replace("%2F", "/").replace("%25", "%"))
+                        .toList();
+        return key.size() == width && idOf(key).equals(id) && id.indexOf('\0') < 0
+                ? Optional.of(key)
+                : Optional.empty();
+    }
+
+    static long pack(IndexLayout layout, Version version) {
+        long plain =
+                Math.addExact(Math.multiplyExact(version.epoch().value(), 1L << COUNTER_BITS), version.counter() + 1);
+        return Math.addExact(layout.design().versionBase(), Math.multiplyExact(plain, 1L << SLACK_BITS));
+    }
+
+    /** The highest version that packs to this or less. */
+    static Version unpack(IndexLayout layout, long packed) {
+        long plain = Math.max(0, ((packed - layout.design().versionBase()) >> SLACK_BITS) - 1);
+        return new Version(new Epoch(plain >> COUNTER_BITS), plain & ((1L << COUNTER_BITS) - 1));
+    }
+
+    /** One that could not be made is a tombstone, so that its earlier version does not go on being found. */
+    static SearchStore.Document of(IndexLayout layout, Feed.Entry entry) {
+        return new SearchStore.Document(idOf(entry.key()), pack(layout, entry.version()), entry.source());
+    }
+}

@@ -1,0 +1,131 @@
+package dev.switchback.agent.index;
+
+import dev.switchback.protocol.LayoutId;
+import dev.switchback.protocol.search.IndexLayout;
+import dev.switchback.protocol.search.IndexOrders;
+import dev.switchback.protocol.spec.Slicing;
+import dev.switchback.stores.api.Feed;
+import dev.switchback.stores.api.SearchStore;
+import dev.switchback.stores.api.StoreException;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** One search index, as this agent reaches it: the store, and each shard's feed and couriers, which open when first used. */
+final class Index {
+
+    private record CourierId(int shard, LayoutId layout) {}
+
+    private final SearchStore store;
+    private final Slicing slicing;
+    private final IntFunction<Feed> openFeed;
+    private final Executor threads;
+    private final Map<Integer, Feed> feeds = new ConcurrentHashMap<>();
+    private final Map<CourierId, IndexCourier> couriers = new ConcurrentHashMap<>();
+    private final Map<LayoutId, IndexPulse> pulses = new ConcurrentHashMap<>();
+    private final IndexSources sources;
+    private final Searches searches;
+    private volatile IndexOrders orders;
+
+    Index(IndexOrders orders, Slicing slicing, SearchStore store, IntFunction<Feed> openFeed, Executor threads) {
+        this.orders = orders;
+        this.slicing = slicing;
+        this.store = store;
+        this.openFeed = openFeed;
+        this.threads = threads;
+        this.sources = new IndexSources(this, threads);
+        this.searches = new Searches(this, threads);
+    }
+
+    void obey(IndexOrders next) {
+        orders = next;
+        couriers.entrySet().removeIf(entry -> {
+            boolean gone = layout(entry.getKey().layout()).isEmpty();
+            if (gone) {
+                entry.getValue().detach();
+            }
+            return gone;
+        });
+        couriers.values().forEach(IndexCourier::ordersChanged);
+        pulses.keySet().removeIf(id -> layout(id).isEmpty());
+    }
+
+    /** Its couriers go on only for those who are waiting. */
+    void retire() {
+        couriers.values().forEach(IndexCourier::retire);
+    }
+
+    IndexOrders orders() {
+        return orders;
+    }
+
+    SearchStore store() {
+        return store;
+    }
+
+    Searches searches() {
+        return searches;
+    }
+
+    IndexSources sources() {
+        return sources;
+    }
+
+    Slicing slicing() {
+        return slicing;
+    }
+
+    Feed feed(int shard) {
+        return feeds.computeIfAbsent(shard, openFeed::apply);
+    }
+
+    Stream<IndexLayout> layouts() {
+        return orders.attached().stream().map(IndexOrders.Attached::layout);
+    }
+
+    Optional<IndexLayout> layout(@Nullable LayoutId id) {
+        return layouts().filter(layout -> layout.id().equals(id)).findFirst();
+    }
+
+    IndexCourier courier(int shard, IndexLayout layout) {
+        return couriers.computeIfAbsent(
+                new CourierId(shard, layout.id()), _ -> new IndexCourier(this, shard, layout, threads));
+    }
+
+    IndexPulse pulse(IndexLayout layout) {
+        return pulses.computeIfAbsent(layout.id(), _ -> new IndexPulse(this, layout, threads));
+    }
+
+    /** One for each attached layout. */
+    Stream<IndexCourier> couriers(int shard) {
+        return layouts().map(layout -> courier(shard, layout));
+    }
+
+    void create(IndexLayout layout) {
+        store.create(
+                layout,
+                () -> IntStream.range(0, slicing.shards())
+                        .allMatch(shard -> feed(shard).predates(layout.id())));
+    }
+
+    /** Returns once the layout has all that these shards have committed, be it suspended or not. */
+    void drain(IndexLayout layout, IntStream shards, Duration patience) {
+        try {
+            IndexCourier.drainAll(shards.mapToObj(shard -> courier(shard, layout)), patience)
+                    .join();
+        } catch (CompletionException late) {
+            throw new StoreException(
+                    StoreException.Kind.UNREACHABLE,
+                    "store_unreachable",
+                    "the index " + layout.concreteIndex() + " has not caught up with every shard",
+                    late);
+        }
+    }
+}

@@ -1,0 +1,252 @@
+package dev.switchback.agent.index;
+
+import dev.switchback.agent.traffic.Compaction;
+import dev.switchback.agent.traffic.Leeway;
+import dev.switchback.agent.traffic.Outage;
+import dev.switchback.agent.traffic.Pending;
+import dev.switchback.agent.traffic.Rounds;
+import dev.switchback.agent.traffic.Thinning;
+import dev.switchback.protocol.Done;
+import dev.switchback.protocol.Version;
+import dev.switchback.protocol.search.IndexLayout;
+import dev.switchback.protocol.spec.WhenDown;
+import dev.switchback.stores.api.Doors;
+import dev.switchback.stores.api.Feed;
+import dev.switchback.stores.api.SearchStore;
+import dev.switchback.stores.api.StoreException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Carries one shard's writes to one layout of an index. */
+public final class IndexCourier {
+
+    private static final int DOCUMENTS_AT_ONCE = 1_000;
+
+    /** Past this a suspended layout's outbox may be emptied, and the layout compared afresh with the records. */
+    private static final int ENTRIES_KEPT = 100_000;
+
+    /** Each try has the shard make documents, and nobody waits for a suspended layout. */
+    private static final Duration REST_WHILE_SUSPENDED = Duration.ofMillis(400);
+
+    private static final Duration RETRY_FOR = Duration.ofSeconds(1);
+
+    private final Index index;
+    private final Feed feed;
+    private final SearchStore store;
+    private final IndexLayout layout;
+    private final Rounds<Done> rounds;
+    private final IndexExcuses excuses;
+    private final Outage outage;
+    private final Compaction compaction;
+    private final Thinning thinning = new Thinning();
+    private final Leeway leeway = new Leeway(System::nanoTime);
+    private volatile boolean detached;
+    private volatile boolean backlog;
+    private volatile @Nullable Long drainedAsOfNanos;
+
+    IndexCourier(Index index, int shard, IndexLayout layout, Executor threads) {
+        this.index = index;
+        this.feed = index.feed(shard);
+        this.store = index.store();
+        this.layout = layout;
+        this.excuses = new IndexExcuses(index, shard, layout.id(), threads);
+        this.outage = new Outage("the index " + layout.concreteIndex());
+        this.compaction = new Compaction(feed::compact);
+        this.rounds = new Rounds<>("the index " + layout.concreteIndex(), threads, this::carry);
+    }
+
+    /**
+     * Completes once each layout has all that is in its outbox now, or is suspended. If keys are given it may be for those alone, which
+     * then go ahead of a backlog. It fails only by timing out.
+     */
+    static CompletableFuture<Void> settleAll(
+            Stream<IndexCourier> couriers, List<List<String>> keys, Duration patience) {
+        return CompletableFuture.allOf(
+                couriers.map(courier -> courier.excuses.cover(courier.rounds.next(keys, patience)))
+                        .toArray(CompletableFuture<?>[]::new));
+    }
+
+    /** The same, with no exception for a layout that is suspended. */
+    static CompletableFuture<Void> drainAll(Stream<IndexCourier> couriers, Duration patience) {
+        return CompletableFuture.allOf(
+                couriers.map(courier -> courier.rounds.next(patience)).toArray(CompletableFuture<?>[]::new));
+    }
+
+    /** Why writers are held up by the layout, if they are. */
+    Optional<String> trouble() {
+        return excuses.areGiven()
+                ? Optional.empty()
+                : rounds.trouble().or(() -> outage.lasting(WhenDown.SUSPEND_AFTER));
+    }
+
+    /** Writers wait for a suspension, and are turned away only once that is overdue. */
+    Optional<String> refusal() {
+        Optional<String> why = trouble()
+                .filter(_ -> !index.orders().maySuspend(layout.id())
+                        || outage.lasting(Pending.PATIENCE).isPresent());
+        if (why.isPresent()) {
+            // On an agent that does not tend this shard, nothing else would find that the documents can be made again.
+            var _ = rounds.next(RETRY_FOR);
+        }
+        return why;
+    }
+
+    Outage outage() {
+        return outage;
+    }
+
+    Leeway leeway() {
+        return leeway;
+    }
+
+    /** Whether the layout has all but the writes of the last {@code moment}. */
+    boolean isCurrent(Duration moment) {
+        Long asOf = drainedAsOfNanos;
+        return asOf != null && System.nanoTime() - asOf < moment.toNanos() && !outage.hasFailed();
+    }
+
+    void takeSuspension() {
+        excuses.takeStep();
+    }
+
+    void ordersChanged() {
+        excuses.ordersChanged();
+    }
+
+    void compactIfDue() {
+        compaction.runIfDue();
+        thinning.runIfDue(outage.lasting(WhenDown.SUSPEND_AFTER).isPresent(), () -> {
+            feed.thin(layout.id());
+            if (feed.suspensions(layout.id()).overflow(ENTRIES_KEPT)) {
+                feed.compact();
+            }
+        });
+    }
+
+    /** The layout is no longer attached, so those who wait for it need not. */
+    void detach() {
+        detached = true;
+        retire();
+    }
+
+    void retire() {
+        rounds.retire();
+    }
+
+    /**
+     * Sends the documents, and records those that the layout cannot hold. Versions make any order of arrival safe.
+     *
+     * @return false if some met an outsider's version, and have been posted again above it
+     */
+    boolean send(List<Feed.Entry> entries) {
+        Map<Integer, SearchStore.Refusal> refusals = store.write(
+                layout,
+                entries.stream().mapToLong(Feed.Entry::door).min().orElse(Doors.FIRST),
+                entries.stream().map(entry -> Documents.of(layout, entry)).toList());
+        List<Feed.Entry> misfits = new ArrayList<>(
+                entries.stream().filter(entry -> entry.failure() != null).toList());
+        List<Feed.Entry> rejected = new ArrayList<>();
+        Map<List<String>, Long> conflicts = new HashMap<>();
+        refusals.forEach((place, refusal) -> {
+            Feed.Entry entry = entries.get(place);
+            switch (refusal) {
+                case SearchStore.Refusal.Conflict(long held) -> conflicts.put(entry.key(), held);
+                // A key that can be no id has no document to hide.
+                case SearchStore.Refusal.Rejected(String reason)
+                when entry.source() != null -> rejected.add(failed(entry, reason));
+                case SearchStore.Refusal.Rejected _ -> {}
+            }
+        });
+        boolean landed = conflicts.isEmpty() || overcome(conflicts, misfits);
+        if (!misfits.isEmpty()) {
+            feed.noteMisfits(layout.id(), misfits);
+        }
+        return (rejected.isEmpty() || send(rejected)) && landed;
+    }
+
+    /** A conflict is a success only if the version held is one that the shard has given out. */
+    private boolean overcome(Map<List<String>, Long> conflicts, List<Feed.Entry> misfits) {
+        boolean landed = true;
+        for (Feed.Entry now : feed.documents(layout.id(), List.copyOf(conflicts.keySet()))) {
+            Long held = conflicts.get(now.key());
+            if (held == null) {
+                // The record's own spelling of a key that it had earlier.
+                continue;
+            }
+            Version theirs = Documents.unpack(layout, held);
+            if (Documents.pack(layout, now.version()) >= held) {
+                landed &= Documents.pack(layout, theirs) == held;
+            } else if (feed.leap(now.key(), theirs)) {
+                landed = false;
+            } else {
+                misfits.removeIf(entry -> entry.key().equals(now.key()));
+                misfits.add(
+                        failed(now, "someone gave its document a version that is out of reach; delete that document"));
+            }
+        }
+        return landed;
+    }
+
+    private void carry(Rounds<Done>.Round round) {
+        if (outage.hasFailed() && index.orders().suspends(layout.id())) {
+            LockSupport.parkNanos(REST_WHILE_SUSPENDED.toNanos());
+        }
+        long began = System.nanoTime();
+        List<List<String>> first =
+                backlog && !detached ? round.keys().stream().distinct().toList() : List.of();
+        if (!first.isEmpty()) {
+            List<Feed.Entry> documents = read(() -> feed.documents(layout.id(), first));
+            if (deliver(round, documents)) {
+                round.answerForKeys(new Done());
+            }
+        }
+        List<Feed.Entry> taken = detached ? List.of() : read(() -> feed.take(layout.id(), DOCUMENTS_AT_ONCE));
+        backlog = taken.size() >= DOCUMENTS_AT_ONCE;
+        boolean landed = taken.isEmpty() || deliver(round, taken);
+        outage.end();
+        if (!taken.isEmpty()) {
+            leeway.noteCall(began);
+        }
+        if (landed && !backlog) {
+            drainedAsOfNanos = began;
+            round.answer(new Done());
+        }
+        if (!taken.isEmpty()) {
+            feed.clear(layout.id(), taken);
+            compaction.noteCleared(taken.size());
+        }
+    }
+
+    /** A query that can no longer run is the layout's outage. A shard that is down or locked is not. */
+    private List<Feed.Entry> read(Supplier<List<Feed.Entry>> documents) {
+        try {
+            return documents.get();
+        } catch (StoreException e) {
+            if (e.kind() == StoreException.Kind.FAILED || e.kind() == StoreException.Kind.REJECTED) {
+                outage.note("the documents of " + layout.concreteIndex() + " cannot be made: " + e.getMessage());
+            }
+            throw e;
+        }
+    }
+
+    private boolean deliver(Rounds<Done>.Round round, List<Feed.Entry> documents) {
+        boolean landed = round.deliver(() -> outage.during(() -> send(documents)));
+        // A cluster that is slow to say how it is, and yet takes writes, is not down.
+        index.pulse(layout).outage().end();
+        return landed;
+    }
+
+    private static Feed.Entry failed(Feed.Entry entry, String reason) {
+        return new Feed.Entry(entry.key(), entry.version(), null, reason, entry.door());
+    }
+}

@@ -1,0 +1,49 @@
+package dev.switchback.agent.index;
+
+import dev.switchback.agent.throttle.RangeClaims;
+import dev.switchback.protocol.LayoutId;
+import dev.switchback.stores.api.Feed;
+import dev.switchback.stores.api.Ranges;
+import java.util.List;
+import java.util.function.BiFunction;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.IntUnaryOperator;
+
+/** One pass over a shard's records for one layout of an index, a chunk at a time. */
+final class IndexPass {
+    private IndexPass() {}
+
+    /** It needs no guard of its own: a later write, a delete too, leaves a higher version in the index. */
+    static IntUnaryOperator copy(Feed feed, LayoutId layout, IndexCourier courier) {
+        return of(
+                feed,
+                layout,
+                Ranges.Pass.COPY,
+                (range, size) -> feed.documents(layout, range, size),
+                Feed.Entry::key,
+                courier::send);
+    }
+
+    /** The result runs a chunk of the size that it is given, as {@link RangeClaims#run} does. */
+    static <T> IntUnaryOperator of(
+            Feed feed,
+            LayoutId layout,
+            Ranges.Pass pass,
+            BiFunction<Ranges.Range, Integer, List<T>> read,
+            Function<T, List<String>> keyOf,
+            Consumer<List<T>> work) {
+        RangeClaims claims = new RangeClaims(() -> feed.unfinished(layout, pass));
+        return usual -> claims.run(range -> {
+            int size = pass == Ranges.Pass.VERIFY ? range.chunkSize(usual) : usual;
+            List<T> records = read.apply(range, size);
+            if (!records.isEmpty()) {
+                work.accept(records);
+            }
+            List<String> ends = records.size() < size ? range.upto() : keyOf.apply(records.getLast());
+            return feed.advance(layout, pass, range, ends, records.size())
+                    ? new RangeClaims.Step(records.size(), range.after(ends, records.size()))
+                    : RangeClaims.Step.OVERTAKEN;
+        });
+    }
+}

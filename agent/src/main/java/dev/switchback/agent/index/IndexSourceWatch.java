@@ -1,0 +1,160 @@
+package dev.switchback.agent.index;
+
+import dev.switchback.protocol.Blocker;
+import dev.switchback.protocol.Route;
+import dev.switchback.protocol.search.IndexLayout;
+import dev.switchback.protocol.search.IndexReport;
+import dev.switchback.stores.api.SearchStore.Mark;
+import dev.switchback.stores.api.Source.Change;
+import dev.switchback.stores.api.Source.State;
+import dev.switchback.stores.api.StoreException;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Catches one layout up with the shards whose records have changed with no write. The agent of shard 0 runs it. */
+final class IndexSourceWatch {
+
+    static final Duration LOOK_INTERVAL = Duration.ofMillis(500);
+
+    private static final Logger LOG = LoggerFactory.getLogger(IndexSourceWatch.class);
+
+    /** The documents of about this long are compared again after a shard's restart. */
+    private static final Duration MARK_INTERVAL = Duration.ofSeconds(5);
+
+    private final Index index;
+    private final IndexLayout layout;
+    private final IndexDoors doors;
+    private long markDueNanos = System.nanoTime();
+    private volatile @Nullable String behind;
+    private volatile @Nullable String obstacle;
+
+    IndexSourceWatch(Index index, IndexLayout layout, IndexDoors doors) {
+        this.index = index;
+        this.layout = layout;
+        this.doors = doors;
+    }
+
+    /** Why its searches are refused, if they are. */
+    Optional<Blocker> blocker() {
+        String heldUp = obstacle;
+        return Optional.ofNullable(behind)
+                .map(why -> Blocker.of(
+                        IndexReport.BEHIND,
+                        why + ", so " + layout.concreteIndex() + " answers no search until it has caught up"
+                                + (heldUp == null ? "" : ", which is held up: " + heldUp),
+                        heldUp == null
+                                ? "wait for it; it needs that shard, and the search cluster"
+                                : "it goes on by itself once nothing holds it up"));
+    }
+
+    void look() throws InterruptedException {
+        List<Integer> changed = index.sources().changed(layout.id()).join();
+        boolean due = System.nanoTime() - markDueNanos >= 0;
+        if (changed.isEmpty()) {
+            behind = null;
+        }
+        if (due) {
+            markDueNanos = System.nanoTime() + MARK_INTERVAL.toNanos();
+        }
+        try {
+            follow(statesOf(due ? index.sources().answering(layout.id()) : changed));
+        } catch (StoreException e) {
+            obstacle = e.getMessage();
+        }
+    }
+
+    /** One shard's trouble must not keep another from being followed. */
+    private Map<Integer, State> statesOf(List<Integer> shards) {
+        Map<Integer, State> states = new TreeMap<>();
+        for (int shard : shards) {
+            try {
+                index.feed(shard).source(layout.id()).look(layout.plan()).ifPresent(state -> states.put(shard, state));
+            } catch (StoreException e) {
+                obstacle = e.getMessage();
+            }
+        }
+        return states;
+    }
+
+    private void follow(Map<Integer, State> states) throws InterruptedException {
+        if (states.isEmpty()) {
+            return;
+        }
+        Map<Integer, State> due = new TreeMap<>(states);
+        due.values().removeIf(this::isHarmless);
+        due.entrySet().stream().findFirst().ifPresent(first -> noteBehind(first.getKey(), first.getValue()));
+        due.values().removeIf(state -> state.obstacle() != null);
+        Mark mark = index.store().mark(layout);
+        states.values().stream()
+                .filter(this::isHarmless)
+                .forEach(state -> state.keeper().keep(mark));
+        if (due.isEmpty()) {
+            return;
+        }
+        IndexCatchUp catchUp = new IndexCatchUp(index, layout, List.copyOf(due.keySet()));
+        if (!catchUp(catchUp, due, mark)) {
+            obstacle = "its copy has yet to end";
+            return;
+        }
+        // A search that is waiting may have had its refresh already.
+        index.store().refresh(layout);
+        due.values().forEach(state -> state.keeper().keep(mark));
+        behind = null;
+        // A document that was read before the change may still be on its way, at a version that would win.
+        try {
+            doors.change();
+        } catch (StoreException e) {
+            LOG.warn("late writes to {} are not shut out: {}", layout.concreteIndex(), e.getMessage());
+        }
+        catchUp.documentsSince(mark);
+    }
+
+    /** A layout that does not serve is verified on that shard before it can. */
+    private boolean isHarmless(State state) {
+        Route serving = index.orders().serving();
+        return state.change() == Change.NONE
+                || (state.change() == Change.UNKNOWN
+                        && (serving == null || !serving.authority().equals(layout.id())));
+    }
+
+    private void noteBehind(int shard, State state) {
+        String why = "on shard " + shard + " " + state.why();
+        if (!why.equals(behind)) {
+            LOG.warn("{}, so {} is being caught up", why, layout.concreteIndex());
+        }
+        obstacle = state.obstacle();
+        behind = why;
+    }
+
+    /** False if it must wait for the copy, which it would otherwise do over again with no throttle. */
+    private boolean catchUp(IndexCatchUp catchUp, Map<Integer, State> due, Mark now) throws InterruptedException {
+        List<Mark> marks = due.values().stream()
+                .filter(state -> state.change() == Change.LATEST)
+                .map(State::mark)
+                .filter(Objects::nonNull)
+                .filter(mark -> mark.history().equals(now.history()))
+                .toList();
+        if (marks.size() == due.size()) {
+            // Marks of one history only rise, in every shard of the index.
+            catchUp.documentsSince(marks.stream()
+                    .min(Comparator.comparingLong(mark ->
+                            mark.sequences().stream().mapToLong(Long::longValue).sum()))
+                    .orElseThrow());
+            return true;
+        }
+        if (!due.keySet().stream()
+                .allMatch(shard -> index.feed(shard).checkpoints(layout.id()).copied())) {
+            return false;
+        }
+        catchUp.everything();
+        return true;
+    }
+}

@@ -1,0 +1,97 @@
+package dev.switchback.agent.index;
+
+import dev.switchback.agent.traffic.Rounds;
+import dev.switchback.protocol.LayoutId;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Asks every shard whether its records can have changed with no write. One that does not answer counts as it last did,
+ * since searches go on while a shard is down.
+ */
+final class IndexSources {
+
+    private static final Duration PATIENCE = Duration.ofSeconds(1);
+    private static final Duration PATIENCE_ONCE_SILENT = Duration.ofMillis(30);
+
+    private record Id(int shard, LayoutId layout) {}
+
+    private final Index index;
+    private final Executor threads;
+    private final Map<Id, Question> questions = new ConcurrentHashMap<>();
+    private final Map<Integer, String> runs = new ConcurrentHashMap<>();
+
+    private final class Question {
+        private final Rounds<Boolean> rounds;
+        private volatile boolean lastAnswer = true;
+        private volatile boolean silent;
+
+        Question(Id id) {
+            rounds = new Rounds<>("shard " + id.shard(), threads, round -> {
+                boolean answer = index.feed(id.shard()).source(id.layout()).unchanged();
+                lastAnswer = answer;
+                silent = false;
+                round.answer(answer);
+            });
+            rounds.retire();
+        }
+
+        CompletableFuture<Boolean> ask() {
+            boolean wasSilent = silent;
+            return rounds.next(wasSilent ? PATIENCE_ONCE_SILENT : PATIENCE).exceptionally(_ -> {
+                if (!wasSilent) {
+                    silent = true;
+                }
+                return lastAnswer;
+            });
+        }
+    }
+
+    IndexSources(Index index, Executor threads) {
+        this.index = index;
+        this.threads = threads;
+    }
+
+    /** A readmit shows that the server is back in another run, so its last answer and its silence no longer count. */
+    void noteRun(int shard, @Nullable String boot) {
+        String before = runs.put(shard, String.valueOf(boot));
+        if (before != null && !before.equals(String.valueOf(boot))) {
+            questions.forEach((id, question) -> {
+                if (id.shard() == shard) {
+                    question.lastAnswer = false;
+                    question.silent = false;
+                }
+            });
+        }
+    }
+
+    /** The shards that the layout may not match, by answers that are given after this call. */
+    CompletableFuture<List<Integer>> changed(LayoutId layout) {
+        questions.keySet().removeIf(id -> index.layout(id.layout()).isEmpty());
+        List<CompletableFuture<Boolean>> answers = IntStream.range(
+                        0, index.slicing().shards())
+                .mapToObj(shard -> questions
+                        .computeIfAbsent(new Id(shard, layout), Question::new)
+                        .ask())
+                .toList();
+        return CompletableFuture.allOf(answers.toArray(CompletableFuture<?>[]::new))
+                .thenApply(_ -> IntStream.range(0, answers.size())
+                        .filter(shard -> !answers.get(shard).join())
+                        .boxed()
+                        .toList());
+    }
+
+    /** The shards that have lately answered. */
+    List<Integer> answering(LayoutId layout) {
+        return questions.entrySet().stream()
+                .filter(entry -> entry.getKey().layout().equals(layout) && !entry.getValue().silent)
+                .map(entry -> entry.getKey().shard())
+                .toList();
+    }
+}

@@ -1,0 +1,110 @@
+package dev.switchback.agent.index;
+
+import dev.switchback.agent.traffic.Rounds;
+import dev.switchback.protocol.LayoutId;
+import dev.switchback.protocol.ProblemException;
+import dev.switchback.protocol.search.IndexLayout;
+import dev.switchback.protocol.search.IndexReport;
+import dev.switchback.protocol.search.SearchRequest;
+import dev.switchback.stores.api.Checkpoints;
+import dev.switchback.stores.api.SearchStore;
+import dev.switchback.stores.api.SearchStore.Runs;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executor;
+
+/**
+ * Keeps a search's reply from counting unless it came from primaries that had caught up before it began. Runs that an
+ * {@link IndexWatch} has once trusted stay right for as long as they last, so they are remembered.
+ */
+final class IndexTrust {
+
+    private static final Duration POLL = Duration.ofMillis(50);
+    private static final Duration LAST_TRY = Duration.ofSeconds(1);
+
+    /** What is running, and whether that is trusted. */
+    private record Sight(Runs runs, boolean trusted) {}
+
+    private final Index index;
+    private final Executor threads;
+    private final Map<LayoutId, Runs> trusted = new ConcurrentHashMap<>();
+    private final Map<LayoutId, Rounds<Sight>> looks = new ConcurrentHashMap<>();
+
+    IndexTrust(Index index, Executor threads) {
+        this.index = index;
+        this.threads = threads;
+    }
+
+    /** Empty if it must be tried again, because the layout has restarted or is catching up. */
+    Optional<SearchStore.Result> search(IndexLayout layout, SearchRequest request, long deadlineNanos)
+            throws InterruptedException {
+        Runs before = trustedRuns(layout, deadlineNanos).orElse(null);
+        if (before == null) {
+            return Optional.empty();
+        }
+        SearchStore.Result result = request.eventual()
+                ? index.store().searchAnyCopy(layout, request.parameters(), request.body())
+                : index.store().search(layout, request.parameters(), request.body());
+        return look(layout, deadlineNanos).runs().continues(before) ? Optional.of(result) : Optional.empty();
+    }
+
+    private Optional<Runs> trustedRuns(IndexLayout layout, long deadlineNanos) throws InterruptedException {
+        Runs known = trusted.get(layout.id());
+        if (known != null) {
+            return Optional.of(known);
+        }
+        Sight sight = look(layout, deadlineNanos);
+        if (sight.trusted()) {
+            return Optional.of(sight.runs());
+        }
+        return awaitCatchUp(layout, "has restarted or failed over, and has yet to catch up", deadlineNanos);
+    }
+
+    /** Pauses before another try, or fails early enough for this reason to be the one that the client hears. */
+    static <T> Optional<T> awaitCatchUp(IndexLayout layout, String why, long deadlineNanos)
+            throws InterruptedException {
+        if (deadlineNanos - System.nanoTime() < LAST_TRY.toNanos()) {
+            throw new ProblemException(503, IndexReport.BEHIND, "the index " + layout.concreteIndex() + " " + why);
+        }
+        Thread.sleep(POLL);
+        return Optional.empty();
+    }
+
+    private Sight look(IndexLayout layout, long deadlineNanos) throws InterruptedException {
+        looks.keySet().removeIf(id -> index.layout(id).isEmpty());
+        trusted.keySet().retainAll(looks.keySet());
+        Rounds<Sight> rounds = looks.computeIfAbsent(layout.id(), _ -> looksAt(layout));
+        try {
+            return rounds.next(Duration.ofNanos(deadlineNanos - System.nanoTime()))
+                    .get();
+        } catch (ExecutionException late) {
+            throw new ProblemException(
+                    503, "search_unavailable", rounds.trouble().orElse("the index did not answer in time"));
+        }
+    }
+
+    private Rounds<Sight> looksAt(IndexLayout layout) {
+        Rounds<Sight> rounds = new Rounds<>("the index " + layout.concreteIndex(), threads, round -> {
+            Runs now = round.deliver(() -> index.store().runs(layout));
+            Runs known = trusted.get(layout.id());
+            boolean sound = (known != null && now.continues(known)) || isRecorded(index, layout, now);
+            trusted.compute(layout.id(), (_, _) -> sound ? now : null);
+            round.answer(new Sight(now, sound));
+        });
+        rounds.retire();
+        return rounds;
+    }
+
+    /** Whether shard 0 says that these runs have caught up. */
+    static boolean isRecorded(Index index, IndexLayout layout, Runs runs) {
+        return index.feed(0)
+                .checkpoints(layout.id())
+                .trust()
+                .map(Checkpoints.Trust::runs)
+                .filter(runs::continues)
+                .isPresent();
+    }
+}

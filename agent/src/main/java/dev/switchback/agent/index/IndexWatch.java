@@ -1,0 +1,198 @@
+package dev.switchback.agent.index;
+
+import dev.switchback.agent.worker.Loops;
+import dev.switchback.agent.worker.Signal;
+import dev.switchback.protocol.Blocker;
+import dev.switchback.protocol.search.IndexLayout;
+import dev.switchback.protocol.search.IndexReport;
+import dev.switchback.stores.api.Checkpoints;
+import dev.switchback.stores.api.SearchStore.Disk;
+import dev.switchback.stores.api.SearchStore.Runs;
+import dev.switchback.stores.api.StoreException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps one layout of an index trusted. While the same primaries go on, it takes checkpoints. After a restart or a failover
+ * it sends what the disks may lack, and only then records the new runs. The agent of shard 0 runs it.
+ */
+final class IndexWatch implements AutoCloseable {
+
+    private static final Logger LOG = LoggerFactory.getLogger(IndexWatch.class);
+    private static final Duration LOOK_INTERVAL = Duration.ofMillis(250);
+
+    /** About as much is sent again after a restart. */
+    private static final Duration CHECKPOINT_INTERVAL = Duration.ofSeconds(5);
+
+    /** Not often, since counting tombstones makes an index that nobody searches refresh itself for a while. */
+    private static final Duration COLLECTION_INTERVAL = Duration.ofMinutes(10);
+
+    /** An alias that somebody adds shows tombstones for about as long. */
+    private static final Duration ALIAS_INTERVAL = Duration.ofSeconds(1);
+
+    private static final Duration DRAIN_PATIENCE = Duration.ofSeconds(10);
+
+    private final Index index;
+    private final IndexLayout layout;
+    private final List<Checkpoints> shards;
+    private final IndexDoors doors;
+    private final IndexSourceWatch sources;
+    private final Loops loops = new Loops();
+    private long checkpointDueNanos = System.nanoTime();
+    private @Nullable Runs lastRuns;
+    private long door;
+    private volatile @Nullable String behind;
+    private volatile @Nullable String failure;
+
+    IndexWatch(Index index, IndexLayout layout) {
+        this.index = index;
+        this.layout = layout;
+        this.shards = IntStream.range(0, index.slicing().shards())
+                .mapToObj(shard -> index.feed(shard).checkpoints(layout.id()))
+                .toList();
+        this.doors = new IndexDoors(index.store(), layout, shards);
+        this.sources = new IndexSourceWatch(index, layout, doors);
+    }
+
+    IndexWatch start() {
+        loops.start(layout.concreteIndex() + " tombstones", new Signal(), COLLECTION_INTERVAL, () -> {
+            try {
+                doors.collectTombstones();
+            } catch (StoreException e) {
+                LOG.warn("the tombstones of {} stay for now: {}", layout.concreteIndex(), e.getMessage());
+            }
+        });
+        loops.start(layout.concreteIndex() + " aliases", new Signal(), ALIAS_INTERVAL, () -> {
+            try {
+                index.store().hideTombstones(layout);
+            } catch (StoreException e) {
+                LOG.debug("the aliases of {} stay as they are for now: {}", layout.concreteIndex(), e.getMessage());
+            }
+        });
+        loops.start(layout.concreteIndex() + " watch", new Signal(), LOOK_INTERVAL, () -> {
+            try {
+                look();
+                failure = null;
+            } catch (StoreException e) {
+                if (!Objects.equals(failure, e.getMessage())) {
+                    LOG.warn("{}: {}", layout.concreteIndex(), e.getMessage());
+                }
+                failure = e.getMessage();
+            }
+        });
+        loops.start(layout.concreteIndex() + " sources", new Signal(), IndexSourceWatch.LOOK_INTERVAL, sources::look);
+        return this;
+    }
+
+    /** Why its searches are refused, if they are. */
+    Optional<Blocker> blocker() {
+        String obstacle = failure;
+        return Optional.ofNullable(behind)
+                .map(why -> Blocker.of(
+                        IndexReport.BEHIND,
+                        layout.concreteIndex() + " " + why + ", and answers no search until it has caught up"
+                                + (obstacle == null ? "" : ", which is held up: " + obstacle),
+                        "wait for it; it needs every shard, and the search cluster"))
+                .or(sources::blocker);
+    }
+
+    private void look() throws InterruptedException {
+        Runs runs = runsOfIndex();
+        boolean due = System.nanoTime() - checkpointDueNanos >= 0;
+        // Before anything that needs shard 0, since the other shards' writes need only their doors.
+        if (due || !runs.equals(lastRuns)) {
+            door = doors.keepOpen();
+            lastRuns = runs;
+        }
+        Checkpoints.Trust trust = shards.getFirst().trust().orElse(null);
+        if (trust == null) {
+            // It needs no other shard, so that an upgraded agent's searches wait for none.
+            vouchFor(runs, 0);
+        } else if (runs.continues(trust.runs())) {
+            behind = null;
+            if (due) {
+                checkpoint(runs, trust);
+            }
+        } else if (catchUp(runs, trust)) {
+            // A search that is waiting may have had its refresh already.
+            index.store().refresh(layout);
+            door = doors.keepOpen();
+            checkpoint(runs, trust);
+        }
+    }
+
+    /** An index that is made again has other runs and no witness, so it is filled like any old one. */
+    private Runs runsOfIndex() {
+        try {
+            return index.store().runs(layout);
+        } catch (StoreException e) {
+            if (!index.store()
+                    .replaceIfLost(layout, () -> shards.getFirst().trust().isPresent())) {
+                throw e;
+            }
+            return index.store().runs(layout);
+        }
+    }
+
+    /** False if it must wait for the copy, which it would otherwise do over again with no throttle. */
+    private boolean catchUp(Runs runs, Checkpoints.Trust trust) throws InterruptedException {
+        Disk disk = index.store().judge(layout, trust.witness());
+        if (disk == Disk.WITNESSED && runs.inherits(trust.runs())) {
+            // A promoted replica has all that was confirmed. What else its primary may have shown is still in an
+            // outbox.
+            behind = "has a new primary";
+            index.drain(layout, IntStream.range(0, shards.size()), DRAIN_PATIENCE);
+            return true;
+        }
+        if (disk == Disk.OLD) {
+            shards.getFirst().voidVerdict();
+        }
+        String why = disk == Disk.OLD ? "has come back with an old or empty disk" : "has restarted";
+        if (!why.equals(behind)) {
+            LOG.warn("{} {}, and is being caught up", layout.concreteIndex(), why);
+        }
+        behind = why;
+        IndexCatchUp catchUp = new IndexCatchUp(index, layout);
+        if (disk == Disk.WITNESSED && shards.stream().allMatch(Checkpoints::writesSuffice)) {
+            catchUp.recentWrites();
+            return true;
+        }
+        if (!shards.stream().allMatch(Checkpoints::copied)) {
+            behind = why + " before its copy had ended";
+            return false;
+        }
+        catchUp.everything();
+        return true;
+    }
+
+    /** The places are read before the witness is written, and kept only once that is trusted. */
+    private void checkpoint(Runs runs, Checkpoints.Trust last) {
+        List<Optional<Checkpoints.Place>> places =
+                shards.stream().map(Checkpoints::place).toList();
+        if (vouchFor(runs, last.witness())) {
+            behind = null;
+            for (int shard = 0; shard < shards.size(); shard++) {
+                places.get(shard).ifPresent(shards.get(shard)::keep);
+            }
+            checkpointDueNanos = System.nanoTime() + CHECKPOINT_INTERVAL.toNanos();
+        }
+    }
+
+    /** The runs are read again, which shows that the witness, and all before it, went to these. */
+    private boolean vouchFor(Runs runs, long lastWitness) {
+        long witness = index.store().witness(layout, door, lastWitness);
+        Runs now = index.store().runs(layout);
+        return now.continues(runs) && shards.getFirst().replaceTrust(lastWitness, new Checkpoints.Trust(witness, now));
+    }
+
+    @Override
+    public void close() {
+        loops.close();
+    }
+}

@@ -1,0 +1,317 @@
+package dev.switchback.agent.index;
+
+import dev.switchback.agent.throttle.Pace;
+import dev.switchback.agent.throttle.Rate;
+import dev.switchback.agent.throttle.Sampler;
+import dev.switchback.agent.throttle.Streams;
+import dev.switchback.agent.throttle.WriteLatency;
+import dev.switchback.agent.worker.Chores;
+import dev.switchback.agent.worker.PatientStep;
+import dev.switchback.agent.worker.Signal;
+import dev.switchback.agent.worker.Trouble;
+import dev.switchback.protocol.Blocker;
+import dev.switchback.protocol.Epoch;
+import dev.switchback.protocol.LayoutId;
+import dev.switchback.protocol.Route;
+import dev.switchback.protocol.orders.AgentReport;
+import dev.switchback.protocol.orders.ShardProgress;
+import dev.switchback.protocol.search.IndexLayout;
+import dev.switchback.protocol.search.IndexOrders;
+import dev.switchback.protocol.search.IndexReport;
+import dev.switchback.stores.api.Feed;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** The background work on one shard's part of an index, as loops that each start from a look, like a {@code ShardWorker}'s. */
+final class IndexWorker implements AutoCloseable {
+
+    private static final Duration TEND_INTERVAL = Duration.ofMillis(25);
+
+    private record Sighting(Epoch ordersEpoch, Feed.Seen seen, IndexReport.Facts facts) {}
+
+    private final Index index;
+    private final int shard;
+    private final Feed feed;
+    private final String name;
+    private final Signal news;
+    private final @Nullable IndexSwitch switcher;
+    private final Sampler sampler;
+    private final WriteLatency latency;
+    private final Chores chores;
+    private final Streams streams = new Streams();
+    private final Rate rate = new Rate();
+    private final Map<LayoutId, IndexWatch> watches = new ConcurrentHashMap<>();
+    private final Map<LayoutId, IndexVitals> vitals = new HashMap<>();
+    private final Trouble applying;
+    private final Trouble filling;
+    private volatile @Nullable Sighting sighting;
+
+    IndexWorker(Index index, int shard, WriteLatency writes, Signal news) {
+        this.index = index;
+        this.shard = shard;
+        this.feed = index.feed(shard);
+        this.name = index.orders().name() + "@" + shard;
+        this.news = news;
+        this.switcher = shard == 0 ? new IndexSwitch(index) : null;
+        this.latency = writes.fork();
+        this.sampler = new Sampler(feed::probe, latency);
+        this.chores = new Chores(name, index::orders);
+        this.applying = chores.newTrouble();
+        this.filling = chores.newTrouble();
+    }
+
+    IndexWorker start() {
+        chores.startLooking(this::look);
+        chores.afterEachLook("apply", applying, this::apply);
+        chores.afterEachLook("fill", filling, this::fill);
+        chores.every(TEND_INTERVAL, "tend", chores.newTrouble(), this::tend);
+        chores.feedThrottle(
+                sampler, streams, () -> seen().map(Feed.Seen::replicaLag).orElse(Duration.ZERO));
+        chores.afterEachLook("suspend", chores.newTrouble(), this::takeSuspensions);
+        if (switcher != null) {
+            chores.afterEachLook("return", chores.newTrouble(), () -> IndexReturn.advanceAll(index));
+            chores.afterEachLook("switch", chores.newTrouble(), () -> {
+                Route before = switcher.serving();
+                switcher.switchSearches();
+                if (!Objects.equals(before, switcher.serving())) {
+                    chores.lookNow();
+                }
+            });
+            chores.afterEachLook("drop", chores.newTrouble(), switcher::removeLayouts);
+            chores.afterEachLook("watch", chores.newTrouble(), this::keepWatches);
+        }
+        return this;
+    }
+
+    void ordersChanged() {
+        seen().flatMap(this::due)
+                .ifPresent(due -> streams.limit(due.throttle(), index.slicing().shards()));
+        chores.ordersChanged();
+    }
+
+    Optional<IndexReport> report() {
+        Optional<Blocker> blind = chores.blind();
+        Sighting last = sighting;
+        if (last == null && blind.isEmpty()) {
+            return Optional.empty();
+        }
+        IndexOrders orders = index.orders();
+        Optional<Feed.Progress> counted = seen().flatMap(seen -> due(seen)
+                .or(() -> orders.attached().stream().reduce((_, newer) -> newer))
+                .flatMap(layout -> progressOf(seen, layout)));
+        long round = counted.flatMap(progress -> attached(progress.facts().layout()))
+                .map(IndexOrders.Attached::verifyRound)
+                .orElse(0L);
+        Blocker waiting =
+                blind.or(this::refusal).or(this::behind).or(chores::trouble).orElse(null);
+        ShardProgress progress = new ShardProgress(
+                counted.map(Feed.Progress::totalRecords).orElse(0L),
+                counted.map(Feed.Progress::copiedRecords).orElse(0L),
+                counted.filter(each -> each.round() == round)
+                        .map(Feed.Progress::verifiedRecords)
+                        .orElse(0L),
+                streams.working() ? rate.perSecond() : 0,
+                sampler.p99Millis(),
+                streams.slowed().orElse(null),
+                waiting);
+        return Optional.of(
+                last == null || blind.isPresent()
+                        ? new IndexReport(orders.name(), shard, 0, orders.epoch(), null, progress)
+                        : new IndexReport(
+                                orders.name(),
+                                shard,
+                                last.seen().number(),
+                                last.ordersEpoch(),
+                                last.facts(),
+                                progress));
+    }
+
+    private void look() {
+        IndexOrders orders = index.orders();
+        Route serving = switcher == null ? null : switcher.serving();
+        List<LayoutId> removed = switcher == null ? List.of() : switcher.removed(orders);
+        Feed.Seen seen = feed.look();
+        Sighting before = sighting;
+        IndexReport.Facts facts = new IndexReport.Facts(
+                seen.epoch(),
+                seen.layouts().stream().map(Feed.Progress::facts).toList(),
+                serving,
+                removed,
+                conditions(seen));
+        sighting = new Sighting(orders.epoch(), seen, facts);
+        rate.observe(seen.layouts().stream()
+                .mapToLong(each -> each.copiedRecords() + each.verifiedRecords())
+                .sum());
+        chores.looked();
+        if (before == null || !before.facts().equals(facts)) {
+            news.raise();
+        }
+    }
+
+    private List<IndexReport.Condition> conditions(Feed.Seen seen) {
+        List<IndexLayout> fed = seen.layouts().stream()
+                .flatMap(each -> index.layout(each.facts().layout()).stream())
+                .toList();
+        vitals.keySet().retainAll(fed.stream().map(IndexLayout::id).toList());
+        return fed.stream()
+                .map(layout -> vitals.computeIfAbsent(layout.id(), _ -> new IndexVitals(index, shard, layout))
+                        .condition())
+                .toList();
+    }
+
+    /** A writer would take the step too, but there may be none, or the shard may have been restored to before it. */
+    private void takeSuspensions() {
+        index.couriers(shard).forEach(IndexCourier::takeSuspension);
+    }
+
+    private void apply() throws InterruptedException {
+        IndexOrders orders = index.orders();
+        Feed.Seen seen = seen().orElse(null);
+        if (seen == null
+                || !(orders.releasing()
+                        ? seen.epoch().isAfter(Epoch.NONE)
+                        : orders.epoch().isAfter(seen.epoch()) || seen.outdated())) {
+            return;
+        }
+        // The index first, so that a store which cannot be reached stops no write. A suspended one has been made.
+        orders.attached().stream()
+                .filter(layout -> progressOf(seen, layout).isEmpty()
+                        && !orders.suspends(layout.layout().id()))
+                .forEach(layout -> index.create(layout.layout()));
+        patiently(
+                applying,
+                () -> !chores.closed() && index.orders().epoch().equals(orders.epoch()),
+                attempt -> feed.apply(orders, attempt));
+        chores.awaitFreshLook();
+    }
+
+    private void fill() throws InterruptedException {
+        Feed.Seen seen = seen().orElse(null);
+        IndexOrders.Attached due = seen == null ? null : due(seen).orElse(null);
+        if (seen == null || due == null) {
+            return;
+        }
+        LayoutId layout = due.layout().id();
+        BooleanSupplier wanted = () -> !chores.closed()
+                && !index.orders().suspends(layout)
+                && attached(layout)
+                        .filter(now -> !now.paused() && now.verifyRound() == due.verifyRound())
+                        .isPresent();
+        streams.limit(due.throttle(), index.slicing().shards());
+        if (!progressOf(seen, due).orElseThrow().facts().copied()) {
+            feed.divide(layout);
+            streams.run(
+                    name,
+                    Pace.Work.INDEX,
+                    filling.following(IndexPass.copy(feed, layout, index.courier(shard, due.layout()))),
+                    wanted);
+        } else if (IndexTrust.isRecorded(index, due.layout(), index.store().runs(due.layout()))) {
+            patiently(filling, wanted, feed.verification(layout)::armTriggers);
+            if (!index.sources().changed(layout).join().isEmpty()) {
+                return;
+            }
+            feed.verification(layout).beginRound(due.verifyRound());
+            try (IndexCheck check = IndexCheck.begin(index, shard, due).orElse(null)) {
+                if (check == null) {
+                    return;
+                }
+                streams.run(name, Pace.Work.INDEX, filling.following(check::run), wanted);
+                if (check.scanned()) {
+                    feed.verification(layout).finishRound(due.verifyRound());
+                }
+            }
+        } else {
+            // A round would count what the catching up has yet to send as differences.
+            return;
+        }
+        chores.awaitFreshLook();
+    }
+
+    /** One for each layout that this shard feeds. */
+    private synchronized void keepWatches() {
+        Map<LayoutId, IndexLayout> fed = index.orders().attached().stream()
+                .filter(layout -> !chores.closed()
+                        && seen().flatMap(seen -> progressOf(seen, layout)).isPresent())
+                .collect(Collectors.toMap(layout -> layout.layout().id(), IndexOrders.Attached::layout));
+        for (LayoutId id : List.copyOf(watches.keySet())) {
+            if (!fed.containsKey(id)) {
+                Objects.requireNonNull(watches.remove(id)).close();
+            }
+        }
+        fed.forEach((id, layout) -> watches.computeIfAbsent(id, _ -> new IndexWatch(index, layout).start()));
+    }
+
+    private Optional<Blocker> behind() {
+        return watches.values().stream()
+                .flatMap(watch -> watch.blocker().stream())
+                .findFirst();
+    }
+
+    private void patiently(Trouble trouble, BooleanSupplier wanted, PatientStep.Step step) throws InterruptedException {
+        new PatientStep(feed.sessions(), trouble::waitFor, wanted, () -> false).run(step);
+    }
+
+    /** Settles what plain SQL has written, and what a writer or an agent left behind when it crashed. */
+    private void tend() {
+        List<IndexCourier> couriers = index.couriers(shard).toList();
+        IndexCourier.drainAll(couriers.stream(), AgentReport.INTERVAL)
+                .exceptionally(_ -> null)
+                .join();
+        couriers.forEach(IndexCourier::compactIfDue);
+    }
+
+    /** The newest layout with work left. Its copy waits until no agent that has not heard of it can acknowledge a write. */
+    private Optional<IndexOrders.Attached> due(Feed.Seen seen) {
+        return index.orders().attached().reversed().stream()
+                .filter(layout -> !layout.paused()
+                        && !index.orders().suspends(layout.layout().id())
+                        && seen.datasetEpoch().value() >= layout.layout().id().value())
+                .filter(layout -> progressOf(seen, layout)
+                        .filter(progress ->
+                                !progress.facts().copied() || progress.facts().verifiedRound() < layout.verifyRound())
+                        .isPresent())
+                .findFirst();
+    }
+
+    private Optional<Blocker> refusal() {
+        return index.couriers(shard)
+                .flatMap(courier -> courier.trouble().stream())
+                .findFirst()
+                .map(
+                        why -> Blocker.of(
+                                Blocker.MIRROR_UNAVAILABLE,
+                                "no write is acknowledged, because " + why,
+                                "mend the index, or go on without it: rollback --detach for a new layout, or release. Unless its plan says when_down: wait, it is suspended as soon as the controllers and the first shard answer"));
+    }
+
+    private Optional<IndexOrders.Attached> attached(LayoutId id) {
+        return index.orders().attached().stream()
+                .filter(each -> each.layout().id().equals(id))
+                .findFirst();
+    }
+
+    private static Optional<Feed.Progress> progressOf(Feed.Seen seen, IndexOrders.Attached layout) {
+        return seen.layouts().stream()
+                .filter(each -> each.facts().layout().equals(layout.layout().id()))
+                .findFirst();
+    }
+
+    private Optional<Feed.Seen> seen() {
+        return Optional.ofNullable(sighting).map(Sighting::seen);
+    }
+
+    @Override
+    public void close() {
+        chores.close();
+        keepWatches();
+        latency.close();
+    }
+}

@@ -1,0 +1,230 @@
+package dev.switchback.agent.index;
+
+import dev.switchback.agent.traffic.Rounds;
+import dev.switchback.protocol.Done;
+import dev.switchback.protocol.LayoutId;
+import dev.switchback.protocol.ProblemException;
+import dev.switchback.protocol.search.IndexLayout;
+import dev.switchback.protocol.search.SearchReply;
+import dev.switchback.protocol.search.SearchRequest;
+import dev.switchback.protocol.spec.WhenDown;
+import dev.switchback.stores.api.Feed;
+import dev.switchback.stores.api.StoreException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
+/** One index's searches. Each waits for a refresh that began after it came, and counts only if the fence stood still. */
+final class Searches {
+
+    /** Just less than a router waits. A search may have to sit out the refresh under way, and then its own. */
+    private static final Duration PATIENCE = Duration.ofSeconds(7);
+
+    private static final Duration SAT_OUT = Duration.ofSeconds(5);
+    private static final int AT_ONCE = 64;
+    private static final Duration CLOSED_POLL = Duration.ofMillis(5);
+    private static final Duration LULL_POLL = Duration.ofMillis(2);
+
+    /** The refresh of a layout that is being switched away from is of no use, and may never come. */
+    private static final Duration FENCE_POLL = Duration.ofMillis(50);
+
+    private final Index index;
+    private final Executor threads;
+    private final IndexTrust trust;
+    private final Rounds<Feed.Fence> checks;
+    private final Map<LayoutId, Refreshes> refreshes = new ConcurrentHashMap<>();
+    private final Queue<Long> underWaySinceNanos = new ConcurrentLinkedQueue<>();
+    private final Semaphore turns = new Semaphore(AT_ONCE, true);
+    private final AtomicLong latestSwitch = new AtomicLong();
+    private volatile Feed.@Nullable Fence known;
+    private volatile long servedNanos = System.nanoTime() - SAT_OUT.toNanos();
+
+    Searches(Index index, Executor threads) {
+        this.index = index;
+        this.threads = threads;
+        this.trust = new IndexTrust(index, threads);
+        this.checks = new Rounds<>(
+                "the search fence", threads, round -> round.answer(index.feed(0).fence()));
+    }
+
+    /** It blocks, and fails with a {@link ProblemException}. */
+    SearchReply search(SearchRequest request) throws InterruptedException {
+        Long arrived = System.nanoTime();
+        underWaySinceNanos.add(arrived);
+        try {
+            return search(request, arrived);
+        } finally {
+            underWaySinceNanos.remove(arrived);
+        }
+    }
+
+    /**
+     * Waits for the moment at which closing the fence wastes least: the searches that were here have ended, and so have
+     * all that had their refresh. The rest came lately, and a switch's refresh takes the place of their own.
+     */
+    void awaitLull(IndexLayout serving, Duration patience) throws InterruptedException {
+        long began = System.nanoTime();
+        Refreshes done = refreshes(serving);
+        while (System.nanoTime() - began < patience.toNanos()
+                && underWaySinceNanos.stream().anyMatch(arrived -> began - arrived > 0 || done.cover(arrived))) {
+            Thread.sleep(LULL_POLL);
+        }
+    }
+
+    Refreshes refreshes(IndexLayout layout) {
+        refreshes.keySet().removeIf(id -> index.layout(id).isEmpty());
+        return refreshes.computeIfAbsent(layout.id(), _ -> new Refreshes(index.store(), layout, threads));
+    }
+
+    private SearchReply search(SearchRequest request, long arrived) throws InterruptedException {
+        long deadline = arrived + PATIENCE.toNanos();
+        Feed.Fence seen = known;
+        Feed.Fence fence = seen != null && seen.open() && !isSuspended(request, seen) ? seen : check(deadline);
+        while (true) {
+            if (isSuspended(request, fence)) {
+                sitOutOrRefuse(request, arrived);
+                fence = check(deadline);
+                continue;
+            }
+            if (request.layout() == null && (!fence.open() || wasTakenBack(fence))) {
+                if (fence.turn() == 0 || index.orders().serving() == null) {
+                    throw unavailable("index_not_ready", "the index has not been built yet");
+                }
+                Thread.sleep(CLOSED_POLL);
+                fence = check(deadline);
+                continue;
+            }
+            Optional<SearchReply> reply;
+            try {
+                reply = run(request, fence, arrived, deadline);
+            } catch (StoreException e) {
+                if (check(deadline).equals(fence)) {
+                    throw unavailable("search_unavailable", e.getMessage());
+                }
+                reply = Optional.empty();
+            }
+            Feed.Fence after = check(deadline);
+            if (reply.isPresent() && after.equals(fence)) {
+                servedNanos = request.layout() == null ? System.nanoTime() : servedNanos;
+                return reply.get();
+            }
+            fence = after;
+        }
+    }
+
+    /** A restore of its shard may have taken the fence back past a switch, which is then made again. */
+    private boolean wasTakenBack(Feed.Fence fence) {
+        return latestSwitch.get() > fence.epoch().value()
+                || index.orders().lastSwitch().isAfter(fence.epoch());
+    }
+
+    /** A short suspension only delays searches. A long one refuses them at once, so that they do not pile up. */
+    private void sitOutOrRefuse(SearchRequest request, long arrived) throws InterruptedException {
+        if (request.layout() != null || System.nanoTime() - Math.min(arrived, servedNanos) > SAT_OUT.toNanos()) {
+            throw unavailable(
+                    WhenDown.SUSPENDED,
+                    "the layout is suspended, and answers no search until it has caught up; see: switchback status "
+                            + request.index());
+        }
+        Thread.sleep(FENCE_POLL);
+    }
+
+    /** The fence decides. The orders are asked too, since a restore of its shard may have taken it back. */
+    private boolean isSuspended(SearchRequest request, Feed.Fence fence) {
+        return index.layouts()
+                .filter(layout -> request.layout() == null
+                        ? layout.id().equals(fence.serving())
+                        : layout.name().equals(request.layout()))
+                .anyMatch(layout ->
+                        fence.barred().contains(layout.id()) || index.orders().suspends(layout.id()));
+    }
+
+    /** Empty if the fence moved while it waited, or the layout has restarted. */
+    private Optional<SearchReply> run(SearchRequest request, Feed.Fence fence, long arrived, long deadline)
+            throws InterruptedException {
+        IndexLayout layout = request.layout() == null
+                ? index.layout(fence.serving())
+                        .orElseThrow(() -> new StoreException(
+                                StoreException.Kind.NOT_READY,
+                                "no_orders",
+                                "this agent's orders lack the serving layout",
+                                null))
+                : index.layouts()
+                        .filter(each -> each.name().equals(request.layout()))
+                        .findFirst()
+                        .orElseThrow(() -> new ProblemException(
+                                404, "no_such_layout", "the index has no attached layout " + request.layout()));
+        CompletableFuture<List<Integer>> changed = index.sources().changed(layout.id());
+        Refreshes shared = refreshes(layout);
+        if (!request.eventual() && !shared.cover(arrived) && !awaitRefresh(shared, fence, deadline)) {
+            return Optional.empty();
+        }
+        if (!changed.join().isEmpty()) {
+            return IndexTrust.awaitCatchUp(
+                    layout, "has yet to catch up with records that changed with no write", deadline);
+        }
+        if (!turns.tryAcquire(deadline - System.nanoTime(), TimeUnit.NANOSECONDS)) {
+            throw unavailable("search_unavailable", "too many searches are running");
+        }
+        try {
+            return trust.search(layout, request, deadline)
+                    .map(result -> new SearchReply(result.status(), result.body(), layout.name(), fence.epoch()));
+        } finally {
+            turns.release();
+        }
+    }
+
+    private boolean awaitRefresh(Refreshes shared, Feed.Fence fence, long deadline) throws InterruptedException {
+        CompletableFuture<Done> refreshed = shared.next(left(deadline));
+        while (true) {
+            try {
+                refreshed.get(FENCE_POLL.toMillis(), TimeUnit.MILLISECONDS);
+                return true;
+            } catch (ExecutionException late) {
+                throw unavailable("search_unavailable", shared.trouble().orElse("the index was not refreshed in time"));
+            } catch (TimeoutException slow) {
+                if (!check(deadline).equals(fence)) {
+                    // Or it would be made all the same, and slow the switch's own.
+                    refreshed.cancel(false);
+                    return false;
+                }
+            }
+        }
+    }
+
+    private Feed.Fence check(long deadline) throws InterruptedException {
+        try {
+            Feed.Fence fence = checks.next(left(deadline)).get();
+            known = fence;
+            latestSwitch.accumulateAndGet(fence.epoch().value(), Math::max);
+            return fence;
+        } catch (ExecutionException late) {
+            throw unavailable(
+                    "search_unavailable", "the search fence on the dataset's first shard is closed, or out of reach");
+        }
+    }
+
+    private static Duration left(long deadline) {
+        long nanos = deadline - System.nanoTime();
+        if (nanos <= 0) {
+            throw unavailable("search_unavailable", "the index is being switched, or does not answer");
+        }
+        return Duration.ofNanos(nanos);
+    }
+
+    private static ProblemException unavailable(String code, String why) {
+        return new ProblemException(503, code, why);
+    }
+}

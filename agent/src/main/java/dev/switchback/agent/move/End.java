@@ -1,0 +1,28 @@
+package dev.switchback.agent.move;
+
+import dev.switchback.protocol.LayoutId;
+import dev.switchback.protocol.orders.DatasetOrders;
+import dev.switchback.stores.api.Fences;
+import dev.switchback.stores.api.LockAttempt;
+import dev.switchback.stores.api.Ranges;
+import dev.switchback.stores.api.Side;
+import dev.switchback.stores.api.Standing;
+import dev.switchback.stores.api.StoreException;
+
+/**
+ * One end of a link, as this agent holds it.
+ *
+ * @param name of its shard
+ * @param courier carries this end's outbox to the other
+ */
+public record End(String name, LayoutId layout, Side side, Fences fences, Ranges ranges, Courier courier) {
+
+    /** Its fences, once it has been given the move's structures if it lacked them. */
+    Standing installed(DatasetOrders orders, LockAttempt attempt) {
+        return fences.read().orElseGet(() -> {
+            side.install(orders, attempt);
+            return fences.read()
+                    .orElseThrow(() -> StoreException.notReady(name + " holds the dataset outside this move"));
+        });
+    }
+}

@@ -1,0 +1,51 @@
+package dev.switchback.agent.move;
+
+import dev.switchback.protocol.Epoch;
+import dev.switchback.stores.api.Journal;
+import dev.switchback.stores.api.Standing;
+import java.time.Duration;
+import java.util.List;
+
+/** Keeps moving a link's marks up to the ends of its journals, so that a readmit has little to compare. */
+final class LinkMarks {
+    private static final Duration BETWEEN = Duration.ofSeconds(1);
+    private static final long LEAST_KEPT = 100_000;
+
+    private final Ends ends;
+    private List<Long> marked = List.of();
+    private long dueNanos = System.nanoTime();
+
+    LinkMarks(Ends ends) {
+        this.ends = ends;
+    }
+
+    void markIfDue() {
+        if (System.nanoTime() - dueNanos >= 0) {
+            dueNanos = System.nanoTime() + BETWEEN.toNanos();
+            mark();
+        }
+    }
+
+    /** False if the stores are not in step. */
+    boolean mark() {
+        Epoch readmit = ends.next().fences().read().map(Standing::readmit).orElse(null);
+        if (readmit == null) {
+            return false;
+        }
+        Journal old = ends.old().side().journal();
+        Journal next = ends.next().side().journal();
+        Long inOld = old.end(readmit).orElse(null);
+        Long inNew = next.end(readmit).orElse(null);
+        if (inOld == null || inNew == null) {
+            return false;
+        }
+        List<Long> mark = List.of(readmit.value(), inOld, inNew);
+        // The old store first, so that only a disk from before the new store's copy lacks a mark as late as its first.
+        if (!mark.equals(marked)
+                && old.setMark(readmit, inOld, inNew, LEAST_KEPT)
+                && next.setMark(readmit, inOld, inNew, LEAST_KEPT)) {
+            marked = mark;
+        }
+        return mark.equals(marked);
+    }
+}

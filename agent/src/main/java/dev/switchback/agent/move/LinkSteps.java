@@ -1,0 +1,224 @@
+package dev.switchback.agent.move;
+
+import dev.switchback.protocol.Epoch;
+import dev.switchback.protocol.Route;
+import dev.switchback.protocol.orders.DatasetOrders;
+import dev.switchback.protocol.orders.MigrationOrders;
+import dev.switchback.protocol.orders.ShardFacts;
+import dev.switchback.protocol.orders.ShardOrders;
+import dev.switchback.stores.api.Fences;
+import dev.switchback.stores.api.LockAttempt;
+import dev.switchback.stores.api.Standing;
+import dev.switchback.stores.api.StoreException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Carries out a link's latest intent. It starts from the fences as they are, and each step is a compare-and-set in one
+ * store, so it may stop or be repeated at any point, and several agents may run it at once.
+ */
+final class LinkSteps {
+
+    /** One for each lane of a link's traffic, and one for its fences. */
+    private static final int SESSIONS_THAT_SERVE = 6;
+
+    private static final Duration LAST_DRAIN = Duration.ofSeconds(2);
+
+    private final Ends ends;
+    private final End old;
+    private final End next;
+    private final DatasetOrders dataset;
+    private final ShardOrders orders;
+    private final LockAttempt attempt;
+
+    LinkSteps(Ends ends, DatasetOrders dataset, LockAttempt attempt) {
+        this.ends = ends;
+        this.old = ends.old();
+        this.next = ends.next();
+        this.dataset = dataset;
+        this.orders = dataset.shards().get(ends.link());
+        this.attempt = attempt;
+    }
+
+    void run() throws InterruptedException {
+        MigrationOrders.Stage stage = LinkWork.stage(dataset);
+        if (stage == MigrationOrders.Stage.DETACHED) {
+            detach();
+            return;
+        }
+        // The new store first, so that one which cannot be reached leaves the old store as it is.
+        Standing ofNew = next.installed(dataset, attempt);
+        Standing ofOld = old.installed(dataset, attempt);
+        boolean contracting = stage == MigrationOrders.Stage.CONTRACTING;
+        if (orders.readmit()) {
+            readmit(ofOld, contracting);
+        } else if (!ofOld.valid() || !ofNew.valid() || ofOld.alone()) {
+            return;
+        } else if (!contracting) {
+            handOver(old, ofNew);
+            handOver(next, ofOld);
+        }
+        if (contracting) {
+            // Once the old store has passed the epoch, it vouches for no read and serves no list.
+            requireAt(old.fences().close(everySlice(), attempt), everySlice());
+            next.fences().contract(orders.epoch(), attempt);
+        }
+    }
+
+    /** Takes from this end the slices that the orders give to the other. */
+    private void handOver(End from, Standing ofTarget) throws InterruptedException {
+        End to = ends.other(from);
+        List<Epoch> epochs = owedTo(to, ofTarget);
+        if (isEmpty(epochs)) {
+            return;
+        }
+        if (ofTarget.fences().stream().noneMatch(Standing.Fence::authority)) {
+            to.side().warmTraffic(SESSIONS_THAT_SERVE);
+        }
+        // Before the close too, so that the closed time is a few round trips, and so that a mirror which refuses closes
+        // nothing.
+        from.courier().drain();
+        requireAt(from.fences().close(epochs, attempt), epochs);
+        // An outbox that is empty at any other epoch may be that of a restored disk.
+        if (!areAt(from.courier().drain().epochs(), epochs)) {
+            throw overtaken();
+        }
+        if (to.equals(next)) {
+            // The gate saw an earlier look. Without a verdict the new store declines, and the old one opens again.
+            next.side().requireBasis(old.side().basis());
+        }
+        open(to, epochs, Fences.Occasion.HANDOFF);
+    }
+
+    private void readmit(Standing before, boolean contracting) throws InterruptedException {
+        Epoch epoch = orders.epoch();
+        String boot = Objects.requireNonNull(orders.boot());
+        Standing ofNew = next.fences().beginReadmit(epoch, ShardFacts.newBootOf(boot), attempt);
+        requireReadmit(ofNew);
+        if (before.suspended()) {
+            next.fences().forgetVerdict(epoch);
+        } else if (before.valid() && before.alone()) {
+            // The new store has never been its mirror, so there is nothing to reconcile, and no need to close.
+            next.fences().endReadmit(epoch, before);
+            ends.both().forEach(end -> end.side().warmCourier());
+            old.fences().attach(epoch, attempt);
+            return;
+        }
+        Standing ofOld = old.fences().beginReadmit(epoch, ShardFacts.oldBootOf(boot), attempt);
+        requireAt(ofOld, everySlice());
+        if (ofOld.reconciling() && ofNew.reconciling()) {
+            requireReadmit(ofOld);
+            LinkSweep.levelFloors(ends);
+            Reconciler reconciler = new Reconciler(ends, epoch);
+            reconciler.settleUnfenced(orders.routes());
+            old.courier().drain();
+            reconciler.takeBack(next.courier()::drain);
+            reconciler.recallDeletes();
+            reconciler.send(old);
+            reconciler.passOnHorizon(old);
+            // At contract the old store is about to go, so it need not be able to hold what the new one has taken.
+            if (!contracting) {
+                reconciler.send(next);
+                reconciler.requireAllTakenBack();
+                reconciler.passOnHorizon(next);
+            }
+        }
+        ofNew = next.fences().endReadmit(epoch, ofOld);
+        ofOld = old.fences().endReadmit(epoch, ofNew);
+        open(next, owedTo(next, ofNew), contracting ? Fences.Occasion.CONTRACT : Fences.Occasion.READMIT);
+        open(old, owedTo(old, ofOld), Fences.Occasion.READMIT);
+    }
+
+    /** Where the new store declines, the old one opens in its place. */
+    private void open(End end, List<Epoch> epochs, Fences.Occasion occasion) {
+        if (isEmpty(epochs)) {
+            return;
+        }
+        Standing opened = end.fences().open(epochs, occasion, attempt);
+        List<Epoch> declined = eachSlice(bucket ->
+                opened.valid() && opened.fences().get(bucket).declined().equals(epochs.get(bucket))
+                        ? epochs.get(bucket)
+                        : Epoch.NONE);
+        if (!isEmpty(declined)) {
+            old.fences().open(declined, occasion, attempt);
+        }
+    }
+
+    private void detach() throws InterruptedException {
+        old.installed(dataset, attempt);
+        if (Objects.requireNonNull(Objects.requireNonNull(dataset.migration()).move())
+                .drainFirst()) {
+            // Only so that the writes in flight get an answer. Every acknowledged one is in the old store already.
+            Thread.startVirtualThread(this::closeAndDrainNew).join(LAST_DRAIN);
+        }
+        if (orders.boot() != null) {
+            old.fences().detach(orders.epoch(), ShardFacts.oldBootOf(orders.boot()), attempt);
+        }
+    }
+
+    private void closeAndDrainNew() {
+        try {
+            if (next.fences().read().filter(Standing::valid).isPresent()) {
+                next.fences().close(everySlice(), attempt);
+                next.courier().drain();
+            }
+        } catch (StoreException | InterruptedException e) {
+            LoggerFactory.getLogger(LinkSteps.class)
+                    .info(
+                            "{} was not drained before its detach: {}",
+                            next.name(),
+                            e.getClass().getSimpleName());
+        }
+    }
+
+    /** The epochs at which this end is to be opened, for the slices where it has not been. */
+    private List<Epoch> owedTo(End end, Standing standing) {
+        return eachSlice(bucket -> {
+            Route route = orders.routes().get(bucket);
+            Standing.Fence fence = standing.fences().get(bucket);
+            boolean owed = route.authority().equals(end.layout())
+                    && (route.epoch().isAfter(fence.epoch())
+                            || (route.epoch().equals(fence.epoch()) && !fence.authority()));
+            return owed ? route.epoch() : Epoch.NONE;
+        });
+    }
+
+    private static void requireAt(Standing standing, List<Epoch> epochs) {
+        if (!standing.valid()
+                || !areAt(standing.fences().stream().map(Standing.Fence::epoch).toList(), epochs)) {
+            throw overtaken();
+        }
+    }
+
+    private static boolean areAt(List<Epoch> held, List<Epoch> wanted) {
+        return IntStream.range(0, wanted.size())
+                .allMatch(bucket -> wanted.get(bucket).equals(Epoch.NONE)
+                        || wanted.get(bucket).equals(held.get(bucket)));
+    }
+
+    private void requireReadmit(Standing standing) {
+        if (!standing.valid() || !standing.readmit().equals(orders.epoch())) {
+            throw overtaken();
+        }
+    }
+
+    private static StoreException overtaken() {
+        return StoreException.notReady("a store has restarted, or has later orders");
+    }
+
+    private List<Epoch> everySlice() {
+        return eachSlice(_ -> orders.epoch());
+    }
+
+    private List<Epoch> eachSlice(IntFunction<Epoch> epoch) {
+        return IntStream.range(0, orders.routes().size()).mapToObj(epoch).toList();
+    }
+
+    private static boolean isEmpty(List<Epoch> epochs) {
+        return epochs.stream().allMatch(Epoch.NONE::equals);
+    }
+}

@@ -1,0 +1,376 @@
+package dev.switchback.agent.move;
+
+import dev.switchback.agent.traffic.Thinning;
+import dev.switchback.agent.worker.MisfitRetry;
+import dev.switchback.agent.worker.Workplace;
+import dev.switchback.protocol.Blocker;
+import dev.switchback.protocol.orders.AgentReport;
+import dev.switchback.protocol.orders.DatasetOrders;
+import dev.switchback.protocol.orders.MigrationOrders;
+import dev.switchback.protocol.orders.MirrorFacts;
+import dev.switchback.protocol.orders.MoveFacts;
+import dev.switchback.protocol.orders.ShardFacts;
+import dev.switchback.protocol.orders.ShardOrders;
+import dev.switchback.stores.api.Fences;
+import dev.switchback.stores.api.Holder;
+import dev.switchback.stores.api.LockAttempt;
+import dev.switchback.stores.api.Look;
+import dev.switchback.stores.api.Mirror;
+import dev.switchback.stores.api.Side;
+import dev.switchback.stores.api.SideLook;
+import dev.switchback.stores.api.Standing;
+import dev.switchback.stores.api.StoreException;
+import java.time.Duration;
+import java.time.InstantSource;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.ExecutionException;
+import java.util.function.Consumer;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** A link of a move, which looks to its worker like one shard that holds both layouts. */
+public final class LinkWork implements Workplace {
+
+    /** How long an unwrapped SQL write may wait for the courier. */
+    private static final Duration TEND_INTERVAL = Duration.ofMillis(25);
+
+    private final String name;
+    private final Ends ends;
+    private final LinkMirror mirror;
+    private final MisfitRetry misfits;
+    private final LinkSweep sweep;
+    private final LinkMarks marks;
+    private final CatchUp catchUp;
+    private final LinkVitals vitals;
+    private volatile boolean suspended;
+    private volatile boolean maySweepAlone;
+    private final boolean detached;
+    private final IntFunction<Fences> oldFencesOfLink;
+    private volatile boolean sequencesGathered;
+    private final Thinning thinning = new Thinning();
+
+    public LinkWork(DatasetOrders orders, Ends ends, IntFunction<Fences> oldFencesOfLink) {
+        this.oldFencesOfLink = oldFencesOfLink;
+        this.name = orders.name() + "@" + ends.old().name() + "→" + ends.next().name();
+        this.ends = ends;
+        this.misfits = new MisfitRetry(
+                (key, most) -> ends.next().ranges().misfitsAfter(key, most),
+                keys -> ends.next().side().outbox().land(ends.old().ranges().pack(keys)));
+        this.mirror = new LinkMirror(ends);
+        this.marks = new LinkMarks(ends);
+        this.sweep = new LinkSweep(ends, InstantSource.system());
+        this.catchUp = new CatchUp(ends);
+        this.vitals = new LinkVitals(ends);
+        this.detached = stage(orders) == MigrationOrders.Stage.DETACHED;
+    }
+
+    static MigrationOrders.Stage stage(DatasetOrders orders) {
+        return Objects.requireNonNull(orders.migration()).stage();
+    }
+
+    @Override
+    public String name() {
+        return name;
+    }
+
+    @Override
+    public Sighting look(DatasetOrders orders) {
+        ShardOrders own = orders.shards().get(ends.link());
+        if (stage(orders) == MigrationOrders.Stage.CONTRACTING) {
+            SideLook next = ends.next().side().look(orders, "").orElse(null);
+            Standing standing = next == null ? null : next.standing();
+            if (next != null && standing != null && standing.valid() && standing.alone()) {
+                return new Sighting(
+                        own.epoch(),
+                        Optional.of(alone(next, ShardFacts.bootOfLink("", next.boot()), true, null, standing)),
+                        false,
+                        null,
+                        null);
+            }
+        }
+        SideLook old;
+        try {
+            old = ends.old().side().look(orders, "").orElse(null);
+        } catch (StoreException e) {
+            StoreException named = e.about(ends.old().name());
+            if (!e.code().equals(StoreException.REFUSES_WRITES)) {
+                throw named;
+            }
+            return new Sighting(own.epoch(), Optional.empty(), false, null, oldStoreRefuses(named.getMessage()));
+        }
+        if (old == null) {
+            return new Sighting(own.epoch(), Optional.empty(), true, null, null);
+        }
+        Standing ofOld = old.standing();
+        if (stage(orders) == MigrationOrders.Stage.DETACHED) {
+            boolean trusted =
+                    own.boot() != null && ShardFacts.oldBootOf(own.boot()).equals(old.boot());
+            Optional<Look> look = Optional.ofNullable(ofOld)
+                    .map(held ->
+                            alone(old, ShardFacts.bootOfLink(old.boot(), ""), trusted && held.valid(), held, null));
+            return new Sighting(own.epoch(), look, false, old.boot(), null);
+        }
+        suspended = ofOld != null && ofOld.valid() && ofOld.alone() && ofOld.suspended();
+        maySweepAlone = suspended && !old.outdated();
+        try {
+            Optional<Look> look = vitals.lookAtNew(
+                            ofOld != null && ofOld.suspended(),
+                            () -> ends.next().side().look(orders, old.fingerprint()))
+                    .flatMap(next -> joined(old, next));
+            return new Sighting(own.epoch(), look, false, old.boot(), null);
+        } catch (StoreException e) {
+            return new Sighting(
+                    own.epoch(),
+                    Optional.empty(),
+                    false,
+                    old.boot(),
+                    mirrorUnavailable(e.about(ends.next().name()).getMessage()),
+                    ofOld == null ? null : ofOld.highestEpoch());
+        }
+    }
+
+    private Look alone(
+            SideLook seen, String boot, boolean admitted, @Nullable Standing ofOld, @Nullable Standing ofNew) {
+        Standing only = Objects.requireNonNull(ofOld != null ? ofOld : ofNew);
+        ShardFacts facts = new ShardFacts(
+                boot,
+                admitted,
+                only.highestEpoch(),
+                ends.routes(ofOld, ofNew),
+                ends.old().layout(),
+                null,
+                new MoveFacts(only.alone() && (!detached || sequencesGathered), false, List.of()));
+        return new Look(seen.number(), facts, false, false, 0, 0, 0, seen.replicaLag());
+    }
+
+    private Optional<Look> joined(SideLook old, SideLook next) {
+        Standing ofOld = old.standing();
+        Standing ofNew = next.standing();
+        if (ofOld == null || ofNew == null) {
+            return Optional.empty();
+        }
+        MirrorFacts progress = next.facts();
+        ShardFacts facts = new ShardFacts(
+                ShardFacts.bootOfLink(old.boot(), next.boot()),
+                ofOld.valid() && ofNew.valid(),
+                ofOld.highestEpoch().max(ofNew.highestEpoch()),
+                ends.routes(ofOld, ofNew),
+                ends.old().layout(),
+                new MirrorFacts(
+                        progress.layout(),
+                        progress.copied(),
+                        progress.built(),
+                        false,
+                        progress.verifiedRound(),
+                        faults(old.facts().faults(), progress.faults()),
+                        old.facts().contractBlockers()),
+                new MoveFacts(ofOld.alone() && !ofOld.suspended(), false, old.writers(), ofOld.suspended()));
+        return Optional.of(new Look(
+                old.number(),
+                facts,
+                old.outdated() || next.outdated(),
+                progress.copied(),
+                next.totalRecords(),
+                next.copiedRecords(),
+                next.verifiedRecords(),
+                Collections.max(List.of(old.replicaLag(), next.replicaLag()))));
+    }
+
+    /** The new store's verdict goes void with whatever is done to the old one, which can say what that was. */
+    private static List<Blocker> faults(List<Blocker> ofOld, List<Blocker> ofNew) {
+        return Stream.concat(
+                        ofOld.stream(),
+                        ofNew.stream()
+                                .filter(fault ->
+                                        ofOld.isEmpty() || !fault.code().equals("verdict_void")))
+                .distinct()
+                .toList();
+    }
+
+    @Override
+    public boolean isBehind(Sighting seen, DatasetOrders orders) {
+        ShardOrders own = orders.shards().get(ends.link());
+        if (own.suspension()) {
+            return catchUp.isBehind(seen, own);
+        }
+        ShardFacts facts = seen.look().map(Look::facts).orElse(null);
+        if (facts == null) {
+            return !seen.released() && seen.waiting() == null;
+        }
+        boolean there = IntStream.range(0, own.routes().size())
+                .allMatch(bucket -> !own.routes()
+                        .get(bucket)
+                        .epoch()
+                        .isAfter(facts.routes().get(bucket).epoch()));
+        boolean alone = Objects.requireNonNull(facts.move()).alone();
+        if (stage(orders) == MigrationOrders.Stage.DETACHED) {
+            return !there
+                    && own.boot() != null
+                    && ShardFacts.oldBootOf(own.boot()).equals(seen.oldBoot());
+        }
+        // A late step can leave the new store alone behind a readmit, and its facts then name no run of the old store.
+        boolean contractedEarly = alone && stage(orders) == MigrationOrders.Stage.CONTRACTING;
+        boolean possible =
+                own.readmit() ? contractedEarly || facts.boot().equals(own.boot()) : facts.admitted() && !alone;
+        return possible && (!there || (stage(orders) == MigrationOrders.Stage.CONTRACTING && !alone));
+    }
+
+    @Override
+    public void apply(DatasetOrders orders, LockAttempt attempt) throws InterruptedException {
+        if (orders.shards().get(ends.link()).suspension()) {
+            catchUp.run(orders, attempt);
+        } else {
+            new LinkSteps(ends, orders, attempt).run();
+        }
+    }
+
+    @Override
+    public void refit(DatasetOrders orders, LockAttempt attempt) {
+        // No write is acknowledged from one end's refit until the other's, so neither may have a table to scan by then.
+        ends.both().forEach(end -> end.side().prepareRefit(orders, attempt));
+        ends.both().forEach(end -> end.side().refit(orders, attempt));
+        for (End end : ends.both()) {
+            for (int chunk = 0; chunk < Side.CHUNKS_AT_A_TURN; chunk++) {
+                if (!end.side().carryValues(orders)) {
+                    break;
+                }
+                ends.settle();
+            }
+        }
+        ends.next().side().addRules(orders, attempt);
+    }
+
+    /** Settles what unwrapped SQL has written, and what a writer or an agent left behind when it crashed. */
+    @Override
+    public void tend(DatasetOrders orders, Optional<Look> latest, Consumer<Optional<Blocker>> waiting)
+            throws InterruptedException {
+        if (detached) {
+            if (!sequencesGathered) {
+                gatherSequences(orders);
+            }
+            return;
+        }
+        ShardFacts facts = latest.map(Look::facts).orElse(null);
+        thinning.runIfDue(facts == null || !facts.admitted() || trouble().isPresent(), this::thinOldOutbox);
+        if (maySweepAlone) {
+            sweep.turnAlone(orders.shards().get(ends.link()));
+        }
+        if (facts == null
+                || !facts.admitted()
+                || Objects.requireNonNull(facts.move()).alone()) {
+            return;
+        }
+        for (End end : ends.both()) {
+            if (facts.routes().stream().anyMatch(route -> route.authority().equals(end.layout()))) {
+                try {
+                    end.courier().settle(AgentReport.INTERVAL).get();
+                } catch (ExecutionException late) {
+                    // The courier goes on by itself, and says below what stops it.
+                }
+                end.courier().compactIfDue();
+            }
+        }
+        if (facts.move().suspended()) {
+            return;
+        }
+        marks.markIfDue();
+        misfits.tend(orders, latest);
+        if (maySweep(orders, latest.orElseThrow())) {
+            sweep.turn();
+        }
+    }
+
+    private boolean maySweep(DatasetOrders orders, Look look) {
+        MirrorFacts mirrored = look.facts().mirror();
+        return stage(orders) == MigrationOrders.Stage.MIRRORING
+                && !Objects.requireNonNull(orders.migration()).paused()
+                && !look.outdated()
+                && mirrored != null
+                && mirrored.verifiedRound() > 0
+                && trouble().isEmpty();
+    }
+
+    private void thinOldOutbox() {
+        if (ends.old().fences().read().isPresent()) {
+            ends.old().side().outbox().thin();
+        }
+    }
+
+    /**
+     * Each old shard knows only the new store's values that its own records took, yet any of them may have to jump over
+     * all of them when the move is removed. Saying that the link is alone lets that happen, so it waits for this.
+     */
+    private void gatherSequences(DatasetOrders orders) {
+        Standing own = ends.old().fences().read().filter(Standing::alone).orElse(null);
+        if (own == null) {
+            return;
+        }
+        for (int link = 0; own.hasSequences() && link < orders.shards().size(); link++) {
+            Standing other =
+                    oldFencesOfLink.apply(link).read().filter(Standing::alone).orElse(null);
+            if (other == null) {
+                return;
+            }
+            ends.old().fences().learnSequences(other);
+        }
+        sequencesGathered = true;
+    }
+
+    @Override
+    public Optional<Blocker> trouble() {
+        Optional<Blocker> ofNew = vitals.loss().map(this::mirrorUnavailable);
+        return ends.next().courier().trouble().map(LinkWork::oldStoreRefuses).or(() -> ofNew);
+    }
+
+    private static Blocker oldStoreRefuses(String why) {
+        return Blocker.of(
+                "old_store_refuses",
+                "no write is acknowledged, because " + why,
+                "mend the old store, which is needed until contract");
+    }
+
+    private Blocker mirrorUnavailable(String why) {
+        return Blocker.of(
+                Blocker.MIRROR_UNAVAILABLE,
+                (suspended ? "it cannot catch up, because " : "no write is acknowledged, because ") + why,
+                "mend the new store, or go on without it: rollback --detach");
+    }
+
+    @Override
+    public Duration tendInterval() {
+        return TEND_INTERVAL;
+    }
+
+    @Override
+    public Mirror mirror() {
+        return mirror;
+    }
+
+    /** Plain SQL runs on the old store. */
+    @Override
+    public void probe() {
+        ends.old().side().shard().probe();
+    }
+
+    @Override
+    public List<Holder> stillRunning(List<Holder> holders) {
+        return reachable()
+                .flatMap(end -> end.side().shard().stillRunning(holders).stream())
+                .distinct()
+                .toList();
+    }
+
+    @Override
+    public void cancel(Holder holder) {
+        reachable().forEach(end -> end.side().shard().cancel(holder));
+    }
+
+    private Stream<End> reachable() {
+        return detached ? Stream.of(ends.old()) : ends.both().stream();
+    }
+}

@@ -1,0 +1,105 @@
+package dev.switchback.agent.move;
+
+import dev.switchback.agent.worker.Loops;
+import dev.switchback.protocol.Epoch;
+import dev.switchback.protocol.Route;
+import dev.switchback.protocol.Version;
+import dev.switchback.stores.api.Journal;
+import dev.switchback.stores.api.Parcel;
+import dev.switchback.stores.api.StoreException;
+import java.util.List;
+import java.util.stream.Gatherers;
+import org.jspecify.annotations.Nullable;
+
+/** Sends each store of a link the records that it lacks, while both are reconciling at one epoch. */
+final class Reconciler {
+    private static final int RECORDS_AT_ONCE = 500;
+
+    private final Ends ends;
+    private final Epoch epoch;
+    private final Suspects suspects;
+    private @Nullable StoreException notTakenBack;
+
+    Reconciler(Ends ends, Epoch epoch) {
+        this.ends = ends;
+        this.epoch = epoch;
+        this.suspects = new Suspects(ends, epoch);
+    }
+
+    /** Decides on what plain SQL wrote in an old store whose disk is from before the move. Nothing lands there until then. */
+    void settleUnfenced(List<Route> routes) {
+        Journal old = ends.old().side().journal();
+        List<Boolean> isAuthority = routes.stream()
+                .map(route -> route.authority().equals(ends.old().layout()))
+                .toList();
+        for (List<List<String>> keys = old.unfenced(); !keys.isEmpty(); keys = old.unfenced()) {
+            old.settleUnfenced(epoch, keys, ends.next().side().journal().packRivals(epoch, keys), isAuthority);
+        }
+    }
+
+    /** Gives each store back the tombstones that the other one's disk is too old to have taken. Both outboxes must be drained. */
+    void recallDeletes() {
+        for (End end : ends.both()) {
+            suspects.outlivingAt(ends.other(end))
+                    .forEach(page -> end.side().tombstones().recall(epoch, page));
+        }
+    }
+
+    /** Sends the records of which this end has the higher version. Its outbox must be drained. */
+    void send(End from) throws InterruptedException {
+        send(from, suspects.aheadAt(from));
+    }
+
+    /** The same for all of its versions of this epoch and later ones. */
+    void send(End from, Epoch since) throws InterruptedException {
+        send(from, suspects.writtenAt(from, since));
+    }
+
+    /** Once the other end has all that this one has, it must also know what was forgotten, or a later restore would bring it back. */
+    void passOnHorizon(End from) {
+        End to = ends.other(from);
+        List<Version> forgotten = suspects.forgottenAt(from);
+        if (Suspects.isPast(forgotten, suspects.forgottenAt(to))) {
+            to.side().tombstones().takeHorizon(epoch, forgotten);
+        }
+    }
+
+    private void send(End from, Iterable<Parcel> pages) throws InterruptedException {
+        End to = ends.other(from);
+        for (Parcel page : pages) {
+            List<List<String>> lost = to.ranges().behindOn(epoch, page);
+            if (!lost.isEmpty()) {
+                ends.next().ranges().voidVerdict();
+            }
+            for (List<List<String>> keys :
+                    lost.stream().gather(Gatherers.windowFixed(RECORDS_AT_ONCE)).toList()) {
+                takeBack(() -> {
+                    if (to.side()
+                            .outbox()
+                            .land(from.ranges().packToReconcile(epoch, keys))
+                            .isPresent()) {
+                        throw StoreException.notReady(to.name() + " refused a record, which the next drain will undo");
+                    }
+                });
+            }
+        }
+    }
+
+    /** A record that a restored old store rejects may need one that comes later, so the pass goes on and fails at its end. */
+    void takeBack(Loops.Task landing) throws InterruptedException {
+        try {
+            landing.run();
+        } catch (StoreException e) {
+            if (!e.code().equals(StoreException.CANNOT_TAKE_BACK)) {
+                throw e;
+            }
+            notTakenBack = e;
+        }
+    }
+
+    void requireAllTakenBack() {
+        if (notTakenBack != null) {
+            throw notTakenBack;
+        }
+    }
+}

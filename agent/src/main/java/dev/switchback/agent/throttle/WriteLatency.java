@@ -1,0 +1,69 @@
+package dev.switchback.agent.throttle;
+
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.HdrHistogram.Histogram;
+import org.HdrHistogram.Recorder;
+import org.jspecify.annotations.Nullable;
+
+/** How long a shard's writes take, as their clients see it. */
+public final class WriteLatency implements AutoCloseable {
+
+    private final Recorder recorder = new Recorder(2);
+    private final List<WriteLatency> forks = new CopyOnWriteArrayList<>();
+    private final Hops hops;
+    private final @Nullable WriteLatency source;
+
+    /** The writes of a stretch of time. The percentiles are 0 when there were none. */
+    record Interval(Histogram micros, double seconds) {
+        long writes() {
+            return micros.getTotalCount();
+        }
+
+        double percentileMillis(double percentile) {
+            return micros.getValueAtPercentile(percentile) / 1000.0;
+        }
+
+        long slowerThan(double millis) {
+            return writes() - micros.getCountBetweenValues(0, (long) (millis * 1000));
+        }
+    }
+
+    public WriteLatency(Hops hops) {
+        this(hops, null);
+    }
+
+    private WriteLatency(Hops hops, @Nullable WriteLatency source) {
+        this.hops = hops;
+        this.source = source;
+    }
+
+    /** The same writes for another throttle, which takes intervals of its own until it is closed. */
+    public WriteLatency fork() {
+        WriteLatency fork = new WriteLatency(hops, this);
+        forks.add(fork);
+        return fork;
+    }
+
+    /** A write that came through a router, and spent this long in the agent. */
+    public void record(long nanos) {
+        recordWhole(nanos + hops.unseenNanos());
+    }
+
+    void recordWhole(long nanos) {
+        recorder.recordValue(nanos / 1000);
+        forks.forEach(fork -> fork.recordWhole(nanos));
+    }
+
+    /** The writes since the last call, which was this long ago. */
+    Interval take(double seconds) {
+        return new Interval(recorder.getIntervalHistogram(), seconds);
+    }
+
+    @Override
+    public void close() {
+        if (source != null) {
+            source.forks.remove(this);
+        }
+    }
+}

@@ -1,0 +1,203 @@
+package dev.switchback.agent.traffic;
+
+import dev.switchback.protocol.data.DataReply;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.IdentityHashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Group commit. A request starts at once if a lane is free; otherwise it joins the next group, so groups grow with the
+ * load. No record is in two lanes at a time, so lanes never wait for each other's locks.
+ */
+public final class Lanes {
+    private static final Logger LOG = LoggerFactory.getLogger(Lanes.class);
+    private static final int GROUP_REQUESTS = 128;
+    private static final int GROUP_BYTES = 4 << 20;
+
+    /** Writes to one record run one after another, which the rest of their group waits for. */
+    private static final int WRITES_TO_ONE_RECORD = 4;
+
+    /** With more than this waiting, a record is falling behind. It then gets a group to itself, and one commit for many. */
+    private static final int BACKLOG = 2 * WRITES_TO_ONE_RECORD;
+
+    private static final int WRITES_TO_A_RECORD_ALONE = 32;
+
+    private static final int ENOUGH_FOR_A_GROUP = 12;
+
+    private final int width;
+    private final Duration headStart;
+    private final Executor threads;
+    private final Consumer<List<Pending>> run;
+    private final Deque<Pending> queue = new ArrayDeque<>();
+    private final Set<List<String>> busyKeys = new HashSet<>();
+    private int running;
+    private int groupsInStore;
+    private long lastGroupBeganNanos;
+
+    /**
+     * @param headStart how long a running group has the store to itself, unless many are waiting
+     * @param run must answer each request, but may do so after it returns. Its records stay taken until it is released.
+     */
+    public Lanes(int width, Duration headStart, Executor threads, Consumer<List<Pending>> run) {
+        this.width = width;
+        this.headStart = headStart;
+        this.threads = threads;
+        this.run = run;
+    }
+
+    /** If this throws, as it does while the agent stops, the router sends the request elsewhere, so it must not be queued. */
+    public synchronized void submit(Pending pending) {
+        if (Collections.disjoint(busyKeys, pending.keys())) {
+            openLane();
+        }
+        queue.add(pending);
+        if (queue.size() == ENOUGH_FOR_A_GROUP) {
+            notifyAll();
+        }
+    }
+
+    /** Answers the requests that have waited too long, as they do while the store hangs. */
+    void expire() {
+        dismiss(Pending::expired);
+    }
+
+    /** Answers every request that has not been sent. */
+    void dismissAll() {
+        dismiss(_ -> true);
+    }
+
+    private void dismiss(Predicate<Pending> due) {
+        List<Pending> expired = new ArrayList<>();
+        synchronized (this) {
+            while (!queue.isEmpty() && due.test(queue.getFirst())) {
+                expired.add(queue.removeFirst());
+            }
+        }
+        expired.forEach(pending -> pending.answer(
+                DataReply.failed(503, "shard_busy", "the request waited too long for the shard, and was not sent")));
+    }
+
+    private void openLane() {
+        if (running < width) {
+            threads.execute(this::drain);
+            running++;
+        }
+    }
+
+    private void drain() {
+        for (List<Pending> group = take(); !group.isEmpty(); group = take()) {
+            try {
+                run.accept(group);
+            } catch (RuntimeException e) {
+                LOG.error("a group failed", e);
+                group.forEach(
+                        pending -> pending.answer(DataReply.failed(504, "outcome_unknown", "see the agent's log")));
+            }
+            release(group);
+        }
+    }
+
+    private synchronized void release(List<Pending> group) {
+        groupsInStore--;
+        List<Pending> held =
+                group.stream().filter(pending -> !pending.released().isDone()).toList();
+        group.forEach(pending -> pending.keys().forEach(busyKeys::remove));
+        held.forEach(pending -> busyKeys.addAll(pending.keys()));
+        for (Pending pending : held) {
+            var _ = pending.released().thenRun(() -> releaseLate(pending));
+        }
+    }
+
+    private synchronized void releaseLate(Pending pending) {
+        pending.keys().forEach(busyKeys::remove);
+        openLane();
+    }
+
+    /** The next group. With none, the lane has closed. */
+    private synchronized List<Pending> take() {
+        awaitHeadStart();
+        List<Pending> group = choose(_ -> true, WRITES_TO_ONE_RECORD);
+        boolean alone = !group.isEmpty() && group.getFirst().isBatch();
+        if (!alone && !group.isEmpty() && queue.size() > BACKLOG) {
+            // Only the oldest request's record, so that a hot one cannot keep the last lane from the others.
+            var oldest = group.getFirst().keys();
+            List<Pending> backlog =
+                    choose(next -> !next.isBatch() && next.keys().equals(oldest), WRITES_TO_A_RECORD_ALONE);
+            alone = backlog.size() > BACKLOG;
+            group = alone ? backlog : group;
+        }
+        Set<Pending> taken = Collections.newSetFromMap(new IdentityHashMap<>());
+        taken.addAll(group);
+        queue.removeIf(taken::contains);
+        group.forEach(pending -> busyKeys.addAll(pending.keys()));
+        if (group.isEmpty()) {
+            running--;
+            return group;
+        }
+        groupsInStore++;
+        lastGroupBeganNanos = System.nanoTime();
+        if (alone && !queue.isEmpty()) {
+            openLane();
+        }
+        return group;
+    }
+
+    /** A group's end wakes nobody, because its own lane goes on to take whatever waits. */
+    private synchronized void awaitHeadStart() {
+        while (groupsInStore > 0 && !queue.isEmpty() && queue.size() < ENOUGH_FOR_A_GROUP) {
+            long left = lastGroupBeganNanos + headStart.toNanos() - System.nanoTime();
+            if (left <= 0) {
+                return;
+            }
+            try {
+                TimeUnit.NANOSECONDS.timedWait(this, left);
+            } catch (InterruptedException stopping) {
+                Thread.currentThread().interrupt();
+                return;
+            }
+        }
+    }
+
+    private List<Pending> choose(Predicate<Pending> wanted, int writesToOneRecord) {
+        List<Pending> group = new ArrayList<>();
+        Map<List<String>, Integer> writes = new HashMap<>();
+        Set<List<String>> awaited = new HashSet<>();
+        int bytes = 0;
+        for (Iterator<Pending> waiting = queue.iterator();
+                waiting.hasNext() && group.size() < GROUP_REQUESTS && bytes < GROUP_BYTES; ) {
+            Pending next = waiting.next();
+            boolean free = wanted.test(next)
+                    && next.keys().stream()
+                            .noneMatch(key -> busyKeys.contains(key)
+                                    || awaited.contains(key)
+                                    || writes.getOrDefault(key, 0) >= writesToOneRecord);
+            if (!free || (next.isBatch() && !group.isEmpty())) {
+                // Later writes must not keep overtaking a batch that waits for several records.
+                awaited.addAll(next.keys());
+                continue;
+            }
+            group.add(next);
+            bytes += next.bytes();
+            next.keys().forEach(key -> writes.merge(key, 1, Integer::sum));
+            if (next.isBatch()) {
+                break;
+            }
+        }
+        return group;
+    }
+}

@@ -1,0 +1,59 @@
+package dev.switchback.agent.traffic;
+
+import dev.switchback.protocol.Done;
+import dev.switchback.protocol.data.DataReply;
+import dev.switchback.protocol.data.Operation;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * A request that waits for its turn.
+ *
+ * @param keys the records that it writes; none for a read
+ * @param released completes when later writes to those records may be sent, which is at the reply if not sooner
+ */
+public record Pending(
+        List<Operation> operations,
+        List<List<String>> keys,
+        int bytes,
+        long arrivedNanos,
+        CompletableFuture<DataReply> reply,
+        CompletableFuture<Done> released) {
+    /** Less than a router waits, so that its client hears "not applied" rather than "unknown". */
+    public static final Duration PATIENCE = Duration.ofSeconds(4);
+
+    public static Pending of(List<Operation> operations) {
+        List<List<String>> keys = operations.stream()
+                .filter(each -> each.kind() != Operation.Kind.GET)
+                .map(Operation::key)
+                .distinct()
+                .toList();
+        int bytes = operations.stream()
+                .mapToInt(each -> each.body() == null ? 0 : each.body().length())
+                .sum();
+        return new Pending(
+                operations, keys, bytes, System.nanoTime(), new CompletableFuture<>(), new CompletableFuture<>());
+    }
+
+    public boolean isWrite() {
+        return !keys.isEmpty();
+    }
+
+    boolean isBatch() {
+        return operations.size() > 1;
+    }
+
+    boolean expired() {
+        return System.nanoTime() - arrivedNanos > PATIENCE.toNanos();
+    }
+
+    void answer(DataReply answer) {
+        reply.complete(answer);
+        release();
+    }
+
+    void release() {
+        released.complete(new Done());
+    }
+}

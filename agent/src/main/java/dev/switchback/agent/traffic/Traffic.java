@@ -1,0 +1,324 @@
+package dev.switchback.agent.traffic;
+
+import dev.switchback.agent.throttle.WriteLatency;
+import dev.switchback.agent.worker.ShadowReads;
+import dev.switchback.protocol.Blocker;
+import dev.switchback.protocol.ProblemException;
+import dev.switchback.protocol.data.DataReply;
+import dev.switchback.protocol.data.ListRequest;
+import dev.switchback.protocol.data.Operation;
+import dev.switchback.protocol.data.RecordResult;
+import dev.switchback.protocol.spec.Slicing;
+import dev.switchback.stores.api.Answers;
+import dev.switchback.stores.api.Authority;
+import dev.switchback.stores.api.StoreException;
+import io.micrometer.core.instrument.Counter;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** The routed reads and writes of one shard, or of one end of a link. */
+public final class Traffic {
+    private static final int WRITE_LANES = 3;
+    private static final int READ_LANES = 2;
+    private static final int SKIPPED_AT_ONCE = 200;
+
+    /** A call costs the store far more than a record in it, and in a move a write waits for the courier's round anyway. */
+    private static final Duration HEAD_START_IN_A_MOVE = Duration.ofMillis(3);
+
+    /** A group gives up on a locked record quickly, and that record's write then waits apart from the others. */
+    private static final Duration GROUP_ROW_WAIT = Duration.ofMillis(50);
+
+    /** Shorter than a plain SQL writer of the new tables waits, so that in a deadlock it is we who yield. */
+    private static final Duration LONE_ROW_WAIT = Duration.ofMillis(200);
+
+    /** The server builds a whole group's records before it finds them too large, so that must not happen often. */
+    private static final Duration READ_APART_FOR = Duration.ofSeconds(20);
+
+    private final Authority authority;
+    private final Slicing slicing;
+    private final int shard;
+    private final Admission admission;
+    private final Counter staleRejections;
+    private final Lanes writes;
+    private final Lanes reads;
+    private final Semaphore waitingApart = new Semaphore(4, true);
+    private final Semaphore readingApart = new Semaphore(4, true);
+    private final Semaphore lists = new Semaphore(2, true);
+    private final WriteLatency latency;
+    private final ShadowReads shadowReads;
+    private final Confirmer confirmer;
+    private volatile @Nullable Blocker refusedWrites;
+    private volatile long readApartUntilNanos = System.nanoTime();
+
+    /** What it has from its agent, and shares with the other end of a link. */
+    public record Shared(
+            Executor threads,
+            Admission admission,
+            Counter staleRejections,
+            WriteLatency latency,
+            ShadowReads shadowReads) {}
+
+    public Traffic(Authority authority, Confirmer confirmer, Slicing slicing, int shard, Shared shared) {
+        this.authority = authority;
+        this.confirmer = confirmer;
+        this.slicing = slicing;
+        this.shard = shard;
+        this.admission = shared.admission();
+        this.staleRejections = shared.staleRejections();
+        this.latency = shared.latency();
+        this.shadowReads = shared.shadowReads();
+        Duration headStart = slicing.target() == null ? Duration.ZERO : HEAD_START_IN_A_MOVE;
+        this.writes = new Lanes(WRITE_LANES, headStart, shared.threads(), this::write);
+        this.reads = new Lanes(READ_LANES, headStart, shared.threads(), this::read);
+    }
+
+    public CompletableFuture<DataReply> submit(List<Operation> operations) {
+        Pending pending = Pending.of(operations);
+        boolean read = operations.stream().anyMatch(each -> each.kind() == Operation.Kind.GET);
+        if (operations.isEmpty()
+                || (read && pending.isBatch())
+                || operations.stream()
+                        .anyMatch(each -> slicing.sliceOf(each.key()).shard() != shard)) {
+            throw new ProblemException(
+                    400, "bad_request", "a request is one read, or some writes, of this shard's records");
+        }
+        if (read) {
+            shadowReads.noteRead(operations.getFirst().key());
+        }
+        Optional<DataReply> refusal = read ? Optional.empty() : confirmer.refusalOfWrites();
+        if (refusal.isPresent()) {
+            return CompletableFuture.completedFuture(refusal.get());
+        }
+        return admission.admit(pending.bytes(), () -> {
+            (read ? reads : writes).submit(pending);
+            return pending.reply();
+        });
+    }
+
+    public CompletableFuture<DataReply> list(ListRequest request) {
+        Pending pending = Pending.of(List.of());
+        return admission.admit(0, () -> {
+            inTurn(lists, pending, () -> Optional.of(page(request)));
+            return pending.reply();
+        });
+    }
+
+    /** Present from a write that the server itself refused, as with a full disk, until it takes one. */
+    public Optional<Blocker> refusedWrites() {
+        return Optional.ofNullable(refusedWrites);
+    }
+
+    public void expire() {
+        writes.expire();
+        reads.expire();
+    }
+
+    public void retire() {
+        writes.dismissAll();
+        reads.dismissAll();
+    }
+
+    /** A server may hold several links' records, and only an empty page means that this one has no more. */
+    private CompletableFuture<DataReply> page(ListRequest request) {
+        try {
+            ListRequest rest = request;
+            while (true) {
+                Answers answers = authority.list(rest);
+                if (!(answers.replies().getFirst() instanceof DataReply.Served(List<RecordResult> found))
+                        || found.isEmpty()
+                        || slicing.target() == null) {
+                    return confirmer.confirm(request, answers);
+                }
+                List<RecordResult> own = found.stream()
+                        .filter(each -> slicing.sliceOf(Objects.requireNonNull(each.key()))
+                                        .shard()
+                                == shard)
+                        .limit(request.limit())
+                        .toList();
+                if (!own.isEmpty()) {
+                    return confirmer.confirm(
+                            request, new Answers(List.of(new DataReply.Served(own)), answers.mirrored()));
+                }
+                rest = new ListRequest(
+                        request.dataset(),
+                        shard,
+                        request.epochs(),
+                        found.getLast().key(),
+                        Math.max(request.limit(), SKIPPED_AT_ONCE),
+                        request.shapedAt());
+            }
+        } catch (StoreException e) {
+            return CompletableFuture.completedFuture(failedRead(e));
+        }
+    }
+
+    private void read(List<Pending> group) {
+        if (group.size() > 1 && System.nanoTime() - readApartUntilNanos < 0) {
+            group.forEach(this::readApart);
+            return;
+        }
+        try {
+            answer(group, confirmer.confirm(group, authority.read(operationsOf(group))));
+        } catch (StoreException e) {
+            if (isTooLarge(e) && group.size() > 1) {
+                readApartUntilNanos = System.nanoTime() + READ_APART_FOR.toNanos();
+                group.forEach(this::readApart);
+            } else if (e.kind() == StoreException.Kind.REJECTED && group.size() > 1) {
+                halves(group, this::read);
+            } else {
+                group.forEach(pending -> pending.answer(failedRead(e)));
+            }
+        }
+    }
+
+    private void write(List<Pending> group) {
+        try {
+            List<CompletableFuture<DataReply>> replies = send(group, GROUP_ROW_WAIT);
+            refusedWrites = null;
+            for (Pending pending : group) {
+                var _ = pending.reply().thenRun(() -> latency.record(System.nanoTime() - pending.arrivedNanos()));
+            }
+            answer(group, replies);
+        } catch (StoreException e) {
+            if (e.code().equals(StoreException.REFUSES_WRITES)) {
+                refusedWrites = Blocker.of(
+                        "store_refuses_writes",
+                        String.valueOf(e.getMessage()),
+                        "free its disk, or make it writable; this clears with the next write");
+            }
+            boolean oneIsAtFault = e.kind() == StoreException.Kind.REJECTED || e.kind() == StoreException.Kind.FAILED;
+            if (isTooLarge(e) && group.size() > 1) {
+                group.forEach(this::writeApart);
+            } else if (oneIsAtFault && group.size() > 1) {
+                halves(group, this::write);
+            } else if (e.kind() == StoreException.Kind.CONTENDED) {
+                group.forEach(this::writeApart);
+            } else {
+                group.forEach(pending -> pending.answer(failedWrite(e)));
+            }
+        }
+    }
+
+    private void readApart(Pending pending) {
+        inTurn(readingApart, pending, () -> {
+            try {
+                return Optional.of(confirmer
+                        .confirm(List.of(pending), authority.read(pending.operations()))
+                        .getFirst());
+            } catch (StoreException e) {
+                return Optional.of(CompletableFuture.completedFuture(failedRead(e)));
+            }
+        });
+    }
+
+    private void writeApart(Pending pending) {
+        // The first try is short, so that the innocent writes of a failed group do not queue behind the guilty ones.
+        AtomicBoolean first = new AtomicBoolean(true);
+        inTurn(waitingApart, pending, () -> {
+            try {
+                return Optional.of(send(List.of(pending), first.getAndSet(false) ? Duration.ofMillis(5) : LONE_ROW_WAIT)
+                        .getFirst());
+            } catch (StoreException e) {
+                return e.kind() == StoreException.Kind.CONTENDED
+                        ? Optional.empty()
+                        : Optional.of(CompletableFuture.completedFuture(failedWrite(e)));
+            }
+        });
+    }
+
+    /** Tries on a thread of its own, a few at a time, until there is a reply or the request has waited too long. */
+    private void inTurn(Semaphore turns, Pending pending, Supplier<Optional<CompletableFuture<DataReply>>> attempt) {
+        Thread.startVirtualThread(() -> {
+            CompletableFuture<DataReply> reply =
+                    CompletableFuture.completedFuture(DataReply.failed(504, "outcome_unknown", "see the agent's log"));
+            try {
+                Optional<CompletableFuture<DataReply>> got = Optional.empty();
+                while (got.isEmpty() && !pending.expired()) {
+                    turns.acquireUninterruptibly();
+                    try {
+                        got = pending.expired() ? got : attempt.get();
+                    } finally {
+                        turns.release();
+                    }
+                }
+                reply = got.orElseGet(() -> CompletableFuture.completedFuture(DataReply.failed(
+                        503, "shard_busy", "other transactions held the shard or the record for too long")));
+            } finally {
+                answer(List.of(pending), List.of(reply));
+            }
+        });
+    }
+
+    private List<CompletableFuture<DataReply>> send(List<Pending> group, Duration rowWait) {
+        List<CompletableFuture<DataReply>> replies = confirmer.confirm(
+                group,
+                group.getFirst().isBatch()
+                        ? authority.writeAtomically(group.getFirst().operations(), rowWait)
+                        : authority.write(operationsOf(group), rowWait));
+        if (!confirmer.mayUndo()) {
+            group.forEach(Pending::release);
+        }
+        return replies;
+    }
+
+    private void answer(List<Pending> group, List<CompletableFuture<DataReply>> replies) {
+        for (int i = 0; i < group.size(); i++) {
+            Pending pending = group.get(i);
+            var _ = replies.get(i).thenAccept(reply -> {
+                if (reply instanceof DataReply.Stale) {
+                    staleRejections.increment();
+                }
+                pending.answer(reply);
+            });
+        }
+    }
+
+    private static void halves(List<Pending> group, Consumer<List<Pending>> run) {
+        run.accept(group.subList(0, group.size() / 2));
+        run.accept(group.subList(group.size() / 2, group.size()));
+    }
+
+    private static List<Operation> operationsOf(List<Pending> group) {
+        return group.stream().map(pending -> pending.operations().getFirst()).toList();
+    }
+
+    private static boolean isTooLarge(StoreException e) {
+        return e.code().equals(StoreException.TOO_LARGE);
+    }
+
+    private static DataReply failedRead(StoreException e) {
+        if (isTooLarge(e)) {
+            return DataReply.failed(502, "reply_too_large", e.getMessage());
+        }
+        return e.kind() == StoreException.Kind.LOST
+                ? DataReply.failed(503, "store_unreachable", e.getMessage())
+                : failedWrite(e);
+    }
+
+    private static DataReply failedWrite(StoreException e) {
+        return switch (e.kind()) {
+            case REJECTED ->
+                DataReply.failed(
+                        switch (e.code()) {
+                            case "bad_key" -> 400;
+                            case StoreException.TOO_LARGE -> 413;
+                            case "unique_violation", "foreign_key_violation" -> 409;
+                            default -> 422;
+                        },
+                        e.code(),
+                        e.writersMessage());
+            case LOST -> DataReply.failed(504, e.code(), e.getMessage());
+            case UNREACHABLE, CONTENDED, NOT_READY -> DataReply.failed(503, e.code(), e.getMessage());
+            case FAILED -> DataReply.failed(503, "store_error", e.getMessage());
+        };
+    }
+}

@@ -1,0 +1,299 @@
+package dev.switchback.agent.worker;
+
+import dev.switchback.agent.throttle.Pace;
+import dev.switchback.agent.throttle.Rate;
+import dev.switchback.agent.throttle.Sampler;
+import dev.switchback.agent.throttle.Streams;
+import dev.switchback.agent.throttle.WriteLatency;
+import dev.switchback.agent.worker.Workplace.Sighting;
+import dev.switchback.protocol.Blocker;
+import dev.switchback.protocol.Epoch;
+import dev.switchback.protocol.orders.DatasetOrders;
+import dev.switchback.protocol.orders.MigrationOrders;
+import dev.switchback.protocol.orders.MirrorFacts;
+import dev.switchback.protocol.orders.MoveFacts;
+import dev.switchback.protocol.orders.ShardFacts;
+import dev.switchback.protocol.orders.ShardProgress;
+import dev.switchback.protocol.orders.ShardReport;
+import dev.switchback.stores.api.Look;
+import dev.switchback.stores.api.Mirror;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The background work on one shard or link, as loops that share only the orders and the latest look: they look, apply orders,
+ * copy and verify, build constraints, tend, and feed the throttle. None remembers a step; each starts from a look.
+ */
+public final class ShardWorker implements AutoCloseable {
+
+    /** The parts of the orders that ask for work. A failure under earlier ones says nothing about these. */
+    private record Asked(Epoch epoch, long verifyRound) {}
+
+    private final int index;
+    private final Workplace shard;
+    private final Mirror mirror;
+    private final Sampler sampler;
+    private final ShadowReads shadowReads;
+    private final Signal news;
+    private final Chores chores;
+    private final Streams streams = new Streams();
+    private final Rate rate = new Rate();
+    private final LookPace lookPace = new LookPace();
+    private final Trouble applying;
+    private final Trouble filling;
+    private final Trouble building;
+    private final Trouble tending;
+
+    private volatile DatasetOrders orders;
+    private volatile @Nullable Sighting sighting;
+    private volatile @Nullable Look lastLook;
+    private volatile boolean adopting;
+
+    /** The round of the orders that the sighting was made under. An earlier look cannot tell that an amendment is due. */
+    private volatile long sightedRound;
+
+    private ShardWorker(
+            DatasetOrders orders,
+            int index,
+            Workplace shard,
+            WriteLatency latency,
+            ShadowReads shadowReads,
+            Signal news) {
+        this.orders = orders;
+        this.index = index;
+        this.shard = shard;
+        this.mirror = shard.mirror();
+        this.sampler = new Sampler(shard::probe, latency);
+        this.shadowReads = shadowReads;
+        this.news = news;
+        chores = new Chores(name(), this::asked);
+        applying = chores.newTrouble();
+        tending = chores.newTrouble();
+        filling = chores.newTrouble();
+        building = chores.newTrouble();
+    }
+
+    public static ShardWorker start(
+            DatasetOrders orders,
+            int index,
+            Workplace shard,
+            WriteLatency latency,
+            ShadowReads shadowReads,
+            Signal news) {
+        ShardWorker worker = new ShardWorker(orders, index, shard, latency, shadowReads, news);
+        worker.startLoops();
+        return worker;
+    }
+
+    private void startLoops() {
+        chores.startLooking(lookPace::rest, this::look);
+        chores.afterEachLook("apply", applying, this::apply);
+        chores.afterEachLook("fill", filling, this::fill);
+        chores.afterEachLook("build", building, this::build);
+        chores.every(shard.tendInterval(), "tend", tending, this::tend);
+        chores.feedThrottle(
+                sampler, streams, () -> latest().map(Look::replicaLag).orElse(Duration.ZERO));
+    }
+
+    public void obey(DatasetOrders next) {
+        orders = next;
+        if (next.migration() != null) {
+            streams.limit(next.migration().throttle(), next.shards().size());
+        }
+        chores.ordersChanged();
+    }
+
+    public Optional<ShardReport> report() {
+        Optional<Blocker> blind = chores.blind();
+        Sighting seen =
+                blind.isPresent() ? new Sighting(asked().epoch(), Optional.empty(), false, null, null) : sighting;
+        if (seen == null) {
+            return Optional.empty();
+        }
+        Optional<Look> look = seen.look();
+        Blocker waiting = blind.or(() -> Optional.ofNullable(seen.waiting()))
+                .or(this::inTheWayOfReadmit)
+                .or(shard::trouble)
+                .or(chores::trouble)
+                .orElse(null);
+        // A shard that is out of reach keeps its last figures, or its records would drop out of the totals.
+        Optional<Look> counted = Optional.ofNullable(lastLook);
+        ShardProgress progress = new ShardProgress(
+                counted.map(Look::totalRecords).orElse(0L),
+                counted.map(Look::copiedRecords).orElse(0L),
+                counted.map(Look::verifiedRecords).orElse(0L),
+                streams.working() ? rate.perSecond() : 0,
+                sampler.p99Millis(),
+                streams.slowed().orElse(null),
+                waiting,
+                shadowReads.figures(orders).orElse(null));
+        return Optional.of(new ShardReport(
+                orders.name(),
+                index,
+                look.map(Look::number).orElse(0L),
+                seen.ordersEpoch(),
+                look.map(Look::facts).orElse(null),
+                seen.released(),
+                progress,
+                seen.oldBoot(),
+                seen.oldEpoch()));
+    }
+
+    /** Until the readmit ends the stores refuse each other's records, which would hide what holds it up. */
+    private Optional<Blocker> inTheWayOfReadmit() {
+        return applying.under(asked())
+                .filter(blocker ->
+                        orders.shards().get(index).readmit() && blocker.code().equals("held_up"));
+    }
+
+    private void look() {
+        DatasetOrders current = orders;
+        Optional<ShardFacts> before = latest().map(Look::facts);
+        boolean adoptionMayFollow = adopting && current.stage() == DatasetOrders.Stage.RELEASING;
+        long began = System.nanoTime();
+        Sighting seen = shard.look(current);
+        lookPace.took(Duration.ofNanos(System.nanoTime() - began));
+        Optional<Look> look = seen.look();
+        if (look.isEmpty() && adoptionMayFollow) {
+            // Reporting this would end the release, and leave behind whatever the adoption then commits.
+            return;
+        }
+        sighting = seen;
+        sightedRound = current.migration() == null ? 0 : current.migration().verifyRound();
+        look.ifPresent(found -> {
+            lastLook = found;
+            MirrorFacts mirrored = found.facts().mirror();
+            rate.observe(mirrored != null && mirrored.copied() ? found.verifiedRecords() : found.copiedRecords());
+        });
+        chores.looked();
+        if (!look.map(Look::facts).equals(before)) {
+            news.raise();
+        }
+    }
+
+    private void apply() throws InterruptedException {
+        DatasetOrders current = orders;
+        Epoch epoch = current.shards().get(index).epoch();
+        Sighting seen = sighting;
+        if (seen != null && shard.isBehind(seen, current)) {
+            // Set before the step asks whether it is still wanted, so that a look under newer orders cannot miss it.
+            adopting = current.stage() == DatasetOrders.Stage.ADOPTING;
+            try {
+                patiently(applying, () -> asked().epoch().equals(epoch), attempt -> shard.apply(current, attempt));
+            } finally {
+                adopting = false;
+            }
+            chores.awaitFreshLook();
+        }
+    }
+
+    private void fill() throws InterruptedException {
+        DatasetOrders current = orders;
+        MigrationOrders migration = current.migration();
+        if (migration == null || sightedRound != migration.verifyRound()) {
+            return;
+        }
+        Look look = latest().orElse(null);
+        MirrorFacts facts = look == null ? null : look.facts().mirror();
+        if (look != null && facts != null && look.outdated()) {
+            // Paused or not, because writes may be waiting for it. A round must not begin before it.
+            if (migration.stage() != MigrationOrders.Stage.DISCARDING) {
+                patiently(filling, () -> orders.equals(current), attempt -> shard.refit(current, attempt));
+                chores.awaitFreshLook();
+            }
+            return;
+        }
+        if (look == null || facts == null || !isWanted(facts) || !isMirroring(look.facts())) {
+            return;
+        }
+        BooleanSupplier wanted =
+                () -> isWanted(facts) && asked().verifyRound() == migration.verifyRound() && !isSuspended();
+        if (!facts.copied()) {
+            mirror.divide();
+            patiently(filling, wanted, attempt -> mirror.beginRound(current, attempt));
+            Pace.Work work = look.facts().move() == null ? Pace.Work.COPY : Pace.Work.COPY_BETWEEN_STORES;
+            // Verification follows the copy, while the pages are in memory and the copy waits for the log's disk.
+            streams.run(name(), work, filling.following(mirror::copy), mirror::verify, wanted);
+        } else if (!look.attached()) {
+            patiently(filling, wanted, attempt -> mirror.attach(current, attempt));
+        } else if (facts.verifiedRound() < migration.verifyRound()) {
+            patiently(filling, wanted, attempt -> mirror.beginRound(current, attempt));
+            streams.run(name(), Pace.Work.VERIFY, filling.following(mirror::verify), wanted);
+            mirror.finishRound();
+        } else {
+            if (facts.built() && facts.faults().isEmpty() && look.facts().admitted()) {
+                shadowReads.repeatLatest(current, mirror);
+            }
+            return;
+        }
+        chores.awaitFreshLook();
+    }
+
+    private void build() throws InterruptedException {
+        MirrorFacts facts = latest().filter(Look::attached)
+                .map(look -> look.facts().mirror())
+                .orElse(null);
+        if (facts != null && !facts.built() && isWanted(facts)) {
+            mirror.build();
+            chores.awaitFreshLook();
+        }
+    }
+
+    private void tend() throws InterruptedException {
+        shard.tend(orders, latest(), tending::waitFor);
+    }
+
+    /** In one database that goes on through a restart. A link must be attached and open first. */
+    private static boolean isMirroring(ShardFacts facts) {
+        return facts.move() == null
+                || (!facts.move().alone()
+                        && !facts.move().suspended()
+                        && facts.routes().stream()
+                                .allMatch(route -> route.epoch().isAfter(Epoch.NONE)));
+    }
+
+    private boolean isSuspended() {
+        return latest().map(look -> look.facts().move())
+                .filter(MoveFacts::suspended)
+                .isPresent();
+    }
+
+    private boolean isWanted(MirrorFacts facts) {
+        MigrationOrders migration = orders.migration();
+        return !chores.closed()
+                && migration != null
+                && migration.layout().id().equals(facts.layout())
+                && migration.stage() != MigrationOrders.Stage.DISCARDING
+                && !migration.paused();
+    }
+
+    private void patiently(Trouble trouble, BooleanSupplier wanted, PatientStep.Step step) throws InterruptedException {
+        BooleanSupplier mayCancel = () -> trouble.equals(applying)
+                && Optional.ofNullable(orders.migration())
+                        .filter(MigrationOrders::cancelBlockers)
+                        .isPresent();
+        new PatientStep(shard, trouble::waitFor, () -> !chores.closed() && wanted.getAsBoolean(), mayCancel).run(step);
+    }
+
+    private Optional<Look> latest() {
+        return Optional.ofNullable(sighting).flatMap(Sighting::look);
+    }
+
+    private Asked asked() {
+        DatasetOrders current = orders;
+        return new Asked(
+                current.shards().get(index).epoch(),
+                current.migration() == null ? 0 : current.migration().verifyRound());
+    }
+
+    private String name() {
+        return shard.name();
+    }
+
+    @Override
+    public void close() {
+        chores.close();
+    }
+}

@@ -1,0 +1,113 @@
+package dev.switchback.agent.index;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.switchback.agent.traffic.Pending;
+import dev.switchback.protocol.Epoch;
+import dev.switchback.protocol.LayoutId;
+import dev.switchback.protocol.Route;
+import dev.switchback.protocol.data.DataReply;
+import dev.switchback.protocol.search.IndexDesign;
+import dev.switchback.protocol.search.IndexLayout;
+import dev.switchback.protocol.search.IndexOrders;
+import dev.switchback.protocol.spec.Placement;
+import dev.switchback.protocol.spec.Slicing;
+import dev.switchback.stores.api.Answers;
+import dev.switchback.stores.api.Feed;
+import dev.switchback.stores.api.SearchStore;
+import dev.switchback.stores.api.StoreException;
+import java.lang.reflect.Proxy;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What an agent does with the work that another left half done. */
+class IndexOutageTest {
+    private static final LayoutId OLD = new LayoutId(2);
+    private static final IndexLayout NEW = new IndexLayout(new LayoutId(5), null, new IndexDesign("staff", 0));
+    private static final Route WANTED = new Route(new Epoch(7), NEW.id());
+
+    private final List<List<Object>> opened = new CopyOnWriteArrayList<>();
+
+    @ParameterizedTest
+    @ValueSource(ints = {404, 412})
+    void aRetryLearnsOfItsFirstTryOnlyOnceTheIndexHasThat(int status) {
+        CompletableFuture<List<Feed.Entry>> outbox = new CompletableFuture<>();
+        Index index = index(fake(Feed.class, Map.of("take", _ -> outbox.join())));
+        DataReply refusal = DataReply.failed(status, "refused", "");
+        Pending retry = new Pending(
+                List.of(), List.of(List.of("7")), 0, 0, new CompletableFuture<>(), new CompletableFuture<>());
+
+        CompletableFuture<DataReply> reply = new IndexConfirmer(
+                        () -> index.couriers(0).toList())
+                .confirm(List.of(retry), new Answers(List.of(refusal), null))
+                .getFirst();
+        assertThat(reply).isNotDone();
+        outbox.complete(List.of());
+        assertThat(reply.join()).isEqualTo(refusal);
+    }
+
+    @Test
+    void aFenceLeftClosedReopensWhileTheTargetIsDown() {
+        assertThatThrownBy(
+                        switchFrom(new Feed.Fence(new Epoch(2), WANTED.epoch(), 3, false, OLD, List.of()))
+                                ::switchSearches)
+                .hasMessage("down");
+        assertThat(opened).containsExactly(List.of(3L, new Route(new Epoch(2), OLD)));
+    }
+
+    @Test
+    void aStaleAgentLeavesALaterSwitchAlone() {
+        assertThatThrownBy(
+                        switchFrom(new Feed.Fence(new Epoch(2), new Epoch(8), 3, false, OLD, List.of()))
+                                ::switchSearches)
+                .hasMessage("down");
+        assertThat(opened).isEmpty();
+    }
+
+    private IndexSwitch switchFrom(Feed.Fence fence) {
+        return new IndexSwitch(index(fake(
+                Feed.class,
+                Map.of("fence", _ -> fence, "take", _ -> List.of(), "open", values -> opened.add(List.of(values))))));
+    }
+
+    private static Index index(Feed feed) {
+        return index(feed, fake(SearchStore.class, Map.of()), NEW);
+    }
+
+    static Index index(Feed feed, SearchStore store, IndexLayout... attached) {
+        IndexOrders orders = new IndexOrders(
+                "staff",
+                "people",
+                null,
+                new Epoch(5),
+                Stream.of(attached)
+                        .map(layout -> new IndexOrders.Attached(layout, false, null, 1, false))
+                        .toList(),
+                WANTED,
+                List.of(),
+                List.of(),
+                false,
+                List.of());
+        Slicing oneShard =
+                new Slicing(List.of("id"), 0, Slicing.ValueType.INTEGER, Placement.Rule.MODULO, List.of(), 1, null);
+        return new Index(orders, oneShard, store, _ -> feed, Thread::startVirtualThread);
+    }
+
+    /** Any other call finds the store down. */
+    static <T> T fake(Class<T> type, Map<String, Function<Object[], Object>> answers) {
+        return type.cast(Proxy.newProxyInstance(type.getClassLoader(), new Class<?>[] {type}, (_, method, values) -> {
+            if (!answers.containsKey(method.getName())) {
+                throw new StoreException(StoreException.Kind.UNREACHABLE, "store_unreachable", "down", null);
+            }
+            return answers.get(method.getName()).apply(values);
+        }));
+    }
+}

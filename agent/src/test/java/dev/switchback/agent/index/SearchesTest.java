@@ -1,0 +1,200 @@
+package dev.switchback.agent.index;
+
+import static dev.switchback.agent.index.IndexOutageTest.fake;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.switchback.protocol.Epoch;
+import dev.switchback.protocol.LayoutId;
+import dev.switchback.protocol.ProblemException;
+import dev.switchback.protocol.search.IndexDesign;
+import dev.switchback.protocol.search.IndexLayout;
+import dev.switchback.protocol.search.IndexPlan;
+import dev.switchback.protocol.search.SearchReply;
+import dev.switchback.protocol.search.SearchRequest;
+import dev.switchback.protocol.spec.WhenDown;
+import dev.switchback.stores.api.Checkpoints;
+import dev.switchback.stores.api.Feed;
+import dev.switchback.stores.api.SearchStore;
+import dev.switchback.stores.api.Source;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.IntConsumer;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** A switch or a suspension overtakes a search. The old layout's refresh never ends. */
+class SearchesTest {
+    private static final IndexLayout OLD = layout("old", 2);
+    private static final IndexLayout NEW = layout("new", 5);
+
+    private final AtomicReference<Feed.Fence> fence = new AtomicReference<>(openAt(OLD));
+    private final CompletableFuture<Boolean> oldRefreshBegan = new CompletableFuture<>();
+    private final CompletableFuture<Boolean> testEnded = new CompletableFuture<>();
+    private final AtomicInteger newRefreshes = new AtomicInteger();
+    private final AtomicInteger fenceReads = new AtomicInteger();
+    private final Index index = index();
+    private final Searches searches = index.searches();
+    private volatile IntConsumer beforeFenceRead = _ -> {};
+    private volatile Runnable duringSearch = () -> {};
+
+    @AfterEach
+    void endTheOldRefresh() {
+        testEnded.complete(true);
+    }
+
+    @Test
+    void thatOfTheSwitchWillDo() throws Exception {
+        FutureTask<SearchReply> search = waitingSearch();
+        searches.refreshes(NEW).refreshNow();
+        fence.set(openAt(NEW));
+
+        assertThat(search.get().layout()).isEqualTo("new");
+        assertThat(newRefreshes).hasValue(1);
+    }
+
+    @Test
+    void oneFromBeforeItCameWillNot() throws Exception {
+        searches.refreshes(NEW).refreshNow();
+        FutureTask<SearchReply> search = waitingSearch();
+        fence.set(openAt(NEW));
+
+        assertThat(search.get().layout()).isEqualTo("new");
+        assertThat(newRefreshes).hasValue(2);
+    }
+
+    @Test
+    void aSearchOfANamedLayoutThatASuspensionOvertookIsRefused() {
+        SearchRequest named = new SearchRequest("staff", Map.of(), "", true, "new");
+        duringSearch = () -> fence.set(new Feed.Fence(Epoch.NONE, Epoch.NONE, 3, true, OLD.id(), List.of(NEW.id())));
+
+        assertThatThrownBy(() -> searches.search(named)).hasMessageContaining("suspended");
+    }
+
+    @Test
+    void aSearchThatSpansAWholeSuspensionRunsAgain() throws InterruptedException {
+        AtomicInteger runs = new AtomicInteger();
+        duringSearch = () -> {
+            runs.incrementAndGet();
+            fence.set(new Feed.Fence(Epoch.NONE, Epoch.NONE, 5, true, OLD.id(), List.of()));
+        };
+
+        searches.search(new SearchRequest("staff", Map.of(), "", true, "new"));
+        assertThat(runs).hasValue(2);
+    }
+
+    private Object search(Object[] values) {
+        duringSearch.run();
+        return new SearchStore.Result(200, "");
+    }
+
+    @Test
+    void aFenceThatARestoreTookBackPastASwitchAnswersNothing() throws Exception {
+        SearchRequest eventual = new SearchRequest("staff", Map.of(), "", true, null);
+        fence.set(openAt(NEW));
+        assertThat(searches.search(eventual).layout()).isEqualTo("new");
+
+        fence.set(openAt(OLD));
+        assertThatThrownBy(() -> searches.search(eventual)).isInstanceOf(ProblemException.class);
+        fence.set(openAt(NEW));
+        assertThat(searches.search(eventual).layout()).isEqualTo("new");
+    }
+
+    @Test
+    void anAgentThatNeverSawTheSwitchWaitsUntilItHasBeenMadeAgain() throws Exception {
+        index.obey(index.orders().afterSwitch(openAt(NEW).epoch()));
+        beforeFenceRead = reads -> fence.set(openAt(reads < 10 ? OLD : NEW));
+
+        assertThat(searches.search(new SearchRequest("staff", Map.of(), "", true, null))
+                        .layout())
+                .isEqualTo("new");
+    }
+
+    private Feed.Fence readFence() {
+        beforeFenceRead.accept(fenceReads.incrementAndGet());
+        return fence.get();
+    }
+
+    @Test
+    void aSilentShardCountsAsItLastDidOnlyUntilItIsReadmitted() {
+        Source silent = fake(Source.class, Map.of("unchanged", _ -> testEnded.join()));
+        Feed feed = fake(Feed.class, Map.of("source", _ -> silent));
+        IndexSources sources = IndexOutageTest.index(feed, fake(SearchStore.class, Map.of()), OLD)
+                .sources();
+        sources.noteRun(0, "first");
+        assertThat(sources.changed(OLD.id()).join()).isEmpty();
+
+        sources.noteRun(0, "restored");
+        assertThat(sources.changed(OLD.id()).join()).containsExactly(0);
+    }
+
+    private FutureTask<SearchReply> waitingSearch() {
+        FutureTask<SearchReply> search =
+                new FutureTask<>(() -> searches.search(new SearchRequest("staff", Map.of(), "", false, null)));
+        Thread.startVirtualThread(search);
+        oldRefreshBegan.join();
+        return search;
+    }
+
+    private Object refresh(Object[] layout) {
+        return layout[0].equals(NEW)
+                ? newRefreshes.incrementAndGet()
+                : oldRefreshBegan.complete(true) && testEnded.join();
+    }
+
+    private Index index() {
+        SearchStore.Runs runs = new SearchStore.Runs(Map.of());
+        SearchStore store = fake(
+                SearchStore.class,
+                Map.of(
+                        "refresh",
+                        this::refresh,
+                        "runs",
+                        _ -> runs,
+                        "search",
+                        this::search,
+                        "searchAnyCopy",
+                        this::search));
+        Checkpoints trusted =
+                fake(Checkpoints.class, Map.of("trust", _ -> Optional.of(new Checkpoints.Trust(1, runs))));
+        Feed feed = fake(
+                Feed.class,
+                Map.of(
+                        "fence",
+                        _ -> readFence(),
+                        "checkpoints",
+                        _ -> trusted,
+                        "source",
+                        _ -> fake(Source.class, Map.of("unchanged", _ -> true))));
+        return IndexOutageTest.index(feed, store, OLD, NEW);
+    }
+
+    private static Feed.Fence openAt(IndexLayout layout) {
+        Epoch epoch = new Epoch(layout.id().value());
+        return new Feed.Fence(epoch, epoch, epoch.value(), true, layout.id(), List.of());
+    }
+
+    private static IndexLayout layout(String name, long id) {
+        return new IndexLayout(
+                new LayoutId(id),
+                new IndexPlan(
+                        name,
+                        "people",
+                        Duration.ZERO,
+                        "staff",
+                        "staff",
+                        "search",
+                        null,
+                        "{}",
+                        "{}",
+                        "SELECT",
+                        WhenDown.SUSPEND),
+                new IndexDesign(null, 0));
+    }
+}

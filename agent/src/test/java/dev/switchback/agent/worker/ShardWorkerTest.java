@@ -1,0 +1,229 @@
+package dev.switchback.agent.worker;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.switchback.agent.WholeShard;
+import dev.switchback.agent.throttle.Hops;
+import dev.switchback.agent.throttle.WriteLatency;
+import dev.switchback.protocol.Blocker;
+import dev.switchback.protocol.Epoch;
+import dev.switchback.protocol.LayoutId;
+import dev.switchback.protocol.Route;
+import dev.switchback.protocol.orders.DatasetOrders;
+import dev.switchback.protocol.orders.DatasetOrders.Stage;
+import dev.switchback.protocol.orders.MigrationOrders;
+import dev.switchback.protocol.orders.MirrorFacts;
+import dev.switchback.protocol.orders.ShardFacts;
+import dev.switchback.protocol.orders.ShardOrders;
+import dev.switchback.protocol.orders.ShardReport;
+import dev.switchback.protocol.orders.Throttle;
+import dev.switchback.protocol.spec.Layout;
+import dev.switchback.protocol.spec.StoreSpec;
+import dev.switchback.stores.api.Authority;
+import dev.switchback.stores.api.Holder;
+import dev.switchback.stores.api.LockAttempt;
+import dev.switchback.stores.api.Look;
+import dev.switchback.stores.api.Mirror;
+import dev.switchback.stores.api.Shard;
+import dev.switchback.stores.api.StoreException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import org.junit.jupiter.api.Test;
+
+class ShardWorkerTest {
+    private static final Epoch FIRST = new Epoch(1);
+    private static final Epoch SECOND = FIRST.next();
+    private static final Layout OLD = layout(FIRST);
+    private static final Layout NEW = layout(SECOND);
+
+    private final FakeShard shard = new FakeShard();
+
+    @Test
+    void aCopyThatGoesOnAgainNoLongerReportsItsFailure() {
+        MigrationOrders migration = new MigrationOrders(
+                null, NEW, MigrationOrders.Stage.MIRRORING, false, Throttle.DEFAULT, 1, null, false, false, null, null);
+        shard.facts = facts(SECOND, MirrorFacts.untouched(NEW.id()));
+        shard.diskFull = true;
+        try (ShardWorker worker = start(orders(Stage.ACTIVE, SECOND, migration))) {
+            await("the failure is reported", () -> waiting(worker).equals(Optional.of("step_failed")));
+
+            shard.diskFull = false;
+
+            await("the failure is forgotten", () -> waiting(worker).isEmpty());
+        }
+    }
+
+    @Test
+    void aReleaseIsNotReportedWhileTheAdoptionMayStillCommit() {
+        try (ShardWorker worker = start(orders(Stage.ADOPTING, FIRST, null))) {
+            shard.adoptionBegan.join();
+            worker.obey(orders(Stage.RELEASING, SECOND, null));
+            await("a look under the new orders has ended", () -> shard.looksWhileReleasing.get() >= 2);
+            assertThat(isReleased(worker)).isFalse();
+
+            shard.adoptionMayCommit.complete(null);
+
+            await("it is released", () -> isReleased(worker));
+            assertThat(shard.facts).isNull();
+        }
+    }
+
+    private ShardWorker start(DatasetOrders orders) {
+        return ShardWorker.start(
+                orders,
+                0,
+                new WholeShard(orders, 0, shard, null, _ -> true, Optional::empty),
+                new WriteLatency(new Hops()),
+                new ShadowReads(),
+                new Signal());
+    }
+
+    private static Optional<String> waiting(ShardWorker worker) {
+        return worker.report().map(report -> report.progress().waiting()).map(Blocker::code);
+    }
+
+    private static boolean isReleased(ShardWorker worker) {
+        return worker.report()
+                .filter(ShardReport::released)
+                .map(ShardReport::ordersEpoch)
+                .equals(Optional.of(SECOND));
+    }
+
+    private static void await(String what, BooleanSupplier condition) {
+        long deadline = System.nanoTime() + Duration.ofSeconds(30).toNanos();
+        while (!condition.getAsBoolean()) {
+            assertThat(deadline - System.nanoTime()).as(what).isPositive();
+            LockSupport.parkNanos(1_000_000);
+        }
+    }
+
+    private static Layout layout(Epoch addedAt) {
+        return new Layout(LayoutId.addedAt(addedAt), "layout-" + addedAt, "main", List.of(), null, null, Epoch.NONE);
+    }
+
+    private static DatasetOrders orders(Stage stage, Epoch epoch, MigrationOrders migration) {
+        return new DatasetOrders(
+                "people",
+                stage,
+                new StoreSpec("main", List.of("postgresql://a/db")),
+                null,
+                OLD,
+                migration,
+                List.of(new ShardOrders("agent", epoch, List.of(new Route(epoch, OLD.id())), null, false)),
+                Epoch.NONE,
+                null);
+    }
+
+    private static ShardFacts facts(Epoch epoch, MirrorFacts mirror) {
+        return new ShardFacts("boot", true, epoch, List.of(new Route(epoch, OLD.id())), OLD.id(), mirror, null);
+    }
+
+    /** Its adoption can be held, and its copy never ends. */
+    private static final class FakeShard implements Shard, Mirror {
+        final CompletableFuture<Void> adoptionBegan = new CompletableFuture<>();
+        final CompletableFuture<Void> adoptionMayCommit = new CompletableFuture<>();
+        final AtomicInteger looksWhileReleasing = new AtomicInteger();
+        volatile ShardFacts facts;
+        volatile boolean diskFull;
+
+        @Override
+        public Optional<Look> look(DatasetOrders orders) {
+            if (orders.stage() == Stage.RELEASING) {
+                looksWhileReleasing.incrementAndGet();
+            }
+            return Optional.ofNullable(facts).map(held -> new Look(1, held, false, false, 0, 0, 0, Duration.ZERO));
+        }
+
+        @Override
+        public void apply(DatasetOrders orders, LockAttempt attempt) {
+            if (orders.stage() == Stage.ADOPTING) {
+                adoptionBegan.complete(null);
+                adoptionMayCommit.join();
+                facts = facts(FIRST, null);
+            } else {
+                facts = null;
+            }
+        }
+
+        @Override
+        public int copy(int size) {
+            if (diskFull) {
+                throw new StoreException(StoreException.Kind.FAILED, "53100", "no space left on device", null);
+            }
+            LockSupport.parkNanos(1_000_000);
+            return size;
+        }
+
+        @Override
+        public Mirror mirror() {
+            return this;
+        }
+
+        @Override
+        public Authority authority() {
+            throw new UnsupportedOperationException();
+        }
+
+        @Override
+        public List<Holder> stillRunning(List<Holder> holders) {
+            return List.of();
+        }
+
+        @Override
+        public int verify(int size) {
+            return NOTHING_FREE;
+        }
+
+        @Override
+        public Optional<ShadowRead> shadowRead(List<String> key) {
+            throw new UnsupportedOperationException();
+        }
+
+        @Override
+        public void cancel(Holder holder) {}
+
+        @Override
+        public void refit(DatasetOrders orders, LockAttempt attempt) {
+            throw new UnsupportedOperationException();
+        }
+
+        @Override
+        public Optional<List<String>> collectTombstones(List<String> after) {
+            return Optional.empty();
+        }
+
+        @Override
+        public void probe() {}
+
+        @Override
+        public void ping() {}
+
+        @Override
+        public List<List<String>> misfitsAfter(List<String> key, int most) {
+            return List.of();
+        }
+
+        @Override
+        public void retryMisfit(List<String> key) {}
+
+        @Override
+        public void divide() {}
+
+        @Override
+        public void attach(DatasetOrders orders, LockAttempt attempt) {}
+
+        @Override
+        public void build() {}
+
+        @Override
+        public void beginRound(DatasetOrders orders, LockAttempt attempt) {}
+
+        @Override
+        public void finishRound() {}
+    }
+}

@@ -1,0 +1,18 @@
+package dev.switchback.stores.postgres.catalog;
+
+import dev.switchback.stores.postgres.jdbc.Session;
+import dev.switchback.stores.postgres.sql.Scope;
+
+/**
+ * What must suit, or differ, between the databases of a move.
+ *
+ * @param identity equal only for two connections to one database
+ * @param collation the default one
+ * @param release the server's major version
+ */
+public record DatabaseTraits(String identity, String encoding, String collation, String collationVersion, int release) {
+    public static DatabaseTraits read(Session session) {
+        return session.records(new Scope().render("plan/survey#database"), DatabaseTraits.class)
+                .getFirst();
+    }
+}

@@ -1,0 +1,122 @@
+package dev.switchback.stores.postgres.catalog;
+
+import dev.switchback.protocol.Blocker;
+import dev.switchback.stores.api.StoreException;
+import dev.switchback.stores.postgres.jdbc.Session;
+import dev.switchback.stores.postgres.sql.Names;
+import dev.switchback.stores.postgres.sql.Scope;
+import dev.switchback.stores.postgres.sql.Sql;
+import java.util.List;
+
+/** Fills in publications.sql and backups.sql, which keep our tables from stopping what takes in a whole database. */
+public record Neighbours(Session session, Names names) {
+    private record Identity(String statement, boolean isNew, boolean published) {}
+
+    /** Why our own tables, and these to be made or widened, would stop a subscriber. */
+    public static List<Blocker> subscribersAtRisk(Session session, List<String> made, List<String> widened) {
+        return published(
+                session,
+                publications().render("catalog/publications#in_the_way"),
+                made.toArray(String[]::new),
+                widened.toArray(String[]::new));
+    }
+
+    /** The subscribers that would lose these tables, unwarned, if they were dropped. */
+    static List<Blocker> subscribersOf(Session session, List<String> tables) {
+        return published(session, sendingQuery("?::text[]"), (Object) tables.toArray(String[]::new));
+    }
+
+    static String sendingQuery(String tables) {
+        return publications().with("tables", tables).render("catalog/publications#sending");
+    }
+
+    private static Scope publications() {
+        return new Scope().with("slots", new Scope().render("catalog/publications#slots"));
+    }
+
+    private static List<Blocker> published(Session session, String query, Object... parameters) {
+        return session.query(query, row -> Blocker.of("published", row.getString(1), row.getString(2)), parameters);
+    }
+
+    /** For a transaction that has just generated the functions of these tables. */
+    public void afterCreatingFunctions(List<String> oldTables) {
+        Scope scope = scope(Sql.textArray(oldTables));
+        runEach(scope.render("catalog/backups#admit"));
+        runEach(scope.render("catalog/backups#trigger_rights"));
+        fitNewTables(scope);
+    }
+
+    /** For a transaction that has just made tables of ours. */
+    public void afterCreatingOurs() {
+        fitNewTables(installed());
+    }
+
+    /** For a transaction that has just run a plan's SQL. */
+    public void afterCreatingLayout() {
+        runEach(installed().render("catalog/backups#grants_on_new_tables"));
+    }
+
+    /** A condition: there is something to {@link #follow}. */
+    public String behind() {
+        Scope scope = installed();
+        return "EXISTS (\n%s\n) OR EXISTS (\n%s\n)"
+                .formatted(scope.render("catalog/publications#identities"), scope.render("catalog/backups#grants"));
+    }
+
+    /** Catches up with later publications and rights, and with tables that an earlier release made. What is busy waits for the next look. */
+    public void follow() {
+        Scope scope = installed();
+        for (Identity identity : identities(scope)) {
+            try {
+                session.execute("SELECT set_config('lock_timeout', '%s', true); %s"
+                        .formatted(identity.published() ? "100ms" : "1ms", identity.statement()));
+            } catch (StoreException e) {
+                if (e.kind() != StoreException.Kind.CONTENDED) {
+                    throw e;
+                }
+            }
+        }
+        List<String> grants = session.texts(scope.render("catalog/backups#grants"));
+        if (!grants.isEmpty()) {
+            // Two sessions that change one table's rights would fail each other.
+            session.execute(scope.fill(
+                            "DO $switchback$ BEGIN PERFORM FROM ${state}.state FOR UPDATE SKIP LOCKED; IF FOUND THEN ")
+                    + Sql.script(grants) + " END IF; END $switchback$");
+        }
+    }
+
+    private void fitNewTables(Scope scope) {
+        session.execute(
+                Sql.lines(identities(scope).stream().filter(Identity::isNew).toList(), Identity::statement));
+        runEach(scope.render("catalog/backups#grants"));
+    }
+
+    private List<Identity> identities(Scope scope) {
+        return session.records(scope.render("catalog/publications#identities"), Identity.class);
+    }
+
+    private void runEach(String query) {
+        session.execute(Sql.script(session.texts(query)));
+    }
+
+    private Scope installed() {
+        return scope(names.scope().fill("(SELECT tables FROM ${state}.state)"));
+    }
+
+    private Scope scope(String tables) {
+        Scope scope = names.scope()
+                .with("tables", tables)
+                .with("stateName", Sql.literal(names.state()))
+                .with("codeName", Sql.literal(names.code()))
+                .with(
+                        "ourSchemas",
+                        "ARRAY[%s]::oid[]"
+                                .formatted(Sql.list(
+                                        List.of(names.state(), names.code(), names.move(), names.feed()),
+                                        schema -> "to_regnamespace(" + Sql.literal(schema) + ")")));
+        scope = scope.with("ourRelations", scope.render("catalog/backups#our_relations"))
+                .with("mayRead", scope.render("catalog/backups#may_read"));
+        scope = scope.with("admitted", scope.render("catalog/backups#admitted"));
+        return scope.with("readers", scope.render("catalog/backups#readers"));
+    }
+}

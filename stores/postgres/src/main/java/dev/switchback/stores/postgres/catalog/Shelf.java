@@ -1,0 +1,136 @@
+package dev.switchback.stores.postgres.catalog;
+
+import dev.switchback.protocol.ProblemException;
+import dev.switchback.stores.api.StoreException;
+import dev.switchback.stores.postgres.jdbc.Session;
+import dev.switchback.stores.postgres.sql.Names;
+import dev.switchback.stores.postgres.sql.Scope;
+import dev.switchback.stores.postgres.sql.Sql;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps the way back open under an event trigger that forbids DROP. Each statement here drops if it may, and otherwise disables
+ * and renames, for a later look to drop. Fills in shelf.sql.
+ */
+public final class Shelf {
+    private static final Logger LOG = LoggerFactory.getLogger(Shelf.class);
+    private static final Scope SCOPE = scope();
+
+    private Shelf() {}
+
+    /** Our own schemas, with the triggers that call their functions. */
+    public static String dropSchemas(String... schemas) {
+        String names = Sql.textArray(List.of(schemas));
+        return dropOrElse(
+                "DROP SCHEMA IF EXISTS " + String.join(", ", schemas) + " CASCADE;",
+                triggers("pronamespace IN (SELECT to_regnamespace(name) FROM unnest(" + names + ") name)")
+                        + SCOPE.with("schemas", names).render("catalog/shelf#schemas"));
+    }
+
+    /** The statements drop these objects, which are in an order in which they can be dropped. */
+    public static String dropObjects(String drop, List<CatalogChange.Added> objects) {
+        return dropOrElse(
+                drop,
+                SCOPE.with(
+                                "types",
+                                Sql.textArray(objects.stream()
+                                        .map(CatalogChange.Added::type)
+                                        .toList()))
+                        .with(
+                                "identities",
+                                Sql.textArray(objects.stream()
+                                        .map(CatalogChange.Added::identity)
+                                        .toList()))
+                        .render("catalog/shelf#objects"));
+    }
+
+    public static String dropFunction(String function) {
+        return dropObjects(
+                "DROP FUNCTION IF EXISTS " + function + ";", List.of(new CatalogChange.Added("function", function)));
+    }
+
+    /** With its copies on the table's partitions. */
+    public static String dropTrigger(String name, String table) {
+        return dropOrElse(
+                "DROP TRIGGER IF EXISTS " + name + " ON " + table + ";",
+                triggers("tgname = %s AND coalesce(pg_partition_root(tgrelid), tgrelid) = to_regclass(%s)"
+                        .formatted(Sql.literal(name), Sql.literal(table))));
+    }
+
+    /** For statements that drop something, and that the way back can do without. */
+    public static String ifAllowed(String statements) {
+        return dropOrElse(statements, "");
+    }
+
+    /** Whether the statements, which drop something, got past the event triggers. */
+    public static boolean allows(Runnable statements) {
+        try {
+            statements.run();
+            return true;
+        } catch (StoreException e) {
+            if (e.kind() != StoreException.Kind.FAILED && e.kind() != StoreException.Kind.REJECTED) {
+                throw e;
+            }
+            return false;
+        }
+    }
+
+    public static boolean hasEventTriggers(Session session) {
+        return session.isTrue(SCOPE.fill("SELECT ${eventTriggers} IS NOT NULL"));
+    }
+
+    /** A migration that could not contract must not begin. It leaves a transaction for the session's end to roll back. */
+    public static void requireDrops(Session session, Names names) {
+        if (hasEventTriggers(session)
+                && !allows(() -> session.begin("").execute(names.scope().render("catalog/shelf#trial")))) {
+            throw ProblemException.refused(
+                    "event_trigger",
+                    "an event trigger forbids our role to create or drop a table, which a migration must do",
+                    "have it let our role through; doctor lists the event triggers");
+        }
+    }
+
+    /** A condition: there is something to {@link #clear}. */
+    public static String due() {
+        return SCOPE.fill("EXISTS (\n${due}\n)");
+    }
+
+    /** What is busy waits for the next look, and what is refused for the next change of the event triggers. */
+    public static void clear(Session session) {
+        try {
+            if (!allows(() -> session.execute("DO " + Sql.literal(SCOPE.render("catalog/shelf#clear"))))) {
+                LOG.warn("what is named switchbackgone_* cannot be dropped yet; doctor lists it");
+                allows(() -> session.execute(Sql.script(session.texts(SCOPE.render("catalog/shelf#note_tried")))));
+            }
+        } catch (StoreException e) {
+            if (e.kind() != StoreException.Kind.CONTENDED) {
+                throw e;
+            }
+        }
+    }
+
+    private static String triggers(String which) {
+        return SCOPE.with("which", which).render("catalog/shelf#triggers") + "\n";
+    }
+
+    private static String dropOrElse(String drop, String instead) {
+        return "\nDO "
+                + Sql.literal(SCOPE.with("drop", drop).with("instead", instead).render("catalog/shelf#drop_or_else"))
+                + ";\n";
+    }
+
+    private static Scope scope() {
+        Scope scope = new Scope();
+        scope = scope.with("eventTriggers", scope.render("catalog/shelf#event_triggers"))
+                .with("keyword", scope.render("catalog/shelf#keyword"))
+                .with("shelfLock", Names.SHELF_LOCK + ", 0");
+        return scope.with("due", scope.render("catalog/shelf#due"));
+    }
+
+    /** All that a dataset has on a shard. */
+    public static String dropSchemasOf(Names names) {
+        return dropSchemas(names.code(), names.sql(), names.move(), names.feed(), names.state());
+    }
+}

@@ -1,0 +1,205 @@
+package dev.switchback.stores.postgres.catalog;
+
+import dev.switchback.protocol.Json;
+import dev.switchback.protocol.ProblemException;
+import dev.switchback.protocol.spec.TableSpec;
+import dev.switchback.stores.postgres.jdbc.Session;
+import dev.switchback.stores.postgres.sql.Scope;
+import dev.switchback.stores.postgres.sql.Sql;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A table or view, as the catalog describes it.
+ *
+ * @param name qualified and quoted for SQL
+ * @param unsupported why it cannot be part of a layout, if so
+ * @param partitions at any depth, each after its parent
+ * @param partitionColumns those that decide a row's partition
+ * @param rows an estimate
+ */
+public record Table(
+        String name,
+        String schema,
+        String shortName,
+        @Nullable Flaw unsupported,
+        boolean rowSecurity,
+        boolean partitioned,
+        List<Partition> partitions,
+        List<String> partitionColumns,
+        List<Column> columns,
+        List<Index> indexes,
+        List<ForeignKey> foreignKeys,
+        List<String> deferredConstraints,
+        List<String> triggers,
+        long rows) {
+
+    /** {@code baseType} has no length or precision, so a cast to it never rounds or cuts a value. */
+    public record Column(
+            String name,
+            String type,
+            String baseType,
+            @Nullable String collation,
+            boolean deterministic,
+            boolean notNull,
+            boolean generated,
+            boolean alwaysIdentity,
+            boolean ownsSequence,
+            @Nullable String defaultValue) {
+        private static final Set<String> EXACT_TYPES = Set.of(
+                "smallint",
+                "integer",
+                "bigint",
+                "boolean",
+                "uuid",
+                "date",
+                "bytea",
+                "text",
+                "character varying",
+                "timestamp with time zone",
+                "timestamp without time zone");
+
+        /** Whether = finds two values equal only if they are identical, which 1.1 and 1.10 are not. */
+        public boolean equalsExactly() {
+            return deterministic && EXACT_TYPES.contains(baseType);
+        }
+
+        /** Whether jsonb tells all of a value, and gives it back. */
+        public boolean fitsJson() {
+            return EXACT_TYPES.contains(baseType) || baseType.equals("numeric");
+        }
+
+        public String quoted() {
+            return Sql.identifier(name);
+        }
+
+        public boolean isJson() {
+            return baseType.equals("json") || baseType.equals("jsonb");
+        }
+
+        public String collate() {
+            return collation == null ? "" : " COLLATE " + collation;
+        }
+
+        public String definition() {
+            return quoted() + " " + type + collate();
+        }
+    }
+
+    record Flaw(String why, String next) {}
+
+    record Partition(String name, boolean leaf) {}
+
+    /** A {@code key} is unique, over columns that are never null. */
+    record Index(List<String> columns, boolean key) {}
+
+    public record ForeignKey(
+            String table,
+            String name,
+            String definition,
+            List<String> columns,
+            String parent,
+            List<String> parentColumns) {}
+
+    public static Optional<Table> find(Session session, String name) {
+        return session.texts(new Scope().render("catalog/catalog#table"), name, name).stream()
+                .findFirst()
+                .map(json -> Json.read(json, Table.class));
+    }
+
+    public static Table require(Session session, String name) {
+        return find(session, name)
+                .orElseThrow(() -> ProblemException.refused(
+                        "no_such_table", "there is no table " + name, "check its name and schema"));
+    }
+
+    /** As it will be after contract. */
+    Table without(List<Doomed> doomed) {
+        List<Column> staying = columns.stream()
+                .filter(column -> !doomed.contains(new Doomed(name, column.name())))
+                .toList();
+        return new Table(
+                name,
+                schema,
+                shortName,
+                unsupported,
+                rowSecurity,
+                partitioned,
+                partitions,
+                partitionColumns,
+                staying,
+                indexes,
+                foreignKeys,
+                deferredConstraints,
+                triggers,
+                rows);
+    }
+
+    /** Takes a name as SQL would, quoted or not, and also as the catalog spells it. */
+    public Column column(String typed) {
+        return exactColumn(typed)
+                .or(() -> exactColumn(spelled(typed)))
+                .orElseThrow(() -> ProblemException.refused(
+                        "no_such_column",
+                        shortName + " has no column " + typed,
+                        "its columns are " + String.join(", ", names(columns))));
+    }
+
+    /** A name from SQL, as the catalog spells it. */
+    public static String spelled(String typed) {
+        return typed.length() > 1 && typed.startsWith("\"") && typed.endsWith("\"")
+                ? typed.substring(1, typed.length() - 1).replace("\"\"", "\"")
+                : typed.toLowerCase(Locale.ROOT);
+    }
+
+    public List<String> recordKey(TableSpec spec) {
+        return spec.recordKey().stream().map(typed -> column(typed).name()).toList();
+    }
+
+    public List<Column> writable() {
+        return columns.stream().filter(column -> !column.generated()).toList();
+    }
+
+    /** A statement, or nothing. */
+    public String indexIfMissing(List<String> key) {
+        return isIndexedOn(key) ? "" : "CREATE INDEX ON " + name + " (" + Sql.columns("", key) + ");";
+    }
+
+    public Optional<Column> exactColumn(String wanted) {
+        return columns.stream().filter(column -> column.name().equals(wanted)).findFirst();
+    }
+
+    boolean isUniqueOn(List<String> names) {
+        return indexes.stream().anyMatch(index -> index.key() && names.containsAll(index.columns()));
+    }
+
+    /** As near to unique as a partitioned table can be: each of its keys must take in its partition columns. */
+    boolean isUniqueInEachPartitionOn(List<String> names) {
+        return isUniqueOn(
+                Stream.concat(names.stream(), partitionColumns.stream()).toList());
+    }
+
+    /** The table itself, or the partitions that hold its rows. */
+    public List<String> leaves() {
+        return partitioned
+                ? partitions.stream()
+                        .filter(Partition::leaf)
+                        .map(Partition::name)
+                        .toList()
+                : List.of(name);
+    }
+
+    public boolean isIndexedOn(List<String> names) {
+        return indexes.stream()
+                .anyMatch(index -> index.columns().size() >= names.size()
+                        && index.columns().subList(0, names.size()).containsAll(names));
+    }
+
+    public static List<String> names(List<Column> columns) {
+        return columns.stream().map(Column::name).toList();
+    }
+}

@@ -1,0 +1,239 @@
+package dev.switchback.stores.postgres.codegen;
+
+import dev.switchback.protocol.spec.Layout;
+import dev.switchback.stores.postgres.catalog.Doomed;
+import dev.switchback.stores.postgres.catalog.Field;
+import dev.switchback.stores.postgres.catalog.Keys;
+import dev.switchback.stores.postgres.catalog.MappedTable;
+import dev.switchback.stores.postgres.catalog.Mapping;
+import dev.switchback.stores.postgres.catalog.Neighbours;
+import dev.switchback.stores.postgres.catalog.Resolver;
+import dev.switchback.stores.postgres.catalog.Table.Column;
+import dev.switchback.stores.postgres.jdbc.Errors;
+import dev.switchback.stores.postgres.jdbc.Session;
+import dev.switchback.stores.postgres.model.Expansion;
+import dev.switchback.stores.postgres.model.Installed;
+import dev.switchback.stores.postgres.model.Move;
+import dev.switchback.stores.postgres.model.Staging;
+import dev.switchback.stores.postgres.model.Stamp;
+import dev.switchback.stores.postgres.model.Transplant;
+import dev.switchback.stores.postgres.sql.Scope;
+import dev.switchback.stores.postgres.sql.Sql;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * All that a shard's functions and triggers are generated from.
+ *
+ * @param old the only layout, or the old one of two; it defines the record
+ * @param move present if its other layout is in another store
+ */
+public record Blueprint(
+        Keys keys,
+        long generation,
+        Mapping old,
+        List<Field> fields,
+        @Nullable Migration migration,
+        @Nullable Move move) {
+    /**
+     * Pinned on every entry point. Text forms must not depend on the caller's settings, and a plan that was cached
+     * while a table was empty must stay good once it is not.
+     */
+    public static final String PINNED = "SET search_path FROM CURRENT SET timezone = 'UTC' SET datestyle = 'ISO, YMD'"
+            + " SET intervalstyle = 'postgres' SET extra_float_digits = 1 SET bytea_output = 'hex' SET work_mem = '32MB'"
+            + " SET enable_seqscan = off SET enable_bitmapscan = off SET jit = off SET max_parallel_workers_per_gather = 0"
+            + " SET plan_cache_mode = force_generic_plan SET standard_conforming_strings = on SET array_nulls = on"
+            + " SET transform_null_equals = off SET quote_all_identifiers = off SET xmloption = content";
+
+    private static final Pattern READS_LOCALE = Pattern.compile(
+            "(?i)\\b(?:to_char|to_number|to_date|to_timestamp|money|\\w*to_ts(?:vector|query)|ts_\\w+)\\b|@@");
+
+    /** Each setting costs every call, so those of the locale are pinned only for a mapping that could read them. */
+    public static String pinnedFor(String mapping) {
+        return !READS_LOCALE.matcher(mapping).find()
+                ? PINNED
+                : PINNED
+                        + " SET lc_monetary FROM CURRENT SET lc_numeric FROM CURRENT SET lc_time FROM CURRENT SET default_text_search_config FROM CURRENT";
+    }
+
+    /** The second layout. It is {@code attached} once its foreign keys and its own triggers are on. */
+    public record Migration(Mapping next, Expansion expansion, boolean attached) {}
+
+    public static Blueprint single(
+            Session session, Keys keys, long generation, Layout layout, List<Field> remembered, List<Doomed> doomed) {
+        Mapping only = new Resolver(session, keys.names(), keys.slicing().keyColumns(), doomed, List.of())
+                .resolve(layout, null);
+        return new Blueprint(keys, generation, only, Field.of(only, remembered), null, null);
+    }
+
+    /** A move's new layout, alone in its database, whose record has the fields and types of the old store's. */
+    public static Blueprint transplanted(
+            Session session, Keys keys, long generation, Layout layout, Transplant transplant) {
+        Mapping own = Resolver.plain(session, keys.names(), keys.slicing().keyColumns())
+                .resolve(layout, transplant.record());
+        Mapping only = own.giving(transplant.record(), own.wholeFields());
+        return new Blueprint(keys, generation, only, Field.of(only, transplant.fields()), null, null);
+    }
+
+    /** For the next generation of a moving server's functions. */
+    public static Blueprint ofMove(Session session, Move move, Keys keys, Installed installed, Layout old) {
+        long generation = installed.generation() + 1;
+        return (move.isOld()
+                        ? single(session, keys, generation, old, installed.fields(), List.of())
+                        : transplanted(session, keys, generation, move.layout(), move.transplant()))
+                .in(move);
+    }
+
+    public Blueprint beside(Session session, Layout layout, Expansion expansion, boolean attached) {
+        Mapping next = new Resolver(
+                        session, keys.names(), keys.slicing().keyColumns(), expansion.doomed(), expansion.heldBack())
+                .resolve(Staging.staged(session, expansion.replacements(), layout, old), old.fields());
+        if (Objects.equals(layout.record(), old.layout().record())) {
+            // Staging has spelled out the old layout's arrays for the tables that replace its own.
+            next = next.giving(next.fields(), old.wholeFields());
+        }
+        return new Blueprint(keys, generation, old, fields, new Migration(next, expansion, attached), null);
+    }
+
+    public Blueprint in(Move part) {
+        return new Blueprint(keys, generation, old, fields, null, part);
+    }
+
+    /** The other layout, in this database or another. */
+    @Nullable
+    public Layout next() {
+        return migration != null ? migration.next().layout() : move != null ? move.layout() : null;
+    }
+
+    public List<MappedTable> tables() {
+        return Stream.concat(old.tables().stream(), newTables().stream()).toList();
+    }
+
+    /** The old root first. */
+    public List<String> tableNames() {
+        return Stream.concat(old.tableNames().stream(), newTables().stream().map(MappedTable::name))
+                .toList();
+    }
+
+    /** Tells this table's generated types and functions from the others'. */
+    int numberOf(MappedTable table) {
+        return tableNames().indexOf(table.name());
+    }
+
+    /** The tables that only the new layout has. */
+    public List<MappedTable> newTables() {
+        return migration == null
+                ? List.of()
+                : migration.next().tables().stream()
+                        .filter(table -> !old.has(table.name()))
+                        .toList();
+    }
+
+    /** The old tables with something that the new layout does not share. */
+    List<MappedTable> oldOnlyTables() {
+        return old.tables().stream()
+                .filter(table -> !oldOnlyColumns(table).isEmpty())
+                .toList();
+    }
+
+    public List<MappedTable> droppedTables() {
+        return old.tables().stream().filter(this::isDropped).toList();
+    }
+
+    public List<Column> oldOnlyColumns(MappedTable table) {
+        List<Doomed> doomed =
+                migration == null ? List.of() : migration.expansion().doomed();
+        return table.stored().stream()
+                .filter(column -> isDropped(table) || doomed.contains(new Doomed(table.name(), column.name())))
+                .toList();
+    }
+
+    public boolean isDropped(MappedTable table) {
+        return migration != null && !migration.next().has(table.name());
+    }
+
+    public Pins pins() {
+        return new Pins(this);
+    }
+
+    public Scope scope() {
+        MappedTable root = old.root();
+        Scope ordinary = keys.scope()
+                .with("fences", keys.names().state() + ".fences")
+                .with("reasonOfError", new Scope().render("codegen/layout#reason_of_error"))
+                .with("hearWarnings", new Scope().render("jdbc/session#hear_warnings"))
+                .with("floor", 0)
+                .with(
+                        "pinned",
+                        pinnedFor(Facts.sqlOf(old.layout())
+                                + Optional.ofNullable(next()).map(Facts::sqlOf).orElse("")))
+                .with("generation", generation)
+                .with("dataErrors", Errors.DATA_ERRORS)
+                .with("newTables", MappedTable.asOids(newTables()))
+                .with("root", pins().table(root))
+                .with("rootTable", root.name())
+                .with("rootName", Sql.literal(root.name()))
+                .with("rootKey", keys.of("t.", root.key()))
+                .with("rootKeyColumns", Sql.columns("t.", root.key()))
+                .with("rootKeyDescending", Sql.list(root.key(), column -> "t." + Sql.identifier(column) + " DESC"))
+                .with("rootMatches", keys.matches("t.", root.key()))
+                .with("oldName", Sql.literal(old.layout().name()))
+                .with(
+                        "newName",
+                        Sql.literal(
+                                migration == null
+                                        ? ""
+                                        : migration.next().layout().name()))
+                .with(
+                        "mirror",
+                        migration == null ? 0 : migration.next().layout().id().value());
+        return move == null ? ordinary : MoveCode.scope(ordinary, keys, move);
+    }
+
+    /** Our triggers run as the tables' owner, so a caller's temporary table must never stand in for a real one. */
+    public static void guardSearchPath(Session session) {
+        session.texts("SELECT set_config('search_path', current_setting('search_path') || ', pg_temp', true)");
+    }
+
+    /** Creates the code schema and its functions. It locks none of the user's tables. */
+    public void createFunctions(Session session) {
+        guardSearchPath(session);
+        LayoutCode layouts = new LayoutCode(this);
+        MoveCode moving = move == null ? null : new MoveCode(this, move, layouts);
+        List<String> parts = new ArrayList<>(List.of(
+                Stamp.FRESH.statements(keys.names()),
+                OwnZone.functions(session, keys.names()),
+                layouts.form().types(),
+                pins().views(),
+                new Facts(this).functions(session),
+                scope().with("shardOfPlacement", keys.shardOfText("placement")).render("codegen/fences#shared"),
+                moving == null ? scope().render("codegen/fences#in_one_database") : moving.fences(),
+                layouts.functions(),
+                new RoutedCode(this, layouts).functions()));
+        if (moving == null) {
+            parts.add(scope().with(
+                            "versionsAfter",
+                            keys.between(
+                                    "t.*",
+                                    keys.names().state() + ".versions",
+                                    keys.parts(),
+                                    "ORDER BY " + Sql.columns("t.", keys.parts()) + " LIMIT _size"))
+                    .render("codegen/upkeep#collect_tombstones"));
+        }
+        if (migration != null) {
+            parts.add(new MirrorCode(this, layouts).functions());
+        }
+        if (moving != null) {
+            parts.add(moving.functions());
+        }
+        parts.add(new TriggerCode(this).functions(session, layouts));
+        session.execute(
+                "CREATE SCHEMA " + keys.names().code() + ";\n" + new Rewrites(this).guarding(String.join("\n", parts)));
+        new Neighbours(session, keys.names()).afterCreatingFunctions(old.tableNames());
+    }
+}

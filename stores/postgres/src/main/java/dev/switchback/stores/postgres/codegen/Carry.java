@@ -1,0 +1,161 @@
+package dev.switchback.stores.postgres.codegen;
+
+import dev.switchback.stores.postgres.catalog.MappedTable;
+import dev.switchback.stores.postgres.catalog.Table.Column;
+import dev.switchback.stores.postgres.jdbc.Session;
+import dev.switchback.stores.postgres.model.Move;
+import dev.switchback.stores.postgres.sql.Scope;
+import dev.switchback.stores.postgres.sql.Sql;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Function;
+
+/** Takes the values that were written to added columns before their amendment to the other layout. */
+public record Carry(Blueprint blueprint, Changes.Found changes) {
+
+    /** Whether some table may hold values that the other layout lacks. A column that the layouts share has them in both. */
+    public boolean hasTablesToScan() {
+        return !tablesToScan().isEmpty();
+    }
+
+    /** A query for the keys with values, in the whole of those tables. */
+    public String scan() {
+        return keysQuery(tablesToScan(), MappedTable::name);
+    }
+
+    /**
+     * Of the records whose keys are in this relation, adds those with values as {@code later} or {@code underLock}. A value in
+     * a new table of one database cannot wait, because every write to the old tables would put the default in its place.
+     */
+    public Scope sortedAmong(String noted) {
+        boolean moving = blueprint.move() != null;
+        return blueprint
+                .scope()
+                .with(
+                        "later",
+                        keysWithValues(
+                                moving ? blueprint.tables() : blueprint.old().tables(), rowsOf(noted)))
+                .with("underLock", keysWithValues(blueprint.newTables(), rowsOf(noted)));
+    }
+
+    /** They must run while the tables are locked, after {@code AddedValues.find}, and while both generations of functions exist. */
+    public String statements(Session session, CodeSwap code) {
+        Move move = blueprint.move();
+        Function<MappedTable, String> rows = rowsOf(code.oldCode() + ".noted");
+        String stopNoting = hasTablesToScan() ? "DROP FUNCTION " + code.oldCode() + ".note_written CASCADE;\n" : "";
+        if (move == null) {
+            return hasTablesToScan() ? stopNoting + withKeys(rows).render("codegen/amend#carry_in_one_database") : "";
+        }
+        String carry = stopNoting
+                + blueprint
+                        .scope()
+                        .with("keys", keysWithValues(blueprint.tables(), rows))
+                        .render("codegen/amend#carry_in_a_move");
+        return move.isOld() || changes.columns().isEmpty() ? carry : widenMisfits(session, code) + "\n" + carry;
+    }
+
+    /** The keys with values, among the first records. */
+    public Scope withSampledKeys(int sample) {
+        String keys = blueprint.scope().with("sample", sample).fill("${code}.keys_between(NULL, NULL, ${sample})");
+        return withKeys(table -> "("
+                + new LayoutCode(blueprint).heldForKeys(table).replace("unnest(_keys)", "unnest(" + keys + ")") + ")");
+    }
+
+    /** Adds {@code inOld} and {@code inNew}, the keys with values in each layout of one database. */
+    private Scope withKeys(Function<MappedTable, String> rows) {
+        return blueprint
+                .scope()
+                .with(
+                        "inOld",
+                        keysWithValues(
+                                isSharedOnly() ? List.of() : blueprint.old().tables(), rows))
+                .with("inNew", keysWithValues(blueprint.newTables(), rows));
+    }
+
+    private boolean isSharedOnly() {
+        return blueprint.newTables().stream().allMatch(table -> added(table).isEmpty())
+                && blueprint.droppedTables().stream()
+                        .allMatch(table -> added(table).isEmpty());
+    }
+
+    private List<MappedTable> tablesToScan() {
+        return blueprint.move() == null && isSharedOnly() ? List.of() : altered(blueprint.tables());
+    }
+
+    private Function<MappedTable, String> rowsOf(String noted) {
+        return table -> new Scope()
+                .with("noted", noted)
+                .with("table", table.name())
+                .with("matches", blueprint.keys().matches("t.", table.key()))
+                .render("codegen/amend#rows_of_noted");
+    }
+
+    private String keysWithValues(List<MappedTable> tables, Function<MappedTable, String> rows) {
+        List<MappedTable> altered = altered(tables);
+        return altered.isEmpty()
+                ? blueprint.scope().fill("'{}'::${code}.key[]")
+                : "ARRAY(" + keysQuery(altered, rows) + ")";
+    }
+
+    private String keysQuery(List<MappedTable> altered, Function<MappedTable, String> rows) {
+        return Sql.join(
+                "\nUNION ",
+                altered,
+                table -> new Scope()
+                        .with("key", blueprint.keys().of("t.", table.key()))
+                        .with("keyColumns", Sql.columns("t.", table.key()))
+                        .with("table", rows.apply(table))
+                        .with(
+                                "holdsValue",
+                                Sql.join(" OR ", added(table), column -> TriggerCode.isNotDefault("t.", column)))
+                        .render("codegen/amend#keys_with_values"));
+    }
+
+    private List<MappedTable> altered(List<MappedTable> tables) {
+        return tables.stream().filter(table -> !added(table).isEmpty()).toList();
+    }
+
+    private List<Column> added(MappedTable table) {
+        return table.table().columns().stream()
+                .filter(column -> !column.generated()
+                        && changes.columns().contains(new Changes.Column(table.name(), null, column.name())))
+                .toList();
+    }
+
+    private String widenMisfits(Session session, CodeSwap code) {
+        List<String> before = attributes(session, code.oldCode() + ".record");
+        RecordForm form = RecordForm.of(blueprint);
+        return blueprint
+                .scope()
+                .with("oldCode", code.oldCode())
+                .with("pinned", form.pinned(blueprint.scope()))
+                .with(
+                        "fields",
+                        Sql.list(
+                                blueprint.fields(),
+                                field -> before.contains(field.name())
+                                        ? form.tableOf(field.name())
+                                                .map(table -> widenRows(session, code, form, table))
+                                                .orElse("r." + Sql.identifier(field.name()))
+                                        : Objects.requireNonNullElse(field.defaultValue(), "NULL")))
+                .render("codegen/amend#widen_misfits");
+    }
+
+    private static String widenRows(Session session, CodeSwap code, RecordForm form, MappedTable table) {
+        String field = table.field();
+        List<String> before = attributes(session, code.oldCode() + "." + RecordForm.rowTypeName(table));
+        return "ARRAY(SELECT ROW(%s)::%s FROM unnest(r.%s) e)"
+                .formatted(
+                        Sql.list(
+                                RecordForm.columns(table),
+                                column -> before.contains(column.name())
+                                        ? "e." + column.quoted()
+                                        : Objects.requireNonNullElse(column.defaultValue(), "NULL")),
+                        form.rowType(table),
+                        Sql.identifier(field));
+    }
+
+    private static List<String> attributes(Session session, String type) {
+        return session.texts("SELECT attname FROM pg_attribute WHERE attrelid = ?::regclass", type);
+    }
+}

@@ -1,0 +1,151 @@
+package dev.switchback.stores.postgres.codegen;
+
+import dev.switchback.protocol.Blocker;
+import dev.switchback.stores.postgres.jdbc.Session;
+import dev.switchback.stores.postgres.model.Alteration;
+import dev.switchback.stores.postgres.model.FactKey;
+import dev.switchback.stores.postgres.sql.Names;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** What has been done to a migration's tables behind its back. */
+public record Changes(Session session, Names names) {
+    private static final int NAMED = 10;
+    private static final Blocker VOID = Blocker.of(
+            "verdict_void",
+            "since verification began, a shadow read found a difference, one of our triggers was disabled or changed, a store lost records, or our functions were upgraded",
+            "run verify");
+
+    /** A column that was added has no {@code was}, and one that was dropped no {@code now}. */
+    public record Column(
+            String relation, @Nullable String was, @Nullable String now) {}
+
+    /**
+     * Any other definition, as in facts.sql. One that is not {@code unsettled} belongs to an object that has come into use.
+     *
+     * @param root null for an object that stands alone
+     * @param make brings another server to {@code now}; null if that cannot be done at once
+     */
+    public record Redefined(
+            String holder,
+            String kind,
+            String name,
+            @Nullable String root,
+            @Nullable String was,
+            @Nullable String now,
+            @Nullable String make,
+            @Nullable String unmake,
+            boolean unsettled) {
+        public FactKey key() {
+            return new FactKey(holder, kind, name);
+        }
+
+        public String inWords() {
+            if (was != null && now != null) {
+                return key().label() + " has changed";
+            }
+            return holder + (was == null ? " gained the " : " lost the ") + (kind + " " + name).strip();
+        }
+    }
+
+    public record Found(List<Column> columns, List<Alteration.Rule> rules) {}
+
+    /** Since the functions were made. */
+    public Found found() {
+        return new Found(
+                session.records(names.scope().render("codegen/amend#changed_columns"), Column.class),
+                session.records(names.scope().render("codegen/amend#added_rules"), Alteration.Rule.class));
+    }
+
+    public List<Redefined> definitions() {
+        return Facts.areKept(session, names)
+                ? session.records(names.scope().render("shard/changes#definitions"), Redefined.class)
+                : List.of();
+    }
+
+    /** The columns of the table that have lost theirs. */
+    public List<String> droppedDefaults(String table) {
+        return definitions().stream()
+                .filter(each -> each.holder().equals(table) && each.kind().equals("default of") && each.now() == null)
+                .map(Redefined::name)
+                .toList();
+    }
+
+    public List<String> inWords() {
+        return !areKnown()
+                ? List.of()
+                : Stream.concat(
+                                session.texts(names.scope().render("shard/changes#in_words")).stream(),
+                                definitions().stream()
+                                        .filter(Redefined::unsettled)
+                                        .map(Redefined::inWords))
+                        .toList();
+    }
+
+    /** What stands against the verdict, if anything does. */
+    public Optional<Blocker> fault(
+            boolean amending, boolean shapeChanged, List<String> disabled, Optional<Blocker> voided) {
+        if (amending) {
+            return Optional.of(Blocker.of(
+                    "schema_changed",
+                    "the amendment has not yet been carried out",
+                    "wait for it, or correct it and run amend again"));
+        }
+        if (shapeChanged) {
+            List<String> changes = inWords();
+            return new HiddenDependencies(session, names)
+                    .ofTheNewLayout()
+                    .or(() -> Optional.of(Blocker.of(
+                            "schema_changed",
+                            changes.isEmpty() ? "a migrating table has been altered" : some(changes),
+                            "run amend, or undo the change and run verify")));
+        }
+        if (!disabled.isEmpty()) {
+            return Optional.of(Blocker.of(
+                    "verdict_void",
+                    "writes may be passing the mirror by, because our triggers are disabled: "
+                            + String.join(", ", disabled),
+                    "run verify, which enables them"));
+        }
+        return voided;
+    }
+
+    private static String some(List<String> changes) {
+        return String.join("; ", changes.subList(0, Math.min(changes.size(), NAMED)))
+                + (changes.size() > NAMED ? "; and " + (changes.size() - NAMED) + " more" : "");
+    }
+
+    /**
+     * The latest change of the fingerprint since the functions were made, in words. It may have come since the look
+     * began, so the facts are noted again unless they were noted for the digest that the look has seen.
+     */
+    public Optional<String> lastChange(@Nullable String seen) {
+        if (!Facts.areKept(session, names)) {
+            return Optional.empty();
+        }
+        String read = names.scope().fill("SELECT coalesce(last_change, '') FROM ${code}.reading");
+        List<String> words = session.texts(read + " WHERE fingerprint = ?", seen);
+        if (words.isEmpty()) {
+            Facts.note(session, names);
+            words = session.texts(read);
+        }
+        return words.stream().filter(each -> !each.isEmpty()).findFirst();
+    }
+
+    /** With no change to name, the verdict was struck out or its functions were replaced. */
+    public static Blocker voidAfter(Optional<String> change) {
+        return change.map(words -> Blocker.of("verdict_void", "since verification began, " + words, "run verify"))
+                .orElse(VOID);
+    }
+
+    public static Optional<Blocker> ifVoid(boolean verdictVoid) {
+        return verdictVoid ? Optional.of(VOID) : Optional.empty();
+    }
+
+    /** The first release's functions keep no note of the tables that they were made for. */
+    public boolean areKnown() {
+        return session.hasRelation(names.code() + ".changed_columns");
+    }
+}

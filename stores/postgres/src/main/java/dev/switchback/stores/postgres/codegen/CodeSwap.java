@@ -1,0 +1,49 @@
+package dev.switchback.stores.postgres.codegen;
+
+import dev.switchback.protocol.Json;
+import dev.switchback.stores.postgres.catalog.Shelf;
+import dev.switchback.stores.postgres.jdbc.Session;
+import dev.switchback.stores.postgres.sql.Names;
+import dev.switchback.stores.postgres.sql.Scope;
+import dev.switchback.stores.postgres.sql.Sql;
+
+/** The statements that put a new generation of functions and triggers in the place of the old. */
+public record CodeSwap(Names names) {
+
+    /** The old functions stay, under another name, until the triggers have moved off them. */
+    public void prepare(Session session, Blueprint blueprint) {
+        session.execute("ALTER SCHEMA " + names.code() + " RENAME TO " + oldCode());
+        blueprint.createFunctions(session);
+    }
+
+    /** The tables must be locked. */
+    public String activate(Blueprint blueprint) {
+        return "\n"
+                + names.scope()
+                        .with("generation", blueprint.generation())
+                        .with("tables", Sql.textArray(blueprint.tableNames()))
+                        .with("fields", Sql.literal(Json.text(blueprint.fields())))
+                        .render("shard/shard#describe_code")
+                + "\n" + names.scope().render("codegen/record_form#point_indexes_at_shown")
+                + "\n" + suspectUnnoted(blueprint.scope())
+                + "\n" + new TriggerCode(blueprint).triggers();
+    }
+
+    private static String suspectUnnoted(Scope scope) {
+        return scope.with("unadmitted", scope.render("codegen/unfenced#unadmitted"))
+                .render("codegen/unfenced#suspect_unnoted");
+    }
+
+    public String dropOld() {
+        return Shelf.dropSchemas(oldCode());
+    }
+
+    /** Records the columns and triggers that the functions were made for. */
+    public String seal() {
+        return "\n" + names.scope().render("shard/shard#seal_code");
+    }
+
+    public String oldCode() {
+        return Sql.identifier("switchbackold_" + names.dataset());
+    }
+}

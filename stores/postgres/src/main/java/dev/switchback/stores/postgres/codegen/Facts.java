@@ -1,0 +1,183 @@
+package dev.switchback.stores.postgres.codegen;
+
+import dev.switchback.protocol.Json;
+import dev.switchback.protocol.spec.Layout;
+import dev.switchback.protocol.spec.TableSpec;
+import dev.switchback.stores.postgres.catalog.Field;
+import dev.switchback.stores.postgres.catalog.MappedTable;
+import dev.switchback.stores.postgres.catalog.Table;
+import dev.switchback.stores.postgres.jdbc.Session;
+import dev.switchback.stores.postgres.model.FactKey;
+import dev.switchback.stores.postgres.model.Move;
+import dev.switchback.stores.postgres.model.Replacement;
+import dev.switchback.stores.postgres.model.Transplant;
+import dev.switchback.stores.postgres.sql.Names;
+import dev.switchback.stores.postgres.sql.Scope;
+import dev.switchback.stores.postgres.sql.Sql;
+import java.util.Collection;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Fills in facts.sql, fact_kinds.sql and reach.sql: all that a shard's layouts, functions and verdict rest on. */
+public record Facts(Blueprint blueprint) {
+    /** As the server prints the condition of a {@code TriggerGuard}. */
+    private static final String GUARD =
+            "(current_setting('" + Transplant.LANDING + "'::text, true) IS DISTINCT FROM 'on'::text)";
+
+    /** Functions of an earlier release know only the columns and rules, until the agents have replaced them. */
+    public static boolean areKept(Session session, Names names) {
+        return session.hasRelation(names.code() + ".agreed");
+    }
+
+    /** Brings the shard's note of its facts up to date, which keeps the rest of a look cheap. */
+    static void note(Session session, Names names) {
+        if (areKept(session, names)) {
+            session.texts("SELECT " + names.code() + ".note_facts()");
+        }
+    }
+
+    /** Notes the facts, and gives an expression for the fingerprint after a change to our triggers alone. */
+    public static String fingerprintOnceRearmed(Session session, Names names) {
+        note(session, names);
+        return names.code() + (areKept(session, names) ? ".fingerprint_once_rearmed()" : ".fingerprint()");
+    }
+
+    /** Takes these definitions, as they are now, for those of both layouts. */
+    public static void agree(Session session, Names names, Collection<FactKey> keys) {
+        if (!keys.isEmpty()) {
+            session.texts("SELECT " + names.code() + ".agree(?::json)", Json.text(keys));
+        }
+    }
+
+    /** The indexes that a move's new store has built are the old store's, so it is a change if one goes. */
+    public static String agreeOnBuiltIndexes(Session session, Names names) {
+        return areKept(session, names) ? names.scope().render("shard/changes#agree_on_built") : "";
+    }
+
+    public static Set<FactKey> agreedKeys(Session session, Names names) {
+        return areKept(session, names)
+                ? Set.copyOf(session.records(
+                        names.scope().fill("SELECT holder, kind, name FROM ${code}.agreed"), FactKey.class))
+                : Set.of();
+    }
+
+    /** For functions that replace others in the middle of a migration, so that the swap hides no change. */
+    public static void inherit(Session session, CodeSwap code) {
+        if (session.hasRelation(code.oldCode() + ".agreed")) {
+            session.execute(withKinds(code.names().scope()).render("codegen/facts#inherit"));
+        }
+    }
+
+    /** The statements that make the functions, and take the present definitions as agreed. */
+    String functions(Session session) {
+        Scope base = withKinds(blueprint.keys().names().scope())
+                .with("tables", Sql.textArray(blueprint.tableNames()))
+                .with("oldTables", Sql.textArray(blueprint.old().tableNames()))
+                .with("guard", Sql.literal(GUARD))
+                .with("documents", blueprint.keys().names().scope().render("codegen/reach#documents"));
+        Scope scope = base.with("matters", matters(base)).with("digest", base.render("codegen/facts#digest"));
+        for (String part : List.of("objects", "attachments", "settings", "belongings", "storage", "hidden")) {
+            scope = scope.with(part, base.render("codegen/fact_kinds#" + part));
+        }
+        return String.join(
+                "\n",
+                base.render("codegen/clock_words#functions"),
+                reach(session, base),
+                scope.render("codegen/facts#functions"),
+                scope.with("ruledTables", ruledTables()).render("shard/changes#views"),
+                scope.with("columns", columns()).render("codegen/facts#seal"));
+    }
+
+    private static Scope withKinds(Scope scope) {
+        return scope.with("ofAColumn", scope.render("codegen/facts#of_a_column"))
+                .with("rules", scope.render("codegen/facts#rules"));
+    }
+
+    private String reach(Session session, Scope scope) {
+        Layout next = blueprint.next();
+        boolean mapsAnew =
+                next != null && !sqlOf(next).equals(sqlOf(blueprint.old().layout()));
+        boolean inNewStore = blueprint.move() != null && !blueprint.move().isOld();
+        // Values are cast to the types of the new columns, though the plan does not say so.
+        String types = joined(blueprint.newTables().stream()
+                .flatMap(table -> table.stored().stream())
+                .filter(column -> blueprint.old().fields().stream()
+                        .anyMatch(field -> field.name().equals(column.name())
+                                && !field.type().equals(column.type())))
+                .map(Table.Column::type));
+        return scope.with("ours", scope.render("codegen/reach#ours"))
+                .with("name", scope.render("codegen/reach#name"))
+                .with("searched", Sql.textArray(session.texts("SELECT unnest(current_schemas(true))")))
+                .with("recordSql", Sql.literal(sqlOf(blueprint.old().layout())))
+                .with(
+                        "mappingSql",
+                        Sql.literal(next != null && (mapsAnew || inNewStore) ? sqlOf(next) + "\n;" + types : types))
+                .with(
+                        "defaultsSql",
+                        Sql.literal(joined(blueprint.fields().stream().map(Field::defaultValue))))
+                .render("codegen/reach#functions");
+    }
+
+    public static String sqlOf(Layout layout) {
+        return joined(Stream.concat(
+                Stream.of(layout.record(), layout.normalize()),
+                layout.tables().stream().map(TableSpec::rows)));
+    }
+
+    private static String joined(Stream<@Nullable String> texts) {
+        return texts.filter(Objects::nonNull).distinct().collect(Collectors.joining("\n;"));
+    }
+
+    /** The condition on which a changed definition stands in the way. */
+    private String matters(Scope scope) {
+        Blueprint.Migration migration = blueprint.migration();
+        Move move = blueprint.move();
+        if (move != null) {
+            return scope.with("isOld", move.isOld()).render("codegen/facts#matters_in_a_move");
+        }
+        if (migration == null) {
+            return scope.render("codegen/facts#matters_alone");
+        }
+        List<Replacement> replacements = migration.expansion().replacements();
+        return scope.with("droppedTables", oldTables(table -> blueprint.isDropped(table) && !isReplaced(table)))
+                .with("replacedTables", oldTables(this::isReplaced))
+                .with(
+                        "narrowedTables",
+                        oldTables(table -> !blueprint.oldOnlyColumns(table).isEmpty()))
+                .with(
+                        "stagedTables",
+                        Sql.textArray(
+                                replacements.stream().map(Replacement::staged).toList()))
+                .render("codegen/facts#matters_in_one_database");
+    }
+
+    /** The old tables, where a rule that is added would not reach the new layout. A handover compares its own. */
+    private String ruledTables() {
+        Move move = blueprint.move();
+        return oldTables(table -> blueprint.next() != null && (move == null || move.isOld()) && !isReplaced(table));
+    }
+
+    private boolean isReplaced(MappedTable table) {
+        Blueprint.Migration migration = blueprint.migration();
+        return migration != null && migration.expansion().replaces(table.name());
+    }
+
+    private String oldTables(Predicate<MappedTable> wanted) {
+        return Sql.textArray(blueprint.old().tables().stream()
+                .filter(wanted)
+                .map(MappedTable::name)
+                .toList());
+    }
+
+    /** Those that the functions are made for, which at contract leaves out the ones about to be dropped. */
+    private String columns() {
+        return Sql.textArray(blueprint.tables().stream()
+                .flatMap(table -> table.table().columns().stream().map(column -> table.name() + " " + column.name()))
+                .toList());
+    }
+}

@@ -1,0 +1,288 @@
+package dev.switchback.stores.postgres.codegen;
+
+import dev.switchback.protocol.spec.Layout;
+import dev.switchback.protocol.spec.TableSpec;
+import dev.switchback.stores.postgres.catalog.Keys;
+import dev.switchback.stores.postgres.catalog.MappedTable;
+import dev.switchback.stores.postgres.catalog.Mapping;
+import dev.switchback.stores.postgres.catalog.Table;
+import dev.switchback.stores.postgres.catalog.Table.Column;
+import dev.switchback.stores.postgres.sql.Scope;
+import dev.switchback.stores.postgres.sql.Sql;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.BiFunction;
+import java.util.stream.Stream;
+
+/** Fills in records.sql and layout.sql: reading a record from a layout, and storing one in it. */
+final class LayoutCode {
+    private final Blueprint blueprint;
+    private final Keys keys;
+    private final Scope scope;
+    private final Pins pins;
+    private final RecordForm form;
+
+    LayoutCode(Blueprint blueprint) {
+        this.blueprint = blueprint;
+        this.keys = blueprint.keys();
+        this.scope = blueprint.scope();
+        this.pins = blueprint.pins();
+        this.form = RecordForm.of(blueprint);
+    }
+
+    RecordForm form() {
+        return form;
+    }
+
+    String functions() {
+        Mapping old = blueprint.old();
+        MappedTable root = old.root();
+        String rootKey = Sql.columns("t.", root.key());
+        List<String> parts = new ArrayList<>();
+        parts.add(scope.with("recordDefinition", form.definition())
+                .with(
+                        "rootKeysBetween",
+                        keys.between(rootKey, pins.table(root), root.key(), "ORDER BY " + rootKey + " LIMIT _limit"))
+                .with("sameWhenNormalized", sameWhenNormalized())
+                .render("codegen/records"));
+        blueprint
+                .tables()
+                .forEach(table -> parts.add(scope.with("rowType", rowType(table))
+                        .with("definition", Sql.list(table.stored(), Column::definition))
+                        .render("codegen/layout#row_type")));
+        parts.add(scope.with("columnTypes", Sql.list(old.tables(), LayoutCode::columnTypes))
+                .render("codegen/layout#types_hold"));
+        parts.add(scope.render("codegen/keys#functions"));
+        parts.add(scope.render("codegen/backfill#cut_keys"));
+        parts.add(load("old", old));
+        parts.add(scope.with("shown", form.shown(false)).render("codegen/record_form#load_shown"));
+        parts.add(store("store_old", old.tables(), old.tables()));
+        Blueprint.Migration migration = blueprint.migration();
+        if (migration != null) {
+            parts.add(load("new", migration.next()));
+            parts.add(store("store_new", blueprint.newTables(), blueprint.newTables()));
+            parts.add(store("store_old_only", blueprint.oldOnlyTables(), blueprint.droppedTables()));
+        }
+        return String.join("\n", parts);
+    }
+
+    /** An expression: the record with the key {@code k}, or null. */
+    String loadOne(String query) {
+        return loadOne(query, "record");
+    }
+
+    /** The same for a layout's own query, as a plan's SQL is shown it. */
+    String loadOneShown(String query) {
+        return loadOne(query, "shown");
+    }
+
+    private String loadOne(String query, String type) {
+        return scope.with("fields", fieldsOf("q."))
+                .with("type", type)
+                .with("query", query)
+                .with("matches", keys.matches("q.", keys.slicing().keyColumns()))
+                .render("codegen/layout#load_one");
+    }
+
+    /** A query: the table's rows for {@code _records}. */
+    String wanted(MappedTable table) {
+        return scope.with("rows", form.holds(table) ? form.rows(table) : table.rows())
+                .with("fields", form.holds(table) ? "*" : form.shown(true))
+                .with(
+                        "casts",
+                        Sql.list(
+                                table.stored(),
+                                column -> form.conversions().convert(table.name(), column, "q." + column.quoted())
+                                        + "::" + column.type() + column.collate() + " AS " + column.quoted()))
+                .render("codegen/layout#rows_of_records");
+    }
+
+    /** A query: the table's rows for {@code _keys}. */
+    String heldForKeys(MappedTable table) {
+        return scope.with("table", pins.table(table))
+                .with("matches", keys.matches("t.", table.key()))
+                .render("codegen/layout#rows_of_keys");
+    }
+
+    /** A FROM clause: where the rows of {@code held} are not those of {@code _records}. */
+    String difference(MappedTable table, String held) {
+        return difference(table, held, table.source() == TableSpec.Source.ARRAY && !form.holds(table));
+    }
+
+    /** The same, but it also finds the values that an array cannot carry exactly. */
+    String exactDifference(MappedTable table, String held) {
+        return difference(table, held, false);
+    }
+
+    /** Unlike {@code store_old}, it also rewrites a row that holds more than its array can tell. */
+    String storeExactly() {
+        return store("store_exactly", blueprint.tables(), blueprint.tables(), this::exactDifference);
+    }
+
+    /** Statements that insert the rows of {@code _records}, where the tables hold none of them. */
+    String inserts(List<MappedTable> tables) {
+        return Sql.lines(
+                tables, table -> scopeOf(table).with("wanted", wanted(table)).render("codegen/backfill#insert"));
+    }
+
+    /** The arguments of a {@code jsonb_build_object} that holds every row of the record {@code k}. */
+    String everyRow() {
+        return Sql.list(
+                blueprint.tables(),
+                table -> "%s, (SELECT jsonb_agg(t.*) FROM %s t WHERE %s)"
+                        .formatted(Sql.literal(table.name()), inJsonTypes(table), keys.matches("t.", table.key())));
+    }
+
+    /** The table, with the text of each value that jsonb would not keep. */
+    private String inJsonTypes(MappedTable table) {
+        String columns = Sql.list(
+                table.table().columns(),
+                column -> column.quoted()
+                        + (column.fitsJson() || table.key().contains(column.name())
+                                ? ""
+                                : "::text AS " + column.quoted()));
+        return RecordForm.fitsJson(table) ? table.name() : "(SELECT " + columns + " FROM " + pins.table(table) + ")";
+    }
+
+    private String difference(MappedTable table, String held, boolean asElements) {
+        List<Column> compared = table.stored().stream()
+                .filter(column -> !column.equalsExactly() || !table.identity().contains(column.name()))
+                .toList();
+        return scope.with("rowType", rowType(table))
+                .with("columns", Sql.columns("t.", table.storedNames()))
+                .with("wantedColumns", Sql.columns("w.", table.storedNames()))
+                .with("heldColumns", Sql.columns("h.", table.storedNames()))
+                .with("wantedKey", keys.of("w.", table.key()))
+                .with("heldKey", keys.of("h.", table.key()))
+                .with("identity", Sql.columns("", table.identity()))
+                .with("wanted", wanted(table))
+                .with("held", held)
+                .with("orDiffers", Sql.join("", compared, column -> " OR " + differs(column, asElements)))
+                .render("codegen/layout#difference");
+    }
+
+    private String differs(Column column, boolean asElement) {
+        Scope named = scope.with("column", column.quoted());
+        if (column.equalsExactly()) {
+            return named.render("codegen/layout#value_differs");
+        }
+        // An array does not show a json value's spacing, or tell JSON's null from SQL's, so it cannot ask to change
+        // them.
+        if (asElement) {
+            return named.render("codegen/layout#element_differs");
+        }
+        return named.render("codegen/layout#text_differs");
+    }
+
+    private static String columnTypes(MappedTable table) {
+        return Sql.list(
+                table.stored(),
+                column -> "(" + Sql.list(List.of(table.name(), column.name(), column.type()), Sql::literal) + ")");
+    }
+
+    private String load(String side, Mapping mapping) {
+        // During a migration, no type can change.
+        return scope.with("side", side)
+                .with("typesHold", blueprint.next() == null ? scope.fill("${code}.types_hold()") : "true")
+                .with("loadOne", loadOne(pins.records(mapping)))
+                .render("codegen/layout#load");
+    }
+
+    private String store(String name, List<MappedTable> tables, List<MappedTable> mayLoseRows) {
+        return store(name, tables, mayLoseRows, this::difference);
+    }
+
+    private String store(
+            String name,
+            List<MappedTable> tables,
+            List<MappedTable> mayLoseRows,
+            BiFunction<MappedTable, String, String> difference) {
+        return scope.with("name", name)
+                .with("declarations", Sql.lines(tables, table -> scopeOf(table).render("codegen/layout#store_declare")))
+                .with(
+                        "comparisons",
+                        Sql.lines(
+                                tables,
+                                table -> scopeOf(table)
+                                        .with("difference", difference.apply(table, heldForKeys(table)))
+                                        .render("codegen/layout#store_compare")))
+                .with(
+                        "deletes",
+                        Sql.lines(
+                                tables.reversed(),
+                                table -> scopeOf(table)
+                                        .render(
+                                                mayLoseRows.contains(table)
+                                                        ? byPlace("codegen/layout#store_delete", table)
+                                                        : "codegen/layout#store_refuse_delete")))
+                .with(
+                        "updates",
+                        Sql.lines(
+                                tables,
+                                table -> update(table, !name.equals("store_old")) + "\n"
+                                        + scopeOf(table).render("codegen/layout#store_insert")))
+                .render("codegen/layout#store");
+    }
+
+    /** Unless it is mirroring, a further table's rows keep their own spelling of the record's key. */
+    private String update(MappedTable table, boolean mirroring) {
+        List<Column> assigned = table.stored().stream()
+                .filter(column -> !column.alwaysIdentity())
+                // A key can be spelled anew, as when 1.0 becomes 1.00.
+                .filter(column -> !column.equalsExactly() || !table.identity().contains(column.name()))
+                .filter(column -> mirroring
+                        || table.source() != TableSpec.Source.ARRAY
+                        || !table.key().contains(column.name()))
+                .toList();
+        return assigned.isEmpty()
+                ? ""
+                : scopeOf(table)
+                        .with("assignments", Sql.list(assigned, column -> column.quoted() + " = r." + column.quoted()))
+                        .render(byPlace("codegen/layout#store_update", table));
+    }
+
+    private static String byPlace(String template, MappedTable table) {
+        return table.table().partitioned() ? template + "_partitioned" : template;
+    }
+
+    private Scope scopeOf(MappedTable table) {
+        return scope.with("n", blueprint.numberOf(table))
+                .with("table", pins.table(table))
+                .with("tableName", Sql.literal(table.name()))
+                .with("rowType", rowType(table))
+                .with("names", Sql.columns("", table.storedNames()))
+                .with(
+                        "sameRow",
+                        "(" + Sql.columns("t.", table.identity()) + ") = (" + Sql.columns("r.", table.identity())
+                                + ")");
+    }
+
+    private String sameWhenNormalized() {
+        Layout next = blueprint.next();
+
+        // The old layout's own rule still holds beside the new one: clients rely on what it accepts.
+        List<String> rules = Stream.of(blueprint.old().layout().normalize(), next == null ? null : next.normalize())
+                .filter(Objects::nonNull)
+                .distinct()
+                .toList();
+        return rules.isEmpty()
+                ? "false"
+                : Sql.join(" OR ", rules, rule -> normalized("_a", rule) + " = " + normalized("_b", rule));
+    }
+
+    private String normalized(String record, String rule) {
+        return scope.with("record", record)
+                .with("fields", form.shown(true))
+                .with("normalize", rule)
+                .render("codegen/layout#normalized");
+    }
+
+    private String fieldsOf(String prefix) {
+        return Sql.columns(prefix, Table.names(blueprint.old().fields()));
+    }
+
+    private String rowType(MappedTable table) {
+        return keys.names().code() + ".row_" + blueprint.numberOf(table);
+    }
+}

@@ -1,0 +1,172 @@
+package dev.switchback.stores.postgres.codegen;
+
+import dev.switchback.protocol.spec.TableSpec;
+import dev.switchback.stores.postgres.catalog.Keys;
+import dev.switchback.stores.postgres.catalog.MappedTable;
+import dev.switchback.stores.postgres.catalog.Mapping;
+import dev.switchback.stores.postgres.catalog.Table;
+import dev.switchback.stores.postgres.sql.Scope;
+import dev.switchback.stores.postgres.sql.Sql;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Function;
+
+/** Fills in mirror.sql, backfill.sql, verify.sql and shadow_read.sql. */
+record MirrorCode(Blueprint blueprint, LayoutCode layouts) {
+    /** How many records of one statement are mirrored at a time, which bounds the memory that it needs. */
+    private static final int BATCH_SIZE = 500;
+
+    String functions() {
+        return String.join(
+                "\n",
+                mirroring(),
+                backfill(),
+                verification(),
+                blueprint.scope().render("codegen/shadow_read#functions"));
+    }
+
+    private String mirroring() {
+        Scope scope = blueprint.scope();
+        return scope.with("batchSize", BATCH_SIZE)
+                .with("batchesOfOld", batches(blueprint.old()))
+                .with(
+                        "batchesOfNew",
+                        batches(Objects.requireNonNull(blueprint.migration()).next()))
+                .with("driftOfKeys", drift(layouts::heldForKeys))
+                .with(
+                        "orphanChecks",
+                        Sql.lines(
+                                oldChildren(),
+                                child -> scope.with("table", blueprint.pins().table(child))
+                                        .with("tableName", Sql.literal(child.name()))
+                                        .with("matches", blueprint.keys().matches("t.", child.key()))
+                                        .render("codegen/mirror#orphan_check")))
+                .with(
+                        "blurChecks",
+                        Sql.lines(
+                                withBlurrableColumns(),
+                                child -> scope.with("rows", layouts.heldForKeys(child))
+                                        .with("holdsBlurred", holdsBlurred(child))
+                                        .with("tableName", Sql.literal(child.name()))
+                                        .render("codegen/mirror#blur_check")))
+                .render("codegen/mirror#functions");
+    }
+
+    private String batches(Mapping written) {
+        return blueprint
+                .scope()
+                .with("batchSize", BATCH_SIZE)
+                .with("table", blueprint.pins().table(written.root()))
+                .with("matches", blueprint.keys().matches("t.", written.root().key()))
+                .render("codegen/mirror#batches");
+    }
+
+    private String backfill() {
+        return blueprint
+                .scope()
+                .with("inserts", layouts.inserts(blueprint.newTables()))
+                .render("codegen/backfill#functions");
+    }
+
+    private String verification() {
+        Keys keys = blueprint.keys();
+        String state = keys.names().state();
+        List<MappedTable> all = blueprint.tables();
+        return blueprint
+                .scope()
+                .with(
+                        "driftOfRange",
+                        drift(table -> keys.between("t.*", blueprint.pins().table(table), table.key(), "")))
+                .with(
+                        "oldOrphans",
+                        Sql.lines(
+                                oldChildren(),
+                                child -> "UNION (" + keysInRange(child) + " EXCEPT SELECT unnest(_keys))"))
+                .with(
+                        "jsonNulls",
+                        Sql.lines(
+                                withBlurrableColumns(),
+                                child -> "UNION SELECT %s FROM (%s) t WHERE %s"
+                                        .formatted(
+                                                keys.of("t.", child.key()),
+                                                layouts.heldForKeys(child),
+                                                holdsBlurred(child))))
+                .with("everyKey", Sql.join("\nUNION ", all, this::keysInRange))
+                .with("everyRow", layouts.everyRow())
+                .with(
+                        "rangesJoinUp",
+                        new Scope().with("ranges", state + ".ranges").render("codegen/verify#ranges_join_up"))
+                .with("misfitsBetween", keys.between("t.*", state + ".misfits", keys.parts(), ""))
+                .with("differencesBetween", keys.between("t.ctid", state + ".differences", keys.parts(), ""))
+                .render("codegen/verify#functions");
+    }
+
+    private String drift(Function<MappedTable, String> held) {
+        return Sql.lines(
+                blueprint.newTables(),
+                table -> new Scope()
+                        .with("difference", layouts.difference(table, held.apply(table)))
+                        .render("codegen/mirror#drift_of_table"));
+    }
+
+    private String keysInRange(MappedTable table) {
+        String key = Sql.columns("t.", table.key());
+        return "SELECT %s FROM (%s) t WHERE (%s) IS NOT NULL"
+                .formatted(
+                        blueprint.keys().of("t.", table.key()),
+                        blueprint.keys().between(key, blueprint.pins().table(table), table.key(), ""),
+                        key);
+    }
+
+    private List<MappedTable> withBlurrableColumns() {
+        return oldChildren().stream()
+                .filter(child -> !holdsBlurred(child).isEmpty())
+                .toList();
+    }
+
+    /** A condition, or nothing: {@code t} holds a value that its record's array shows as another, which contract would keep. */
+    private String holdsBlurred(MappedTable child) {
+        if (child.source() != TableSpec.Source.ARRAY) {
+            return "";
+        }
+        List<String> conditions = new ArrayList<>();
+        if (!layouts.form().holds(child)) {
+            blueprint.oldOnlyColumns(child).forEach(column -> isBlurred(column).ifPresent(conditions::add));
+        }
+        if (blueprint.isDropped(child) && !blueprint.keys().haveOneSpelling()) {
+            conditions.add(blueprint
+                    .scope()
+                    .with("key", blueprint.keys().of("t.", child.key()))
+                    .render("codegen/keys#spelled_otherwise"));
+        }
+        return String.join(" OR ", conditions);
+    }
+
+    /** As jsonb, JSON's null is SQL's, -0 is 0, and every array starts at 1. */
+    private static Optional<String> isBlurred(Table.Column column) {
+        String value = "t." + column.quoted();
+        return Optional.ofNullable(
+                switch (column.baseType()) {
+                    case "json", "jsonb" -> column.notNull() ? null : "to_jsonb(" + value + ") = 'null'";
+                    case "real", "double precision" -> value + "::text = '-0'";
+                    case "real[]", "double precision[]" -> value + "::text ~ '^[[]|[{,]-0[,}]'";
+                    default ->
+                        column.equalsExactly() || column.baseType().equals("numeric")
+                                ? null
+                                : new Scope()
+                                        .with("value", value)
+                                        .with("isArray", column.baseType().endsWith("[]"))
+                                        .with("type", column.baseType())
+                                        .render("codegen/is_blurred");
+                });
+    }
+
+    /** Old tables whose rows would be lost at contract if they had no root row. */
+    private List<MappedTable> oldChildren() {
+        return blueprint.oldOnlyTables().stream()
+                .filter(table -> !table.equals(blueprint.old().root()))
+                .toList();
+    }
+}

@@ -1,0 +1,199 @@
+package dev.switchback.stores.postgres.codegen;
+
+import dev.switchback.stores.postgres.catalog.Keys;
+import dev.switchback.stores.postgres.catalog.MappedTable;
+import dev.switchback.stores.postgres.catalog.Table;
+import dev.switchback.stores.postgres.model.Move;
+import dev.switchback.stores.postgres.model.Transplant;
+import dev.switchback.stores.postgres.sql.Names;
+import dev.switchback.stores.postgres.sql.Scope;
+import dev.switchback.stores.postgres.sql.Sql;
+import java.util.List;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+
+/** Fills in move_fences.sql, move_journal.sql, move_landing.sql, move_outbox.sql, move_ranges.sql, move_sequences.sql, move_tombstones.sql and move_warming.sql. */
+public record MoveCode(Blueprint blueprint, Move move, LayoutCode layouts) {
+
+    private static final String IN_LINK = " AND link = _link";
+
+    /** An agent holds a parcel for each stream, as text and several times over. */
+    private static final int PARCEL_BYTES = 2 << 20;
+
+    /** A writer that asks after more than this many later undoings is told that its outcome is unknown. */
+    public static final int UNDONE_KEPT = 10_000;
+
+    /** The values that differ from an ordinary shard's, and those that only a move's templates use. */
+    static Scope scope(Scope base, Keys keys, Move move) {
+        String placement = "k.k" + (keys.slicing().column() + 1);
+        List<String> sequences = move.transplant().sequences().stream()
+                .map(Transplant.Sequence::name)
+                .toList();
+        return withFloor(base, keys.names())
+                .with("fences", keys.names().move() + ".fences")
+                .with("sliceOfK", move.sliceOf(placement))
+                .with("linkOfK", move.ownLinkOf(placement))
+                .with("buckets", move.links().bucketsPerShard())
+                .with("linksPerShard", move.isOld() ? move.links().linksPerShard() : 1)
+                .with("parcelBytes", PARCEL_BYTES)
+                .with("undoneKept", UNDONE_KEPT)
+                .with("isOld", move.isOld())
+                .with("sequences", Sql.textArray(sequences))
+                .with("hasSequences", !sequences.isEmpty())
+                .with("landing", Sql.literal(Transplant.LANDING));
+    }
+
+    /** Adds {@code floor}, which every write's counter is above. */
+    public static Scope withFloor(Scope base, Names names) {
+        Scope named = base.with("floorName", Sql.literal(names.move() + ".floor"));
+        return named.with("floor", named.render("move/move_tombstones#floor"));
+    }
+
+    String fences() {
+        Keys keys = blueprint.keys();
+        int column = keys.slicing().column();
+        return blueprint
+                        .scope()
+                        .with(
+                                "placementAsKey",
+                                "_placement::" + Keys.typeOf(keys.columns().get(column)) + " AS k" + (column + 1))
+                        .with("placementPart", keys.parts().get(column))
+                        .render("move/move_fences#functions")
+                + "\n"
+                + blueprint
+                        .scope()
+                        .with("advance", new Scope().render("model/skips#advance"))
+                        .render("move/move_sequences#functions");
+    }
+
+    String functions() {
+        return String.join(
+                "\n", layouts.storeExactly(), outbox(), ranges(), scope().render("move/move_warming#functions"));
+    }
+
+    private String outbox() {
+        Scope scope = scope().with("tables", MappedTable.asOids(blueprint.tables()))
+                .with("keysWithinRecords", Sql.textArray(keysWithinRecords()))
+                .with("driftOfKeys", drift(blueprint.tables(), layouts::heldForKeys));
+        return scope.render("move/move_outbox#functions") + "\n" + scope.render("move/move_landing#functions");
+    }
+
+    /** The foreign keys that can only join rows of one record, each as {@code table name}. */
+    private List<String> keysWithinRecords() {
+        return blueprint.tables().stream()
+                .flatMap(child -> child.table().foreignKeys().stream()
+                        .filter(key -> key.table().equals(child.name())
+                                && blueprint.tables().stream().anyMatch(parent -> joins(key, child, parent))))
+                .map(key -> key.table() + " " + key.name())
+                .toList();
+    }
+
+    private static boolean joins(Table.ForeignKey key, MappedTable child, MappedTable parent) {
+        return key.parent().equals(parent.name())
+                && IntStream.range(0, child.key().size()).allMatch(part -> {
+                    int place = key.columns().indexOf(child.key().get(part));
+                    return place >= 0
+                            && key.parentColumns()
+                                    .get(place)
+                                    .equals(parent.key().get(part));
+                });
+    }
+
+    private String ranges() {
+        Keys keys = blueprint.keys();
+        Names names = keys.names();
+        MappedTable root = blueprint.old().root();
+        List<String> keyFields = keys.slicing().keyColumns();
+        String records = "(" + blueprint.pins().records(blueprint.old()) + ")";
+        String record =
+                "ROW(" + Sql.columns("t.", Table.names(blueprint.old().fields())) + ")::" + names.code() + ".record";
+        Scope scope = scope().with(
+                        "rootKeyAfterSkip", keyAfterSkip(blueprint.pins().table(root), root.key()))
+                .with("versionKeyAfterSkip", keyAfterSkip(names.state() + ".versions", keys.parts()))
+                .with("recordsBetween", keys.between(record, records, keyFields, inLink(keyFields)))
+                .with("versionsName", Sql.literal(names.state() + ".versions"))
+                .with("placesName", Sql.literal(names.move() + ".places"))
+                .with("hashOfT", hash())
+                .with("hashesBetween", keys.between(hash(), records, keyFields, inLink(keyFields)))
+                .with("versionsBetween", keys.between("t.*", names.state() + ".versions", keys.parts(), ""))
+                .with("keyOfR", Sql.columns("r.", keyFields))
+                .with("keyOfV", Sql.columns("v.", keys.parts()))
+                .with("inserts", layouts.inserts(blueprint.tables()))
+                .with(
+                        "driftOfRange",
+                        drift(
+                                blueprint.tables(),
+                                table -> keys.between(
+                                        "t.*", blueprint.pins().table(table), table.key(), inLink(table.key()))))
+                .with(
+                        "everyKey",
+                        Sql.join(
+                                "\nUNION ",
+                                blueprint.tables(),
+                                table -> keys.between(
+                                        Sql.columns("t.", table.key()),
+                                        blueprint.pins().table(table),
+                                        table.key(),
+                                        "")))
+                .with("everyRow", layouts.everyRow())
+                .with(
+                        "differencesBetween",
+                        keys.between("t.ctid", names.move() + ".differences", keys.parts(), IN_LINK))
+                .with("misfitsBetween", keys.between("t.*", names.move() + ".misfits", keys.parts(), IN_LINK))
+                .with(
+                        "rangesJoinUp",
+                        new Scope()
+                                .with("ranges", names.move() + ".ranges WHERE link = _link")
+                                .render("codegen/verify#ranges_join_up"));
+        String unread = scope.with(
+                        "fieldsAsText", Sql.list(blueprint.old().fields(), field -> field.quoted() + " text"))
+                .render("move/move_unread#functions");
+        return unread + "\n" + scope.render("move/move_ranges#functions") + "\n"
+                + scope.render("move/move_tombstones#functions")
+                + "\n" + scope.render("move/move_journal#functions") + "\n" + scope.render("codegen/unfenced#table")
+                + "\n"
+                + scope.with("keyWidth", keys.parts().size()).render("codegen/unfenced#in_a_move");
+    }
+
+    /** Where a record is one row of one table as it stands, the rows cannot differ from the records. */
+    private Scope scope() {
+        return blueprint
+                .scope()
+                .with("pinned", layouts.form().pinned(blueprint.scope()))
+                .with(
+                        "rowsAreRecords",
+                        blueprint.old().adopted() && blueprint.tables().size() == 1);
+    }
+
+    /** Of the record {@code t}. Each field's text is hashed with the hash so far as its seed, which spares quoting them into one. */
+    private String hash() {
+        String hash = "0";
+        for (Table.Column field : blueprint.old().fields()) {
+            String value = "t." + field.quoted();
+            // A cast may drop what the type's own output keeps, such as trailing blanks.
+            String text = field.equalsExactly() ? "coalesce(" + value + "::text, '')" : "concat(" + value + ")";
+            hash = "hashtextextended(%s COLLATE \"C\", %s # (%s IS NULL)::integer)".formatted(text, hash, value);
+        }
+        return hash;
+    }
+
+    private String keyAfterSkip(String table, List<String> key) {
+        String columns = Sql.columns("t.", key);
+        return blueprint.keys().between(columns, table, key, "ORDER BY " + columns + " OFFSET _skip LIMIT 1");
+    }
+
+    /** A row with a null key is part of no record, and so of no link. */
+    private String inLink(List<String> key) {
+        String placement =
+                "t." + Sql.identifier(key.get(blueprint.keys().slicing().column()));
+        return "AND (" + Sql.columns("t.", key) + ") IS NOT NULL AND " + move.ownLinkOf(placement) + " = _link";
+    }
+
+    private String drift(List<MappedTable> tables, Function<MappedTable, String> held) {
+        return Sql.lines(
+                tables,
+                table -> new Scope()
+                        .with("difference", layouts.exactDifference(table, held.apply(table)))
+                        .render("codegen/mirror#drift_of_table"));
+    }
+}

@@ -1,0 +1,147 @@
+package dev.switchback.stores.postgres.codegen;
+
+import com.zaxxer.hikari.HikariConfig;
+import dev.switchback.protocol.spec.StoreSpec;
+import dev.switchback.stores.api.StoreException;
+import dev.switchback.stores.postgres.catalog.DefaultSettings;
+import dev.switchback.stores.postgres.catalog.Inspector;
+import dev.switchback.stores.postgres.jdbc.Server;
+import dev.switchback.stores.postgres.jdbc.Session;
+import dev.switchback.stores.postgres.sql.Names;
+import dev.switchback.stores.postgres.sql.Scope;
+import dev.switchback.stores.postgres.sql.Sql;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.WeakHashMap;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The time zone that a psql session of our role would have, and the one that a shard's functions take it to be. Fills in own_zone.sql.
+ *
+ * @param isKept false while the functions are an earlier release's
+ * @param given by ALTER ROLE or ALTER DATABASE
+ * @param ofLog what initdb also gave the server, and so the best guess until a login has told
+ * @param ofSession the agent's own, which the driver names
+ */
+public record OwnZone(
+        boolean isKept,
+        @Nullable String held,
+        @Nullable String given,
+        String ofLog,
+        String ofSession,
+        String run,
+        long configuredMicros) {
+    private static final Logger LOG = LoggerFactory.getLogger(OwnZone.class);
+    private static final Set<String> UTC = Set.of("UTC", "Etc/UTC");
+    private static final Pattern READS_NO_ZONE =
+            Pattern.compile("-?[\\d.]++|true|false|'[^']*+'(::[\\w .\\[\\]]++)?|nextval\\('[^']*+'(::regclass)?\\)");
+    private static final Duration RETRY = Duration.ofMinutes(1);
+    private static final Map<HikariConfig, Login> LOGINS = Collections.synchronizedMap(new WeakHashMap<>());
+
+    /** What a login has told of the server's own zone, and of which configuration. */
+    private record Login(String zone, String run, long configuredMicros, boolean answered, long atNanos) {}
+
+    public static String query(Names names) {
+        return names.scope()
+                .with("stateName", Sql.literal(names.state()))
+                .with("givenToRole", DefaultSettings.givenToRole("TimeZone"))
+                .render("codegen/own_zone#facts");
+    }
+
+    /** For a script that creates the dataset's functions. */
+    static String functions(Session session, Names names) {
+        OwnZone found = read(session, names);
+        String zone = Objects.requireNonNullElse(found.given, found.ofLog);
+        return (found.isKept ? "" : function(names, found.isAllUtc(zone) ? null : zone)) + "\n"
+                + names.scope().render("codegen/own_zone#back_in_utc");
+    }
+
+    /** A column's default, as an expression that is evaluated in this zone. */
+    static String evaluated(Names names, String expression, String type) {
+        String typed = "(" + expression + ")::" + type;
+        return READS_NO_ZONE.matcher(expression).matches()
+                ? typed
+                : names.scope().with("expression", typed).render("codegen/own_zone#evaluated");
+    }
+
+    /** Runs statements of a transaction in this zone, which the user's checks may read. */
+    public static void execute(Session session, Names names, String statements) {
+        OwnZone found = read(session, names);
+        String zone = Objects.requireNonNullElse(found.held, "UTC");
+        session.execute("SET LOCAL TimeZone = %s;\n%s\nSET LOCAL TimeZone = %s"
+                .formatted(Sql.literal(zone), statements, Sql.literal(found.ofSession)));
+    }
+
+    /** Gives the functions the zone that a new session would have now. */
+    public void follow(Server server, Names names, Session session) {
+        if (!isKept) {
+            return;
+        }
+        String zone = wanted(server);
+        if (zone.equals(held) || isAllUtc(zone)) {
+            return;
+        }
+        Scope scope = names.scope().with("function", function(names, zone));
+        try {
+            session.execute("DO " + Sql.literal(scope.render("codegen/own_zone#replace")));
+        } catch (StoreException e) {
+            if (e.kind() != StoreException.Kind.FAILED && e.kind() != StoreException.Kind.REJECTED) {
+                throw e;
+            }
+            LOG.warn("{}: writes cannot take up the time zone {}: {}", names.dataset(), zone, e.getMessage());
+        }
+    }
+
+    /** Those of a store's shards, each once. */
+    public static List<String> ofShards(Inspector inspector, StoreSpec store, Names names) {
+        return inspector
+                .onEveryShard(
+                        store,
+                        (session, shard) ->
+                                read(session, names).wanted(inspector.servers().apply(store, shard)))
+                .stream()
+                .map(zone -> UTC.contains(zone) ? "UTC" : zone)
+                .distinct()
+                .toList();
+    }
+
+    private static OwnZone read(Session session, Names names) {
+        return session.records(query(names), OwnZone.class).getFirst();
+    }
+
+    private String wanted(Server server) {
+        return given != null ? given : ofTheServer(server.login());
+    }
+
+    private boolean isAllUtc(String zone) {
+        return held == null && UTC.contains(zone) && UTC.contains(ofSession);
+    }
+
+    private String ofTheServer(HikariConfig config) {
+        Login last = LOGINS.get(config);
+        if (last != null
+                && last.run().equals(run)
+                && last.configuredMicros() >= configuredMicros
+                && (last.answered() || System.nanoTime() - last.atNanos() < RETRY.toNanos())) {
+            return last.zone();
+        }
+        Optional<String> told = DefaultSettings.fromASilentLogin(config, "TimeZone");
+        String zone = told.orElse(last == null ? ofLog : last.zone());
+        LOGINS.put(config, new Login(zone, run, configuredMicros, told.isPresent(), System.nanoTime()));
+        return zone;
+    }
+
+    private static String function(Names names, @Nullable String zone) {
+        return names.scope()
+                .with("body", Sql.literal("SELECT " + (zone == null ? "NULL" : Sql.literal(zone)) + "::text"))
+                .render("codegen/own_zone#function");
+    }
+}

@@ -1,0 +1,79 @@
+package dev.switchback.stores.postgres.codegen;
+
+import dev.switchback.stores.api.StoreException;
+import dev.switchback.stores.postgres.catalog.Table;
+import dev.switchback.stores.postgres.jdbc.Session;
+import dev.switchback.stores.postgres.model.Expansion;
+import dev.switchback.stores.postgres.sql.Names;
+import dev.switchback.stores.postgres.sql.Scope;
+import dev.switchback.stores.postgres.sql.Sql;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** Fills in partitions.sql, which keeps our triggers on every partition of a dataset's tables. */
+public final class Partitions {
+    private final Scope scope;
+
+    private Partitions(Scope names, String tables) {
+        Scope base = names.with("tables", tables).with("codeName", Sql.literal(names.get("code")));
+        Scope members = base.with("members", base.render("codegen/partitions#members"));
+        Scope rolls = members.with("rolls", members.render("codegen/partitions#rolls"));
+        this.scope = rolls.with("repairs", rolls.render("codegen/partitions#repairs"));
+    }
+
+    /** Of the tables that the shard's state lists when the SQL runs. */
+    public static Partitions installed(Scope names) {
+        return new Partitions(names, names.fill("(SELECT tables FROM ${state}.state)"));
+    }
+
+    static Partitions of(Scope names, List<String> tables) {
+        return new Partitions(names, Sql.textArray(tables));
+    }
+
+    /** Statements to follow any that change our triggers on the tables. */
+    public String cover() {
+        return "\n" + scope.render("codegen/partitions#void_indexes") + "\n" + scope.render("codegen/partitions#cover")
+                + "\n";
+    }
+
+    /** For a template that lists the partitions. */
+    public String render(String template) {
+        return scope.render(template);
+    }
+
+    /** A statement that fails if a partition which no agent has seen holds rows. */
+    public String requireNoUnknownRows() {
+        return "\n" + scope.render("codegen/partitions#require_no_unknown_rows");
+    }
+
+    /** Covers the partitions that have come, and lets go of those that have left. It locks only those. */
+    public static void follow(Session session, Names names) {
+        if (!session.isTrue(names.scope().render("codegen/partitions#any"))) {
+            return;
+        }
+        Scope scope = installed(names.scope()).scope;
+        if (!session.plainQuery(scope.fill("SELECT EXISTS (${repairs})"), row -> row.getBoolean(1))
+                .getFirst()) {
+            return;
+        }
+        session.execute(scope.render("codegen/partitions#void_indexes"));
+        try {
+            session.execute(scope.fill(
+                            "SELECT set_config('lock_timeout', '25ms', true); SELECT FROM ${state}.state FOR UPDATE;")
+                    + installed(names.scope()).cover());
+        } catch (StoreException e) {
+            // If a lock was in the way, the row trigger goes on capturing, and the next look tries again.
+            if (e.kind() != StoreException.Kind.CONTENDED) {
+                throw e;
+            }
+        }
+    }
+
+    /** Before release 18, a partitioned table takes no NOT VALID foreign key, so it must get its keys while it is empty. */
+    public static boolean needKeysBeforeCopy(Stream<Table> newTables, Expansion expansion) {
+        return newTables
+                .filter(Table::partitioned)
+                .anyMatch(table -> expansion.heldBack().stream()
+                        .anyMatch(key -> key.table().equals(table.name())));
+    }
+}

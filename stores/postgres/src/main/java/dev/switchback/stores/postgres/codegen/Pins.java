@@ -1,0 +1,82 @@
+package dev.switchback.stores.postgres.codegen;
+
+import dev.switchback.stores.postgres.catalog.MappedTable;
+import dev.switchback.stores.postgres.catalog.Mapping;
+import dev.switchback.stores.postgres.catalog.Table;
+import dev.switchback.stores.postgres.sql.Sql;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * While there are two layouts, the generated functions reach the tables through views. The server keeps a view's meaning when a
+ * column is renamed or added, and refuses to drop or retype a column that a view names. So no ALTER TABLE makes the mirror fail a
+ * write, or cut a value.
+ */
+public record Pins(Blueprint blueprint) {
+    /** The statements that make the views. */
+    String views() {
+        if (!inUse()) {
+            return "";
+        }
+        Blueprint.Migration migration = blueprint.migration();
+        Stream<Mapping> mappings = Stream.concat(
+                Stream.of(blueprint.old()), Stream.ofNullable(migration).map(Blueprint.Migration::next));
+        return Sql.lines(
+                        blueprint.tables(),
+                        table -> blueprint
+                                .scope()
+                                .with("view", table(table))
+                                .with("columns", Sql.columns("", namesOf(table)))
+                                .with("table", table.name())
+                                .render("shard/changes#pin_table"))
+                + Sql.lines(
+                        mappings.toList(),
+                        mapping -> "CREATE VIEW " + viewOf(mapping) + " AS "
+                                + RecordForm.of(blueprint).query(mapping) + ";");
+    }
+
+    /** What to name in a statement that reads or writes the table. */
+    String table(MappedTable table) {
+        return inUse() ? code() + ".migration_in_progress_" + blueprint.numberOf(table) : table.name();
+    }
+
+    /** A query for the layout's records, in their {@link RecordForm}. */
+    public String records(Mapping mapping) {
+        return inUse()
+                ? "SELECT * FROM " + viewOf(mapping)
+                : RecordForm.of(blueprint).query(mapping);
+    }
+
+    /**
+     * A trigger's rows, under the names that the columns have now. They go by position, which only a DROP ... CASCADE can shift; that
+     * takes the view with it, and this then fails. Partitions may each have another order, so theirs go by name.
+     */
+    String rows(MappedTable table, String source) {
+        if (!inUse() || table.table().partitioned()) {
+            return source;
+        }
+        List<String> names = namesOf(table);
+        return "(SELECT %s FROM %s r(%s) WHERE NULL::%s IS NULL)"
+                .formatted(
+                        Sql.each(", ", names.size(), i -> "_" + i + " AS " + Sql.identifier(names.get(i))),
+                        source,
+                        Sql.each(", ", names.size(), i -> "_" + i),
+                        table(table));
+    }
+
+    static List<String> namesOf(MappedTable table) {
+        return Table.names(table.table().columns());
+    }
+
+    private String viewOf(Mapping mapping) {
+        return code() + ".migration_in_progress_" + (mapping.equals(blueprint.old()) ? "old" : "new");
+    }
+
+    private boolean inUse() {
+        return blueprint.next() != null;
+    }
+
+    private String code() {
+        return blueprint.keys().names().code();
+    }
+}

@@ -1,0 +1,79 @@
+package dev.switchback.stores.postgres.codegen;
+
+import dev.switchback.stores.postgres.catalog.MappedTable;
+import dev.switchback.stores.postgres.catalog.Table;
+import dev.switchback.stores.postgres.catalog.Table.Column;
+import dev.switchback.stores.postgres.sql.Scope;
+import dev.switchback.stores.postgres.sql.Sql;
+import java.util.List;
+
+/** The SQL that makes a further table's rows, in the record's own form, from the array in a routed write's body. */
+record RequestedRows(Blueprint blueprint, RecordForm form, MappedTable table) {
+
+    String statements() {
+        List<Column> columns = RecordForm.columns(table);
+        Scope scope = named().with("rowType", form.rowType(table))
+                .with("definition", form.rowDefinition(table))
+                .with("columns", Sql.columns("c.", Table.names(columns)));
+        return withElementChecks(scope, table, "k.", blueprint.keys().parts())
+                .with("values", Sql.list(columns, this::value))
+                .with("parsed", columns.isEmpty() ? "(SELECT) x" : parsed(scope))
+                .render("codegen/record_form#requested_rows");
+    }
+
+    String keptCheck() {
+        return named().render("codegen/record_form#rows_kept");
+    }
+
+    /** Adds what it takes to refuse an element with an unknown field, or with a key other than the one in these variables. */
+    static Scope withElementChecks(Scope scope, MappedTable table, String prefix, List<String> key) {
+        return scope.with("columnNames", Sql.textArray(Table.names(table.table().columns())))
+                .with("keyDefinition", definitions(table, table.key()))
+                .with(
+                        "sameKey",
+                        Sql.each(
+                                " AND ",
+                                key.size(),
+                                i -> "coalesce(x.%s = %s%s, true)"
+                                        .formatted(
+                                                Sql.identifier(table.key().get(i)),
+                                                prefix,
+                                                Sql.identifier(key.get(i)))));
+    }
+
+    private String parsed(Scope scope) {
+        if (RecordForm.fitsJson(table)) {
+            return scope.render("codegen/record_form#parsed");
+        }
+        List<String> own =
+                table.identity().subList(table.key().size(), table.identity().size());
+        return scope.with("ownKeyDefinition", definitions(table, table.identity()))
+                .with("table", blueprint.pins().table(table))
+                .with(
+                        "matches",
+                        blueprint.keys().matches("c.", table.key())
+                                + Sql.join("", own, name -> " AND c.%s = own.%1$s".formatted(Sql.identifier(name))))
+                .render("codegen/record_form#parsed_over_held");
+    }
+
+    private String value(Column column) {
+        // Where SQL's null cannot be meant, JSON's is.
+        String given = column.isJson() && column.notNull()
+                ? "coalesce(x." + column.quoted() + ", 'null')"
+                : "x." + column.quoted();
+        String absent = column.defaultValue() == null
+                ? ""
+                : " ELSE " + OwnZone.evaluated(blueprint.keys().names(), column.defaultValue(), column.type())
+                        + form.asText(column).map("::"::concat).orElse("");
+        return "CASE WHEN e.element ? " + Sql.literal(column.name()) + " THEN " + given + absent + " END";
+    }
+
+    private static String definitions(MappedTable table, List<String> columns) {
+        return Sql.list(columns, name -> table.table().column(name).definition());
+    }
+
+    private Scope named() {
+        String field = table.field();
+        return blueprint.scope().with("field", Sql.identifier(field)).with("name", Sql.literal(field));
+    }
+}

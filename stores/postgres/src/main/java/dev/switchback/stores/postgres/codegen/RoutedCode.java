@@ -1,0 +1,147 @@
+package dev.switchback.stores.postgres.codegen;
+
+import dev.switchback.protocol.spec.TableSpec;
+import dev.switchback.stores.postgres.catalog.Field;
+import dev.switchback.stores.postgres.catalog.MappedTable;
+import dev.switchback.stores.postgres.catalog.Mapping;
+import dev.switchback.stores.postgres.catalog.Table;
+import dev.switchback.stores.postgres.catalog.Table.Column;
+import dev.switchback.stores.postgres.sql.Scope;
+import dev.switchback.stores.postgres.sql.Sql;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+
+/** Fills in routed.sql. */
+record RoutedCode(Blueprint blueprint, LayoutCode layouts) {
+    String functions() {
+        Mapping old = blueprint.old();
+        List<String> keyFields = blueprint.keys().slicing().keyColumns();
+        Scope scope = blueprint
+                .scope()
+                .with("loadOld", layouts.loadOne(blueprint.pins().records(old)));
+        Blueprint.Migration migration = blueprint.migration();
+        boolean moving = blueprint.move() != null;
+        return scope.with("firstEpoch", old.layout().firstEpoch())
+                        .with("fieldNames", Sql.textArray(Table.names(old.fields())))
+                        .with(
+                                "keyAsJson",
+                                Sql.each(
+                                        ", ", keyFields.size(), i -> Sql.literal(keyFields.get(i)) + ", k.k" + (i + 1)))
+                        .with("recordHasKey", blueprint.keys().matches("_record.", keyFields))
+                        .with("defaults", defaults(keyFields))
+                        .with(
+                                "wholeFields",
+                                Sql.textArray(layouts.form().whole().stream()
+                                        .map(MappedTable::field)
+                                        .toList()))
+                        .with("requestedRows", Sql.lines(requestedRows(), RequestedRows::statements))
+                        .with("patchTargets", patchTargets())
+                        .with(
+                                "keptChecks",
+                                Sql.lines(requestedRows(), RequestedRows::keptCheck) + "\n"
+                                        + (old.adopted() ? arraysKept(keyFields) : mappedKept()))
+                        .with(
+                                "mirrorForward",
+                                moving
+                                        ? scope.fill("_ignored := ${code}.post(_keys, _atomic);")
+                                        : migration == null
+                                                ? ""
+                                                : scope.fill("_ignored := ${code}.mirror_forward(_keys, _records);"))
+                        .with(
+                                "epochOfK",
+                                moving
+                                        ? scope.render("move/move_outbox#epoch_of_key")
+                                        : scope.fill("_fences[${sliceOfK} + 1]"))
+                        .with("beforeWrite", moving ? scope.render("move/move_outbox#before_write") : "")
+                        .with("afterRead", moving ? scope.render("move/move_outbox#after_read") : "")
+                        .with(
+                                "beforeList",
+                                scope.render(moving ? "move/move_outbox#before_list" : "codegen/routed#before_list"))
+                        .with(
+                                "loadAuthority",
+                                migration == null
+                                        ? scope.get("loadOld")
+                                        : scope.with(
+                                                        "loadNew",
+                                                        layouts.loadOne(
+                                                                blueprint.pins().records(migration.next())))
+                                                .render("codegen/routed#load_authority"))
+                        .render("codegen/routed#functions")
+                + "\n" + scope.render("jdbc/unconfirmed#functions");
+    }
+
+    private List<RequestedRows> requestedRows() {
+        return layouts.form().whole().stream()
+                .map(table -> new RequestedRows(blueprint, layouts.form(), table))
+                .toList();
+    }
+
+    /** The branches of a CASE over the fields that may be objects. The others are left alone, since jsonb may not hold them. */
+    private String patchTargets() {
+        return Sql.lines(
+                blueprint.old().fields().stream()
+                        .filter(field -> !field.fitsJson()
+                                && layouts.form().tableOf(field.name()).isEmpty())
+                        .toList(),
+                field -> "WHEN key = " + Sql.literal(field.name()) + " THEN to_jsonb(_current." + field.quoted() + ")");
+    }
+
+    private String defaults(List<String> keyFields) {
+        List<String> assignments = new ArrayList<>();
+        for (int i = 0; i < blueprint.fields().size(); i++) {
+            Field field = blueprint.fields().get(i);
+            if (field.defaultValue() != null && !keyFields.contains(field.name())) {
+                Column column = blueprint.old().fields().get(i);
+                assignments.add(new Scope()
+                        .with("name", Sql.literal(field.name()))
+                        .with(
+                                "value",
+                                OwnZone.evaluated(blueprint.keys().names(), field.defaultValue(), column.type())
+                                        + (column.fitsJson() || column.isJson() ? "" : "::text"))
+                        .render("codegen/routed#default"));
+            }
+        }
+        return String.join("\n", assignments);
+    }
+
+    private String arraysKept(List<String> keyFields) {
+        List<MappedTable> arrays = blueprint.old().tables().stream()
+                .filter(table -> table.source() == TableSpec.Source.ARRAY
+                        && !layouts.form().holds(table))
+                .toList();
+        return Sql.lines(
+                arrays,
+                child -> RequestedRows.withElementChecks(new Scope(), child, "_g.", keyFields)
+                        .with("field", Sql.identifier(child.table().shortName()))
+                        .with("name", Sql.literal(child.table().shortName()))
+                        .render("codegen/routed#array_kept"));
+    }
+
+    private String mappedKept() {
+        MappedTable root = blueprint.old().root();
+        Predicate<Column> plain = field -> layouts.form().tableOf(field.name()).isPresent()
+                || root.table()
+                        .exactColumn(field.name())
+                        .filter(column -> root.source() == TableSpec.Source.COLUMNS || column.generated())
+                        .isPresent();
+        List<Field> arrays = blueprint.fields().stream()
+                .filter(field ->
+                        field.array() && layouts.form().tableOf(field.name()).isEmpty())
+                .toList();
+        return Sql.lines(
+                        arrays,
+                        field -> new Scope()
+                                .with("field", Sql.identifier(field.name()))
+                                .render("codegen/routed#loose_array_kept"))
+                + "\n"
+                + blueprint
+                        .scope()
+                        .with(
+                                "expected",
+                                Sql.list(
+                                        blueprint.old().fields(),
+                                        field -> (plain.test(field) ? "_r." : "_g.") + field.quoted()))
+                        .render("codegen/routed#mapped_kept");
+    }
+}

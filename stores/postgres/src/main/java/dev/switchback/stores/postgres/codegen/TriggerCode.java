@@ -1,0 +1,368 @@
+package dev.switchback.stores.postgres.codegen;
+
+import dev.switchback.protocol.spec.TableSpec;
+import dev.switchback.stores.postgres.catalog.MappedTable;
+import dev.switchback.stores.postgres.catalog.Mapping;
+import dev.switchback.stores.postgres.catalog.Probe;
+import dev.switchback.stores.postgres.catalog.Table;
+import dev.switchback.stores.postgres.catalog.Table.Column;
+import dev.switchback.stores.postgres.jdbc.Session;
+import dev.switchback.stores.postgres.sql.Scope;
+import dev.switchback.stores.postgres.sql.Sql;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Fills in triggers.sql: the functions, and the triggers that call them. */
+public final class TriggerCode {
+    private static final String STATEMENT = "FOR EACH STATEMENT";
+    private static final String ROW = "FOR EACH ROW";
+    private static final String ANY_WRITE = "BEFORE INSERT OR UPDATE OR DELETE";
+    private static final String NOT_STORING = new Scope().render("codegen/triggers#not_storing");
+
+    private final Blueprint blueprint;
+    private final Blueprint.@Nullable Migration migration;
+    private final Scope scope;
+
+    public TriggerCode(Blueprint blueprint) {
+        this.blueprint = blueprint;
+        this.migration = blueprint.migration();
+        this.scope = blueprint.scope();
+    }
+
+    String functions(Session session, LayoutCode layouts) {
+        List<String> parts = new ArrayList<>(List.of(scope.render("catalog/subscriptions#functions")));
+        if (blueprint.move() == null) {
+            parts.add(scope.render("codegen/unfenced#table"));
+            parts.add(noting(scope, "codegen/unfenced#outside_a_move"));
+        }
+        for (MappedTable table : blueprint.old().tables()) {
+            String body = migration != null
+                    ? oldTableWritten(table)
+                    : scope.render(
+                            blueprint.move() == null
+                                    ? "codegen/triggers#only_layout_written"
+                                    : "move/move_outbox#written");
+            parts.add(written(table, body, body));
+            if (!referencedColumns(table).isEmpty()) {
+                parts.add(scopeOf(table)
+                        .with("key", keyOf(table, "OLD"))
+                        .with("isRoot", table.equals(blueprint.old().root()))
+                        .render("codegen/triggers#release"));
+            }
+        }
+        if (blueprint.next() != null) {
+            parts.add(scope.render("codegen/triggers#refuse_truncate"));
+        }
+        if (migration != null) {
+            parts.add(scope.render("codegen/triggers#guards"));
+            blueprint
+                    .newTables()
+                    .forEach(table -> parts.add(written(
+                            table,
+                            scope.with("keyChangeCheck", keyChangeCheck(table, blueprint.droppedTables()))
+                                    .render("codegen/triggers#new_table_written"),
+                            scope.render("codegen/partitions#new_partition_written"))));
+            if (!filledColumns().isEmpty()) {
+                parts.add(fill(session, layouts, migration.next()));
+            }
+        }
+        return String.join("\n", parts);
+    }
+
+    /** Creates or replaces every trigger. The tables must be locked. */
+    public String triggers() {
+        List<String> all = new ArrayList<>();
+        for (MappedTable table : blueprint.old().tables()) {
+            all.add(afterWrites(table));
+            if (blueprint.next() != null) {
+                all.add(noTruncate(table));
+            }
+            if (migration != null) {
+                all.add(trigger(
+                        table,
+                        "switchback_statement",
+                        ANY_WRITE,
+                        STATEMENT,
+                        scope.fill("current_setting(${newWritten}, true) = 'done' AND ") + NOT_STORING,
+                        "before_old_table()"));
+                if (migration.attached() && !referencedColumns(table).isEmpty()) {
+                    all.add(releases(table));
+                }
+            }
+        }
+        if (!filledColumns().isEmpty()) {
+            String leftOut = Sql.join(" OR ", filledColumns(), column -> "NEW." + column.quoted() + " IS NULL");
+            all.add(trigger(
+                    blueprint.old().root(),
+                    "switchback_fill",
+                    "BEFORE INSERT",
+                    ROW,
+                    "(" + leftOut + ") AND " + NOT_STORING,
+                    "fill()"));
+        }
+        for (MappedTable table : blueprint.newTables()) {
+            all.add(noTruncate(table));
+            // A trigger with transition tables costs each copied row even when it does not fire, so those come after
+            // the copy.
+            if (migration != null && migration.attached()) {
+                all.add(afterWrites(table));
+                all.add(trigger(
+                        table, "switchback_statement", ANY_WRITE, STATEMENT, NOT_STORING, "before_new_table()"));
+            } else {
+                all.add(trigger(table, "switchback_statement", ANY_WRITE, STATEMENT, NOT_STORING, "closed()"));
+                all.add(byRow(table, "closed()"));
+            }
+        }
+        return String.join("\n", all)
+                + Partitions.of(scope, blueprint.tableNames()).cover();
+    }
+
+    /** Closes new tables in the transaction that creates them. {@link #triggers} replaces these triggers. */
+    public static String closeUntilMirrored(Scope scope, List<String> newTables) {
+        return scope.render("codegen/triggers#refuse_unmirrored") + "\n"
+                + Sql.lines(
+                        newTables,
+                        table -> trigger(
+                                scope.with("table", table),
+                                "switchback_statement",
+                                ANY_WRITE,
+                                STATEMENT,
+                                "true",
+                                "refuse_unmirrored()"))
+                + Partitions.of(scope, newTables).cover();
+    }
+
+    private String afterWrites(MappedTable table) {
+        String function = "written_" + blueprint.numberOf(table) + "()";
+        return trigger(
+                        table,
+                        "switchback_insert",
+                        "AFTER INSERT",
+                        "REFERENCING NEW TABLE AS new_rows " + STATEMENT,
+                        NOT_STORING,
+                        function)
+                + trigger(
+                        table,
+                        "switchback_update",
+                        "AFTER UPDATE",
+                        "REFERENCING OLD TABLE AS old_rows NEW TABLE AS new_rows " + STATEMENT,
+                        NOT_STORING,
+                        function)
+                + trigger(
+                        table,
+                        "switchback_delete",
+                        "AFTER DELETE",
+                        "REFERENCING OLD TABLE AS old_rows " + STATEMENT,
+                        NOT_STORING,
+                        function)
+                + byRow(table, "row_" + function);
+    }
+
+    /** For the writes that fire none of the table's statement triggers. */
+    private String byRow(MappedTable table, String function) {
+        String unseen = scope.with("tableName", Sql.literal(table.name()))
+                .render("catalog/subscriptions#passes_statement_triggers");
+        return trigger(
+                        table,
+                        "switchback_unseen",
+                        "AFTER INSERT OR UPDATE OR DELETE",
+                        ROW,
+                        "(" + unseen + ") AND " + NOT_STORING,
+                        function)
+                + inLaterPartitions(table, function);
+    }
+
+    /** The one kind of trigger that a partition has from its first moment. partitions.sql takes over from it. */
+    private String inLaterPartitions(MappedTable table, String function) {
+        return table.table().partitioned()
+                ? trigger(table, "switchback_row", "AFTER INSERT OR UPDATE OR DELETE", ROW, NOT_STORING, function)
+                : "";
+    }
+
+    private String noTruncate(MappedTable table) {
+        return trigger(table, "switchback_truncate", "BEFORE TRUNCATE", STATEMENT, "true", "refuse_truncate()");
+    }
+
+    private String releases(MappedTable table) {
+        String function = "release_" + blueprint.numberOf(table) + "()";
+        String changed = Sql.join(
+                " OR ",
+                referencedColumns(table),
+                name -> "OLD.%s IS DISTINCT FROM NEW.%1$s".formatted(Sql.identifier(name)));
+        return trigger(table, "0_switchback_release_deleted", "AFTER DELETE", ROW, "true", function)
+                + trigger(table, "0_switchback_release_changed", "AFTER UPDATE", ROW, changed, function);
+    }
+
+    private String trigger(
+            MappedTable table, String name, String event, String level, String condition, String function) {
+        return trigger(scopeOf(table), name, event, level, condition, function);
+    }
+
+    /** ALWAYS, because session_replication_role = replica would skip it otherwise. */
+    private static String trigger(
+            Scope ofTable, String name, String event, String level, String condition, String function) {
+        Scope filled = ofTable.with("name", Sql.identifier(name))
+                .with("event", event)
+                .with("scope", level)
+                .with("condition", condition)
+                .with("function", function);
+        return filled.render("codegen/triggers#trigger")
+                + filled.fill("\nALTER TABLE ${table} ENABLE ALWAYS TRIGGER ${name};\n");
+    }
+
+    private String written(MappedTable table, String body, String bodyForOneRow) {
+        // A row with a null key is part of no record. In a new table it is refused, by the version row that it cannot
+        // have.
+        String belongs =
+                blueprint.old().has(table.name()) ? "(" + Sql.columns("t.", table.key()) + ") IS NOT NULL" : "true";
+        Scope keyed = scopeOf(table)
+                .with("key", blueprint.keys().of("t.", table.key()))
+                .with("belongs", belongs);
+        // A move fences plain SQL until the server is readmitted.
+        String noting = blueprint.move() == null
+                ? noting(keyed.with("isRoot", table.equals(blueprint.old().root())), "codegen/unfenced#written")
+                : "";
+        Scope filled = keyed.with("noting", noting)
+                .with(
+                        "updatedKeys",
+                        keyed.render(
+                                blueprint.keys().haveOneSpelling()
+                                        ? "codegen/keys#updated_keys"
+                                        : "codegen/keys#updated_keys_as_they_were"));
+        String forStatements = filled.with("level", "")
+                .with("body", body)
+                .render("codegen/triggers#written")
+                .replace("FROM new_rows t", "FROM " + blueprint.pins().rows(table, "new_rows") + " t")
+                .replace("FROM old_rows t", "FROM " + blueprint.pins().rows(table, "old_rows") + " t");
+        // A row trigger has no transition tables, so its one row stands in for them.
+        return forStatements + "\n"
+                + filled.with("level", "row_")
+                        .with("body", bodyForOneRow)
+                        .render("codegen/triggers#written")
+                        .replace("FROM new_rows t", "FROM " + blueprint.pins().rows(table, "(SELECT NEW.*)") + " t")
+                        .replace("FROM old_rows t", "FROM " + blueprint.pins().rows(table, "(SELECT OLD.*)") + " t");
+    }
+
+    private static String noting(Scope values, String template) {
+        return values.with("unadmitted", values.render("codegen/unfenced#unadmitted"))
+                .render(template);
+    }
+
+    /** The three conditions say whether the statement wrote something that only the old layout has. */
+    private String oldTableWritten(MappedTable table) {
+        List<Column> oldOnly = blueprint.oldOnlyColumns(table);
+        String inserted = "false";
+        String updated = "false";
+        String deleted = "false";
+        if (blueprint.isDropped(table)) {
+            inserted = "true";
+            updated = "true";
+            // Rows that went with their record were not written for their own sake.
+            deleted = table.equals(blueprint.old().root())
+                    ? "true"
+                    : scope.fill(
+                            "EXISTS (SELECT FROM unnest(_keys) k, LATERAL (SELECT FROM ${root} t WHERE ${rootMatches} OFFSET 0) kept)");
+        } else if (!oldOnly.isEmpty()) {
+            inserted = "EXISTS (SELECT FROM new_rows t WHERE "
+                    + Sql.join(" OR ", oldOnly, column -> isNotDefault("t.", column)) + ")";
+            String row = "SELECT ROW(" + Sql.columns("t.", table.identity()) + ", "
+                    + Sql.columns("t.", Table.names(oldOnly)) + ")::text";
+            updated = "EXISTS (" + row + " FROM new_rows t EXCEPT " + row + " FROM old_rows t)";
+        }
+        return scope.with(
+                        "keyChangeCheck",
+                        keyChangeCheck(table, blueprint.isDropped(table) ? blueprint.newTables() : List.of()))
+                .with("nameGoes", migration == null || !migration.expansion().replaces(table.name()))
+                .with("insertedOld", inserted)
+                .with("updatedOld", updated)
+                .with("deletedOld", deleted)
+                .with("oldWrittenAt", Sql.literal(scope.fill("${state}.old_layout_written_at")))
+                .render("codegen/triggers#old_table_written");
+    }
+
+    private String keyChangeCheck(MappedTable table, List<MappedTable> mirrored) {
+        return mirrored.isEmpty()
+                ? ""
+                : scope.with("identity", Sql.columns("t.", table.identity()))
+                        .with("mirrored", MappedTable.asOids(mirrored))
+                        .render("codegen/triggers#key_change_check");
+    }
+
+    /** A condition: the column holds something other than what an insert that left it out would give. */
+    public static String isNotDefault(String prefix, Column column) {
+        String value = column.defaultValue() == null || column.defaultValue().contains("nextval(")
+                ? "NULL"
+                : column.defaultValue();
+        return "%s::text IS DISTINCT FROM (%s)::%s::text"
+                .formatted(
+                        prefix + column.quoted(),
+                        value,
+                        column.baseType().equals("numeric") ? column.type() : column.baseType());
+    }
+
+    private String fill(Session session, LayoutCode layouts, Mapping next) {
+        MappedTable root = blueprint.old().root();
+        String schema = root.table().schema();
+        String query = new Probe(session, blueprint.keys().names(), "record", next.query()).unqualified(schema);
+        Pins pins = blueprint.pins();
+        String row = pins.rows(root, "(SELECT NEW.*)");
+        List<MappedTable> read = next.tables().stream()
+                .filter(table -> table.table().schema().equals(schema))
+                .toList();
+        return scope.with(
+                        "tables",
+                        Sql.list(
+                                read,
+                                table -> "%s AS NOT MATERIALIZED (SELECT %s FROM %s t)"
+                                        .formatted(
+                                                Sql.identifier(table.table().shortName()),
+                                                Sql.columns("", Pins.namesOf(table)),
+                                                table.name().equals(root.name()) ? row : pins.table(table))))
+                .with("path", session.texts("SHOW search_path").getFirst() + ", " + Sql.identifier(schema))
+                .with("loadOne", layouts.loadOneShown(query))
+                .with("key", keyOf(root, "NEW"))
+                .with(
+                        "assignments",
+                        Sql.lines(
+                                filledColumns(),
+                                column -> scope.with("column", column.quoted())
+                                        .with("columnName", Sql.literal(column.name()))
+                                        .with("place", root.table().columns().indexOf(column) + 1)
+                                        .with("row", row)
+                                        .render("codegen/triggers#fill_column")))
+                .render("codegen/triggers#fill");
+    }
+
+    /** An expression: the key of a row trigger's OLD or NEW. */
+    private String keyOf(MappedTable table, String row) {
+        return "(SELECT %s FROM %s t)"
+                .formatted(
+                        blueprint.keys().of("t.", table.key()), blueprint.pins().rows(table, "(SELECT " + row + ".*)"));
+    }
+
+    /** The kept root's old-only columns that an insert must give. */
+    public List<Column> filledColumns() {
+        MappedTable root = blueprint.old().root();
+        return blueprint.isDropped(root) || root.source() != TableSpec.Source.COLUMNS
+                ? List.of()
+                : blueprint.oldOnlyColumns(root).stream()
+                        .filter(column -> column.notNull() && column.defaultValue() == null)
+                        .toList();
+    }
+
+    /** The columns of an old table that the new tables' foreign keys point at. */
+    private List<String> referencedColumns(MappedTable table) {
+        return migration == null
+                ? List.of()
+                : migration.expansion().heldBack().stream()
+                        .filter(key -> key.parent().equals(table.name()))
+                        .flatMap(key -> key.parentColumns().stream())
+                        .distinct()
+                        .toList();
+    }
+
+    private Scope scopeOf(MappedTable table) {
+        return scope.with("table", table.name()).with("n", blueprint.numberOf(table));
+    }
+}

@@ -1,0 +1,8 @@
+/**
+ * Generates a dataset's functions and triggers from a {@link Blueprint}. A caller holds the locks while it swaps them
+ * in.
+ */
+@NullMarked
+package dev.switchback.stores.postgres.codegen;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,57 @@
+package dev.switchback.stores.postgres.index;
+
+import dev.switchback.stores.api.StoreException;
+import dev.switchback.stores.postgres.jdbc.Parcels;
+import dev.switchback.stores.postgres.jdbc.Session;
+import dev.switchback.stores.postgres.shard.FeedFormat;
+import dev.switchback.stores.postgres.shard.Site;
+import dev.switchback.stores.postgres.sql.Scope;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** The ways of calling a shard's feed, which differ in who waits. */
+final class FeedCalls {
+    static final Duration REPLY_LIMIT = Duration.ofMinutes(2);
+
+    private final Site site;
+    private final Scope scope;
+    private volatile boolean installed;
+
+    FeedCalls(Site site) {
+        this.site = site;
+        this.scope = site.names().scope();
+    }
+
+    /** Traffic comes as soon as an agent has the orders, which may be before the shard has the schema, or this format of it. */
+    <T> List<T> ifInstalled(Function<Session, List<T>> query) {
+        try (Session session = site.server().foreground()) {
+            if (!installed) {
+                if (!FeedFormat.exists(session, site.names())) {
+                    return List.of();
+                }
+                FeedFormat.upgrade(session, site);
+            }
+            installed = true;
+            return query.apply(session);
+        } catch (StoreException e) {
+            installed = false;
+            throw e;
+        }
+    }
+
+    /** For calls that clients wait for. */
+    <T> List<T> promptly(String sql, Session.Row<T> reader, @Nullable Object... values) {
+        try (Session session = site.server().foreground()) {
+            return session.query(scope.fill(sql), reader, Parcels.parameters(values));
+        }
+    }
+
+    <T> List<T> patiently(String sql, Session.Row<T> reader, @Nullable Object... values) {
+        try (Session session = site.server().background()) {
+            session.awaitRepliesFor(REPLY_LIMIT);
+            return session.query(scope.fill(sql), reader, Parcels.parameters(values));
+        }
+    }
+}

@@ -1,0 +1,108 @@
+package dev.switchback.stores.postgres.index;
+
+import dev.switchback.protocol.Blocker;
+import dev.switchback.protocol.Epoch;
+import dev.switchback.protocol.LayoutId;
+import dev.switchback.protocol.orders.MirrorFacts;
+import dev.switchback.stores.api.Feed.Progress;
+import dev.switchback.stores.api.Feed.Seen;
+import dev.switchback.stores.postgres.catalog.Keys;
+import dev.switchback.stores.postgres.codegen.HiddenDependencies;
+import dev.switchback.stores.postgres.jdbc.Session;
+import dev.switchback.stores.postgres.shard.FeedFormat;
+import dev.switchback.stores.postgres.shard.Flagged;
+import dev.switchback.stores.postgres.shard.LookStart;
+import dev.switchback.stores.postgres.shard.Site;
+import dev.switchback.stores.postgres.sql.Scope;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+
+/** Finds out how far each layout of an index has come on one shard, and what stands in the way of its verdict. */
+record FeedLooker(Site site, String index) {
+
+    private static final Blocker OLD_DISK = Blocker.of(
+            "verdict_void",
+            "since verification began, the search cluster came back with an old or empty disk",
+            "run verify, which begins once the index has caught up");
+
+    private record Counted(
+            LayoutId layout,
+            long round,
+            long verifiedRound,
+            long totalRecords,
+            boolean verdictVoid,
+            boolean diskWasOld,
+            boolean copied,
+            long copiedRecords,
+            long verifiedRecords,
+            Flagged misfits,
+            Flagged differences) {
+
+        Progress progress(Optional<Blocker> hidden) {
+            MirrorFacts facts = new MirrorFacts(
+                    layout,
+                    copied,
+                    copied,
+                    false,
+                    verifiedRound,
+                    hidden.isPresent()
+                            ? Flagged.faults(misfits, differences, hidden)
+                            : diskWasOld
+                                    ? Flagged.faults(misfits, differences, Optional.of(OLD_DISK))
+                                    : Flagged.faults(misfits, differences, false, verdictVoid),
+                    List.of());
+            return new Progress(
+                    facts,
+                    round,
+                    copied ? copiedRecords : Math.max(totalRecords, copiedRecords),
+                    copiedRecords,
+                    verifiedRecords);
+        }
+    }
+
+    Seen look() {
+        Scope scope = site.names().scope();
+        try (Session session = site.server().background()) {
+            Optional<LookStart> start = LookStart.of(session, site.names());
+            Optional<Long> number = start.map(LookStart::number);
+            if (start.isEmpty() || !(start.get().present().feed() || FeedFormat.exists(session, site.names()))) {
+                return new Seen(number.orElse(0L), Epoch.NONE, Epoch.NONE, false, List.of(), Duration.ZERO);
+            }
+            FeedFormat.upgrade(session, site);
+            session.execute(scope.render("index/feed_rounds#void_if_tampered"));
+            // The epoch first, so that it is never ahead of the layouts that are reported with it.
+            Epoch epoch = new Epoch(session.number(scope.render("index/feed#applied") + " AND NOT released", index));
+            String ofLayout = " WHERE layout = l.layout";
+            List<Counted> layouts = session.records(
+                    scope.with(
+                                    "misfits",
+                                    Flagged.query(
+                                            site.names().feed() + ".standing_misfits" + ofLayout,
+                                            "reason",
+                                            String.join(", ", Keys.parts(site.slicing()))))
+                            .with(
+                                    "differences",
+                                    Flagged.query(site.names().feed() + ".differences" + ofLayout, "kind", "label"))
+                            .render("index/feed#look"),
+                    Counted.class,
+                    index);
+            List<Progress> progress = layouts.stream()
+                    .map(each ->
+                            each.progress(new HiddenDependencies(session, site.names()).ofDocuments(each.layout())))
+                    .toList();
+            return session.query(
+                            scope.fill("SELECT epoch, EXISTS (SELECT FROM ${feed}.truncatable), ")
+                                    + scope.render("shard/shard#replica_lag")
+                                    + scope.fill(" FROM ${state}.state"),
+                            row -> new Seen(
+                                    number.orElseThrow(),
+                                    epoch,
+                                    new Epoch(row.getLong(1)),
+                                    row.getBoolean(2) && !layouts.isEmpty(),
+                                    progress,
+                                    Duration.ofMillis(row.getLong(3))))
+                    .getFirst();
+        }
+    }
+}

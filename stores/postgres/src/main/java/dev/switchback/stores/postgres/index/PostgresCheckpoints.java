@@ -1,0 +1,116 @@
+package dev.switchback.stores.postgres.index;
+
+import dev.switchback.protocol.Json;
+import dev.switchback.protocol.LayoutId;
+import dev.switchback.stores.api.Checkpoints;
+import dev.switchback.stores.api.Feed;
+import dev.switchback.stores.api.SearchStore;
+import dev.switchback.stores.postgres.jdbc.Parcels;
+import dev.switchback.stores.postgres.jdbc.Session;
+import dev.switchback.stores.postgres.shard.FeedFormat;
+import dev.switchback.stores.postgres.shard.Site;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** Runs the statements of feed_checkpoints.sql. */
+record PostgresCheckpoints(Site site, LayoutId layout) implements Checkpoints {
+
+    private static final int VERSIONS_AT_ONCE = 20_000;
+
+    @Override
+    public Optional<Trust> trust() {
+        // Searches wait for it.
+        try (Session session = site.server().foreground()) {
+            if (!FeedFormat.exists(session, site.names())) {
+                return Optional.empty();
+            }
+            return session
+                    .query(
+                            statement("trust"),
+                            row -> new Trust(row.getLong(1), Json.read(row.getString(2), SearchStore.Runs.class)),
+                            layout.value())
+                    .stream()
+                    .findFirst();
+        }
+    }
+
+    @Override
+    public boolean replaceTrust(long lastWitness, Trust next) {
+        return update("replace_trust", next.witness(), Json.text(next.runs()), layout.value(), lastWitness);
+    }
+
+    @Override
+    public Optional<Place> place() {
+        try (Session session = site.server().background()) {
+            return FeedFormat.exists(session, site.names())
+                    ? session.records(statement("place"), Place.class, layout.value()).stream()
+                            .findFirst()
+                    : Optional.empty();
+        }
+    }
+
+    @Override
+    public void keep(Place place) {
+        update("keep", place.horizon(), place.unposted(), layout.value());
+    }
+
+    @Override
+    public Optional<Long> door() {
+        try (Session session = site.server().background()) {
+            return session.query(statement("door"), row -> row.getLong(1), layout.value()).stream()
+                    .findFirst();
+        }
+    }
+
+    @Override
+    public void useDoor(long door) {
+        update("use_door", door, layout.value());
+    }
+
+    @Override
+    public void noteRepair() {
+        update("note_repair", layout.value());
+    }
+
+    @Override
+    public boolean writesSuffice() {
+        return holds("writes_suffice");
+    }
+
+    @Override
+    public boolean copied() {
+        return holds("copied");
+    }
+
+    @Override
+    public List<Feed.Stamp> versionsAfter(@Nullable List<String> key, boolean recent) {
+        try (Session session = site.server().background()) {
+            return session.query(
+                    site.names().scope().fill("SELECT * FROM ${feed}.versions_after(?, ?::text[], ?, ?)"),
+                    PostgresFeed::stamp,
+                    Parcels.parameters(layout.value(), key, VERSIONS_AT_ONCE, recent));
+        }
+    }
+
+    @Override
+    public void voidVerdict() {
+        update("void_verdict", layout.value());
+    }
+
+    private boolean holds(String name) {
+        try (Session session = site.server().background()) {
+            return session.isTrue(statement(name), layout.value());
+        }
+    }
+
+    private boolean update(String name, Object... values) {
+        try (Session session = site.server().background()) {
+            return !session.query(statement(name), _ -> true, values).isEmpty();
+        }
+    }
+
+    private String statement(String name) {
+        return site.names().scope().render("index/feed_checkpoints#" + name);
+    }
+}

@@ -1,0 +1,301 @@
+package dev.switchback.stores.postgres.index;
+
+import dev.switchback.protocol.Epoch;
+import dev.switchback.protocol.LayoutId;
+import dev.switchback.protocol.Route;
+import dev.switchback.protocol.Version;
+import dev.switchback.protocol.search.IndexOrders;
+import dev.switchback.stores.api.Checkpoints;
+import dev.switchback.stores.api.Feed;
+import dev.switchback.stores.api.LockAttempt;
+import dev.switchback.stores.api.Ranges;
+import dev.switchback.stores.api.Sessions;
+import dev.switchback.stores.api.Source;
+import dev.switchback.stores.api.Suspensions;
+import dev.switchback.stores.api.Verification;
+import dev.switchback.stores.postgres.catalog.Keys;
+import dev.switchback.stores.postgres.jdbc.Parcels;
+import dev.switchback.stores.postgres.jdbc.Session;
+import dev.switchback.stores.postgres.model.Installed;
+import dev.switchback.stores.postgres.shard.FeedFormat;
+import dev.switchback.stores.postgres.shard.PostgresShard;
+import dev.switchback.stores.postgres.shard.Site;
+import dev.switchback.stores.postgres.sql.Scope;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Calls the functions of feed.sql. */
+public final class PostgresFeed implements Feed {
+
+    private static final Fence CLOSED = new Fence(Epoch.NONE, Epoch.NONE, 0, false, null, List.of());
+
+    private final Site site;
+    private final String index;
+    private final Scope scope;
+    private final PostgresShard shard;
+    private final FeedCalls calls;
+
+    public PostgresFeed(Site site, String index) {
+        this.site = site;
+        this.index = index;
+        this.scope = site.names().scope();
+        this.calls = new FeedCalls(site);
+        this.shard = new PostgresShard(site);
+    }
+
+    static Entry entry(ResultSet row) throws SQLException {
+        return new Entry(Parcels.key(row), version(row), row.getString(4), row.getString(5), row.getLong(6));
+    }
+
+    static Stamp stamp(ResultSet row) throws SQLException {
+        return new Stamp(Parcels.key(row), version(row));
+    }
+
+    private static Version version(ResultSet row) throws SQLException {
+        return new Version(new Epoch(row.getLong(2)), row.getLong(3));
+    }
+
+    @Override
+    public Seen look() {
+        return new FeedLooker(site, index).look();
+    }
+
+    @Override
+    public void apply(IndexOrders orders, LockAttempt attempt) {
+        new FeedInstaller(site).apply(orders, attempt);
+    }
+
+    @Override
+    public boolean predates(LayoutId layout) {
+        try (Session session = site.server().brief()) {
+            return FeedFormat.exists(session, site.names())
+                    ? session.number(scope.render("index/feed#applied"), index) < layout.value()
+                    : Installed.exists(session, site.names());
+        }
+    }
+
+    @Override
+    public List<Entry> take(LayoutId layout, int limit) {
+        return calls.ifInstalled(session ->
+                session.query(scope.fill(withDoor(layout) + "take(?, ?)"), PostgresFeed::entry, layout.value(), limit));
+    }
+
+    @Override
+    public void clear(LayoutId layout, List<Entry> landed) {
+        calls.promptly(
+                "SELECT ${feed}.clear(?, ?::text[], ?, ?)",
+                _ -> true,
+                layout.value(),
+                parts(landed),
+                epochs(landed),
+                counters(landed));
+    }
+
+    @Override
+    public void thin(LayoutId layout) {
+        try (Session session = site.server().background()) {
+            session.awaitRepliesFor(FeedCalls.REPLY_LIMIT);
+            session.execute(scope.with("outbox", site.names().feed() + ".outbox")
+                    .with("ofReceiver", "layout = " + layout)
+                    .with("keyNames", String.join(", ", Keys.parts(site.slicing())))
+                    .render("codegen/upkeep#thin_outbox"));
+        }
+        compact();
+    }
+
+    @Override
+    public void compact() {
+        try (Session session = site.server().background()) {
+            session.execute(scope.render("index/feed#forget_past_misfits"));
+            session.execute(scope.fill("VACUUM (SKIP_LOCKED, INDEX_CLEANUP on) ${feed}.outbox"));
+        }
+    }
+
+    @Override
+    public List<Entry> documents(LayoutId layout, List<List<String>> keys) {
+        return calls.patiently(
+                withDoor(layout) + "documents_" + layout + "(?::text[], NULL, NULL, 0)",
+                PostgresFeed::entry,
+                Parcels.parts(keys));
+    }
+
+    @Override
+    public List<Entry> documents(LayoutId layout, Ranges.Range range, int size) {
+        return calls.patiently(
+                withDoor(layout) + "documents_" + layout + "(NULL, ?::text[], ?::text[], ?)",
+                PostgresFeed::entry,
+                range.from(),
+                range.upto(),
+                size);
+    }
+
+    @Override
+    public void noteMisfits(LayoutId layout, List<Entry> entries) {
+        calls.promptly(
+                "SELECT ${feed}.note_misfits(?, ?::text[], ?, ?, ?::text[])",
+                _ -> true,
+                layout.value(),
+                parts(entries),
+                epochs(entries),
+                counters(entries),
+                entries.stream().map(Entry::failure).toArray(String[]::new));
+    }
+
+    @Override
+    public Set<List<String>> misfits(LayoutId layout, List<List<String>> keys) {
+        return Set.copyOf(calls.patiently(
+                "SELECT * FROM ${feed}.misfits_among(?, ?::text[])",
+                Parcels::key,
+                layout.value(),
+                Parcels.parts(keys)));
+    }
+
+    @Override
+    public boolean leap(List<String> key, Version past) {
+        return calls.promptly(
+                        "SELECT ${feed}.leap(?::text[], ?, ?)",
+                        row -> row.getBoolean(1),
+                        key,
+                        past.epoch().value(),
+                        past.counter())
+                .getFirst();
+    }
+
+    @Override
+    public Map<Integer, Boolean> absent(List<List<String>> keys) {
+        return calls
+                .patiently(
+                        "SELECT * FROM ${feed}.absent(?::text[])",
+                        row -> Map.entry(row.getInt(1), row.getBoolean(2)),
+                        Parcels.parts(keys))
+                .stream()
+                .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue, Boolean::logicalAnd));
+    }
+
+    @Override
+    public void divide(LayoutId layout) {
+        calls.patiently("SELECT ${feed}.divide(?)", _ -> true, layout.value());
+    }
+
+    @Override
+    public List<Ranges.Range> unfinished(LayoutId layout, Ranges.Pass pass) {
+        try (Session session = site.server().background()) {
+            return session.records(of(pass).render("index/feed#unfinished"), Ranges.Range.class, layout.value());
+        }
+    }
+
+    @Override
+    public boolean advance(
+            LayoutId layout, Ranges.Pass pass, Ranges.Range range, @Nullable List<String> ends, int records) {
+        return !calls.patiently(
+                        of(pass).render("index/feed#advance"),
+                        _ -> true,
+                        layout.value(),
+                        range.id(),
+                        range.round(),
+                        range.from(),
+                        ends,
+                        records)
+                .isEmpty();
+    }
+
+    @Override
+    public Fence fence() {
+        return calls
+                .ifInstalled(session -> session.records(scope.render("index/feed#fence"), Fence.class, index))
+                .stream()
+                .findFirst()
+                .orElse(CLOSED);
+    }
+
+    @Override
+    public OptionalLong close(Fence seen, Epoch epoch) {
+        return calls
+                .promptly(
+                        scope.render("index/feed#close_fence"),
+                        row -> row.getLong(1),
+                        epoch.value(),
+                        index,
+                        seen.turn(),
+                        epoch.value())
+                .stream()
+                .mapToLong(Long::longValue)
+                .findFirst();
+    }
+
+    @Override
+    public void open(long turn, Route route) {
+        calls.promptly(
+                scope.render("index/feed#open_fence"),
+                _ -> true,
+                route.epoch().value(),
+                route.authority().value(),
+                index,
+                turn,
+                route.authority().value());
+    }
+
+    @Override
+    public void ping() {
+        shard.ping();
+    }
+
+    @Override
+    public void probe() {
+        shard.probe();
+    }
+
+    @Override
+    public Checkpoints checkpoints(LayoutId layout) {
+        return new PostgresCheckpoints(site, layout);
+    }
+
+    @Override
+    public Suspensions suspensions(LayoutId layout) {
+        return new PostgresSuspensions(calls, site, layout);
+    }
+
+    @Override
+    public Source source(LayoutId layout) {
+        return new PostgresSource(calls, site, layout);
+    }
+
+    @Override
+    public Verification verification(LayoutId layout) {
+        return new PostgresVerification(calls, site, layout);
+    }
+
+    @Override
+    public Sessions sessions() {
+        return shard;
+    }
+
+    /** In one statement, so that no document is older than its door. The name of a function comes next. */
+    private static String withDoor(LayoutId layout) {
+        return "SELECT *, (SELECT door FROM ${feed}.layouts WHERE layout = " + layout + ") FROM ${feed}.";
+    }
+
+    private Scope of(Ranges.Pass pass) {
+        return scope.with("progress", pass == Ranges.Pass.COPY ? "copied" : "verified");
+    }
+
+    private static List<String> parts(List<Entry> entries) {
+        return Parcels.parts(entries.stream().map(Entry::key).toList());
+    }
+
+    private static long[] epochs(List<Entry> entries) {
+        return entries.stream()
+                .mapToLong(entry -> entry.version().epoch().value())
+                .toArray();
+    }
+
+    private static long[] counters(List<Entry> entries) {
+        return entries.stream().mapToLong(entry -> entry.version().counter()).toArray();
+    }
+}

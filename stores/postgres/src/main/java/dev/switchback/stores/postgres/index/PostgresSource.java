@@ -1,0 +1,141 @@
+package dev.switchback.stores.postgres.index;
+
+import dev.switchback.protocol.Blocker;
+import dev.switchback.protocol.Json;
+import dev.switchback.protocol.LayoutId;
+import dev.switchback.protocol.search.IndexPlan;
+import dev.switchback.stores.api.SearchStore.Mark;
+import dev.switchback.stores.api.Source;
+import dev.switchback.stores.postgres.catalog.Probe;
+import dev.switchback.stores.postgres.catalog.Table;
+import dev.switchback.stores.postgres.codegen.HiddenDependencies;
+import dev.switchback.stores.postgres.jdbc.Session;
+import dev.switchback.stores.postgres.shard.FeedFormat;
+import dev.switchback.stores.postgres.shard.Site;
+import dev.switchback.stores.postgres.sql.Scope;
+import dev.switchback.stores.postgres.sql.Sql;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** Runs the statements of feed_sources.sql. */
+record PostgresSource(FeedCalls calls, Site site, LayoutId layout) implements Source {
+
+    private static final Duration REPLY_LIMIT = Duration.ofSeconds(10);
+
+    private record Difference(String kind, @Nullable String subject) {}
+
+    private record Seen(
+            String source,
+            boolean known,
+            @Nullable String fields,
+            @Nullable String mark,
+            List<Difference> changes) {
+        boolean has(String kind) {
+            return changes.stream().anyMatch(change -> change.kind().equals(kind));
+        }
+    }
+
+    @Override
+    public boolean unchanged() {
+        return calls.ifInstalled(session -> List.of(session.isTrue(statement("unchanged"), layout.value())))
+                .contains(true);
+    }
+
+    @Override
+    public Optional<State> look(IndexPlan plan) {
+        try (Session session = site.server().background()) {
+            session.awaitRepliesFor(REPLY_LIMIT);
+            return FeedFormat.exists(session, site.names())
+                    ? session.records(statement("look"), Seen.class, layout.value()).stream()
+                            .findFirst()
+                            .map(seen -> judge(session, seen, plan))
+                    : Optional.empty();
+        }
+    }
+
+    private State judge(Session session, Seen seen, IndexPlan plan) {
+        boolean stale = seen.fields() == null || seen.has("fields") || seen.has("column");
+        List<Table.Column> read = stale ? fieldsRead(session, plan) : List.of();
+        String fields = stale ? Sql.list(read, Table.Column::definition) : Objects.requireNonNull(seen.fields());
+        boolean readsOtherFields = seen.fields() != null && !fields.equals(seen.fields());
+        Optional<String> all = seen.changes().stream()
+                .flatMap(change -> inWords(session, change, read, readsOtherFields).stream())
+                .findFirst();
+        if (all.isPresent() && !seen.has("stale")) {
+            session.query(statement("note_stale"), _ -> true, layout.value());
+        }
+        Change change = !seen.known()
+                ? Change.UNKNOWN
+                : all.isPresent() || seen.has("stale") ? Change.ALL : seen.has("run") ? Change.LATEST : Change.NONE;
+        return new State(
+                change,
+                all.orElse(
+                        seen.has("stale")
+                                ? "a definition was changed for a while"
+                                : "the server has restarted, and may have lost writes"),
+                change == Change.NONE ? null : obstacle(session, seen),
+                seen.mark() == null ? null : Json.read(seen.mark(), Mark.class),
+                mark -> keep(seen.source(), fields, mark));
+    }
+
+    /** Empty if it cannot have changed a document. */
+    private static Optional<String> inWords(
+            Session session, Difference change, List<Table.Column> read, boolean readsOtherFields) {
+        return switch (change.kind()) {
+            case "storage" -> Optional.of(change.subject() + " has been rewritten");
+            case "shape" -> Optional.of("the columns of " + change.subject() + " have changed");
+            case "code" -> Optional.of("a function or a type that the document uses has changed");
+            case "hidden" -> Optional.of("documents have been made from more than their records");
+            case "label" -> Optional.of("a value of an enum has been renamed");
+            case "partition" -> Optional.of("a partition has been detached or dropped");
+            case "trigger", "disabled" -> Optional.of("one of our triggers has been disabled");
+            case "fields" ->
+                Optional.of("a column that the document reads has changed").filter(_ -> readsOtherFields);
+            case "name" -> Optional.of("another table has taken the name " + change.subject());
+            case "column" ->
+                Optional.of("another column has taken the name " + change.subject())
+                        .filter(_ ->
+                                read.stream().anyMatch(field -> field.name().equals(change.subject())));
+            case "new partition" ->
+                Optional.of("the partition " + change.subject() + " has come with rows")
+                        .filter(_ -> session.isTrue("SELECT EXISTS (SELECT FROM " + change.subject() + ")"));
+            default -> Optional.empty();
+        };
+    }
+
+    private @Nullable String obstacle(Session session, Seen seen) {
+        Optional<Blocker> hidden = new HiddenDependencies(session, site.names()).ofDocuments(layout);
+        if (hidden.isPresent()) {
+            return hidden.get().message() + "; replace the function, or rebuild the index without it";
+        }
+        if (seen.has("disabled")) {
+            return "it is still disabled; enable it, or run verify";
+        }
+        return session.isTrue(statement("ready")) ? null : "the shard waits for its readmit, or for its new functions";
+    }
+
+    private List<Table.Column> fieldsRead(Session session, IndexPlan plan) {
+        // The functions of the release before show records as they hold them.
+        String shown = site.names().code() + ".shown";
+        List<Table.Column> fields = Table.require(
+                        session,
+                        session.hasRelation(shown) ? shown : site.names().code() + ".record")
+                .columns();
+        return Probe.fieldsRead(session, fields, plan.document());
+    }
+
+    private void keep(String source, String fields, Mark mark) {
+        try (Session session = site.server().background()) {
+            session.awaitRepliesFor(REPLY_LIMIT);
+            session.query(statement("keep"), _ -> true, source, fields, Json.text(mark), layout.value());
+        }
+    }
+
+    private String statement(String name) {
+        Scope scope = site.names().scope();
+        return scope.with("outdated", scope.render("shard/shard#outdated")).render("index/feed_sources#" + name);
+    }
+}

@@ -1,0 +1,92 @@
+package dev.switchback.stores.postgres.index;
+
+import dev.switchback.protocol.Json;
+import dev.switchback.protocol.LayoutId;
+import dev.switchback.stores.api.Feed;
+import dev.switchback.stores.api.LockAttempt;
+import dev.switchback.stores.api.Ranges;
+import dev.switchback.stores.api.SearchStore.Mark;
+import dev.switchback.stores.api.Verification;
+import dev.switchback.stores.postgres.jdbc.Session;
+import dev.switchback.stores.postgres.shard.Site;
+import dev.switchback.stores.postgres.sql.Sql;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/** Calls the functions of feed_rounds.sql. */
+record PostgresVerification(FeedCalls calls, Site site, LayoutId layout) implements Verification {
+
+    private record Disarmed(String table, String arm) {}
+
+    @Override
+    public void armTriggers(LockAttempt attempt) {
+        List<Disarmed> disarmed;
+        try (Session session = site.server().background()) {
+            disarmed = session.records(site.names().scope().render("index/feed_rounds#disarmed"), Disarmed.class);
+        }
+        List<String> tables = disarmed.stream().map(Disarmed::table).distinct().toList();
+        if (!tables.isEmpty()) {
+            site.step(
+                    tables,
+                    Site.LockMode.WRITERS,
+                    session -> session.begin("")
+                            .commit(site.lock(tables, Site.LockMode.WRITERS, attempt)
+                                    + Sql.lines(disarmed, Disarmed::arm)));
+        }
+    }
+
+    @Override
+    public void beginRound(long round) {
+        calls.patiently("SELECT ${feed}.begin_round(?, ?)", _ -> true, layout.value(), round);
+    }
+
+    @Override
+    public Optional<String> basis(long round) {
+        return calls
+                .ifInstalled(session ->
+                        session.texts(site.names().scope().render("index/feed_rounds#basis"), layout.value(), round))
+                .stream()
+                .findFirst();
+    }
+
+    @Override
+    public Optional<Mark> exchangeMark(long round, Mark now) {
+        return calls
+                .patiently(
+                        "SELECT * FROM ${feed}.exchange_mark(?, ?, ?)",
+                        row -> Json.read(row.getString(1), Mark.class),
+                        layout.value(),
+                        round,
+                        Json.text(now))
+                .stream()
+                .findFirst();
+    }
+
+    @Override
+    public List<Feed.Stamp> versions(Ranges.Range range, int size, boolean recent) {
+        return calls.patiently(
+                "SELECT * FROM ${feed}.versions_between(?, ?::text[], ?::text[], ?, ?)",
+                PostgresFeed::stamp,
+                layout.value(),
+                range.from(),
+                range.upto(),
+                size,
+                recent);
+    }
+
+    @Override
+    public void noteDifferences(Map<String, String> differences) {
+        calls.patiently(
+                site.names().scope().render("index/feed#note_differences"),
+                _ -> true,
+                List.copyOf(differences.keySet()),
+                List.copyOf(differences.values()),
+                layout.value());
+    }
+
+    @Override
+    public void finishRound(long round) {
+        calls.patiently("SELECT ${feed}.finish_round(?, ?)", _ -> true, layout.value(), round);
+    }
+}

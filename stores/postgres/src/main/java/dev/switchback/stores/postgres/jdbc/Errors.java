@@ -1,0 +1,126 @@
+package dev.switchback.stores.postgres.jdbc;
+
+import dev.switchback.protocol.data.SqlTicket;
+import dev.switchback.stores.api.StoreException;
+import dev.switchback.stores.api.StoreException.Kind;
+import dev.switchback.stores.postgres.sql.Names;
+import java.sql.SQLException;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.regex.Pattern;
+import org.postgresql.util.PSQLException;
+import org.postgresql.util.ServerErrorMessage;
+
+/** What each of PostgreSQL's errors means for the call that got it. */
+public final class Errors {
+    /** The classes of error that a record's values can cause, as a PL/pgSQL handler names them. */
+    public static final String DATA_ERRORS = "cardinality_violation OR data_exception OR integrity_constraint_violation"
+            + " OR program_limit_exceeded OR plpgsql_error";
+
+    /** The code of a call that one of its operations refused: the message is the outcome, the detail its number and any mark. */
+    public static final String OPERATION_REFUSED = "SB412";
+
+    /** The code of a call that waited for a lock while the functions were replaced. */
+    public static final String CODE_REPLACED = "code_replaced";
+
+    /** The constraint that a guard of rewrites.sql names. */
+    public static final String REWRITTEN = "switchback_rewritten";
+
+    /** The classes in which the server or our own SQL is at fault. A user's trigger may raise any other. */
+    private static final Set<String> SYSTEM_CLASSES = Set.of(
+            "0A", "0B", "0L", "0P", "24", "25", "26", "28", "2B", "2D", "34", "3B", "3D", "3F", "40", "42", "53", "55",
+            "57", "58", "72", "F0", "HV", "SB", "XX");
+
+    /** The classes in which a function says that it will not or cannot run, however often it is asked. */
+    private static final Pattern LASTING = Pattern.compile("(0A|28|3F|42)...|55000");
+
+    private Errors() {}
+
+    /**
+     * A write that lacks a privilege, or that one of the user's functions fails, is refused for good. The same codes from our own
+     * statements pass, once the agent has followed a change of the tables.
+     */
+    public static StoreException ofWrite(StoreException failure) {
+        if (failure.kind() != Kind.FAILED
+                || !LASTING.matcher(failure.code()).matches()
+                || !(failure.getCause() instanceof PSQLException cause)
+                || cause.getServerErrorMessage() == null) {
+            return failure;
+        }
+        boolean lasting =
+                failure.code().equals("42501") || Redaction.aroseInUsersFunction(cause.getServerErrorMessage());
+        return lasting ? new StoreException(Kind.REJECTED, "refused_by_store", failure.getMessage(), cause) : failure;
+    }
+
+    static StoreException translate(SQLException error) {
+        String state = Objects.requireNonNullElse(error.getSQLState(), "08000");
+        ServerErrorMessage server = error instanceof PSQLException psql ? psql.getServerErrorMessage() : null;
+        // A fatal error ends the session at any point, perhaps after the commit.
+        if (server == null
+                || state.startsWith("08")
+                || state.startsWith("57P")
+                || state.equals("25P03")
+                || "PANIC".equals(server.getSeverity())) {
+            return new StoreException(
+                    Kind.LOST, "outcome_unknown", "the connection to the shard broke: " + error.getMessage(), error);
+        }
+        String message = String.valueOf(server.getMessage());
+        if (!SYSTEM_CLASSES.contains(state.substring(0, 2))) {
+            return rejection(state, server);
+        }
+        return switch (state) {
+            case "55P03", "40001", "40P01" -> new StoreException(Kind.CONTENDED, "contended", message, error);
+            case SqlTicket.WRONG_SHARD ->
+                new StoreException(
+                        Kind.UNREACHABLE,
+                        StoreException.WRONG_SHARD,
+                        "a shard's URL leads to the wrong place: " + message
+                                + "; put it right with switchback readdress",
+                        error);
+            case "SB410" -> new StoreException(Kind.NOT_READY, CODE_REPLACED, message, error);
+            case "SB503" -> new StoreException(Kind.NOT_READY, "shard_not_ready", message, error);
+            case Unconfirmed.CODE -> new StoreException(Kind.NOT_READY, state, message, error);
+            case "SB425" -> new StoreException(Kind.NOT_READY, StoreException.OTHER_LINKS, message, error);
+            case OPERATION_REFUSED ->
+                new StoreException(Kind.REJECTED, state, message + " " + server.getDetail(), error);
+            case "25006", "53100" -> new StoreException(Kind.FAILED, StoreException.REFUSES_WRITES, message, error);
+            case "2BP01" -> new StoreException(Kind.FAILED, state, message + ": " + server.getDetail(), error);
+            default -> new StoreException(Kind.FAILED, state, message, error);
+        };
+    }
+
+    /** It has no cause, because a logged stack trace would show the server's own words. */
+    private static StoreException rejection(String state, ServerErrorMessage server) {
+        if (ReplyLimit.isExceededIn(server)) {
+            return ReplyLimit.exceeded();
+        }
+        StoreException rejection =
+                new StoreException(Kind.REJECTED, codeOfRejection(state, server), Redaction.of(server), null);
+        return Redaction.isUsersOwn(server)
+                ? rejection.tellingTheWriter(String.valueOf(server.getMessage()))
+                : rejection;
+    }
+
+    private static String codeOfRejection(String state, ServerErrorMessage server) {
+        if ("switchback_misfit".equals(server.getConstraint())) {
+            return "misfit";
+        }
+        if (String.valueOf(server.getWhere()).contains(".keys_of(")) {
+            return "bad_key";
+        }
+        return switch (state) {
+            case "23503", "23001" -> "foreign_key_violation";
+            case "23505", "23P01" -> "unique_violation";
+            default -> "invalid_record";
+        };
+    }
+
+    /** The statement that makes a failed call safe to repeat, if a guard of rewrites.sql is what failed it. */
+    static Optional<String> lockAfter(SQLException failure) {
+        ServerErrorMessage server = failure instanceof PSQLException psql ? psql.getServerErrorMessage() : null;
+        return server == null || !REWRITTEN.equals(server.getConstraint())
+                ? Optional.empty()
+                : Optional.of("SELECT " + Names.of(server.getSchema()).code() + ".lock_tables()");
+    }
+}

@@ -1,0 +1,72 @@
+package dev.switchback.stores.postgres.jdbc;
+
+import dev.switchback.protocol.Epoch;
+import dev.switchback.stores.api.Parcel;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** How parcels, keys and epochs pass through JDBC. A parcel's parts are those of the SQL type, after its size. */
+public final class Parcels {
+
+    /** In a statement, stands for the parameters that {@link #parameters} makes of one parcel. */
+    public static final String ARGUMENT = "ROW(?::integer, ?, ?, ?, ?, ?, ?, ?, ?, ?)::${code}.parcel";
+
+    private static final int PARTS = 9;
+    private static final int PARTS_OF_VERSIONS = 4;
+
+    private Parcels() {}
+
+    public static Parcel read(ResultSet row, int firstColumn) throws SQLException {
+        List<@Nullable String> parts = new ArrayList<>(PARTS);
+        for (int part = 1; part <= PARTS; part++) {
+            parts.add(row.getString(firstColumn + part));
+        }
+        return new Parcel(row.getInt(firstColumn), parts);
+    }
+
+    /** Its stamps, keys, epochs and counters. */
+    public static List<@Nullable String> versions(Parcel parcel) {
+        return parcel.parts().subList(0, PARTS_OF_VERSIONS);
+    }
+
+    /** Spreads out each parcel among the values, and makes an array of each list of texts. */
+    public static @Nullable Object[] parameters(@Nullable Object... values) {
+        List<@Nullable Object> all = new ArrayList<>();
+        for (Object value : values) {
+            if (value instanceof Parcel parcel) {
+                all.add(parcel.size());
+                all.addAll(parcel.parts());
+            } else if (value instanceof List<?> texts) {
+                all.add(texts.stream().map(String::valueOf).toArray(String[]::new));
+            } else {
+                all.add(value);
+            }
+        }
+        return all.toArray();
+    }
+
+    public static List<String> parts(Collection<List<String>> keys) {
+        return keys.stream().flatMap(List::stream).toList();
+    }
+
+    public static @Nullable List<String> texts(ResultSet row, int column) throws SQLException {
+        java.sql.Array array = row.getArray(column);
+        return array == null ? null : List.of((String[]) array.getArray());
+    }
+
+    public static List<String> key(ResultSet row) throws SQLException {
+        return Objects.requireNonNull(texts(row, 1));
+    }
+
+    public static List<Epoch> epochs(ResultSet row, int column) throws SQLException {
+        return Stream.of((Long[]) row.getArray(column).getArray())
+                .map(Epoch::new)
+                .toList();
+    }
+}

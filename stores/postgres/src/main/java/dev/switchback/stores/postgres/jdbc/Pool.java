@@ -1,0 +1,77 @@
+package dev.switchback.stores.postgres.jdbc;
+
+import com.zaxxer.hikari.HikariConfig;
+import com.zaxxer.hikari.HikariDataSource;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Duration;
+import org.postgresql.util.PSQLState;
+
+/**
+ * If a Hikari pool's first connection breaks while it is asked for its isolation level, the pool tries to give every later one
+ * the level -1, for good. This one then starts afresh. Naming a level would leave it in a pooler's sessions.
+ */
+final class Pool implements AutoCloseable {
+    private final HikariConfig config;
+    private final Turns turns;
+    private volatile HikariDataSource source;
+
+    Pool(HikariConfig config) {
+        this.config = config;
+        this.turns = new Turns(config.getMaximumPoolSize());
+        this.source = new HikariDataSource(config);
+    }
+
+    HikariConfig config() {
+        return config;
+    }
+
+    /** False if this dataset already has all the connections that it may, and none has come free in time. */
+    boolean takeTurn(Object dataset, Duration patience) {
+        try {
+            boolean taken = turns.take(dataset, patience);
+            if (source.getMaximumPoolSize() < turns.size()) {
+                grow();
+            }
+            return taken;
+        } catch (InterruptedException stopping) {
+            Thread.currentThread().interrupt();
+            return false;
+        }
+    }
+
+    void endTurn(Object dataset) {
+        turns.giveBack(dataset);
+    }
+
+    private synchronized void grow() {
+        config.setMaximumPoolSize(turns.size());
+        source.getHikariConfigMXBean().setMaximumPoolSize(turns.size());
+    }
+
+    Connection connection() throws SQLException {
+        HikariDataSource asked = source;
+        try {
+            return asked.getConnection();
+        } catch (SQLException e) {
+            if (e.getCause() != null
+                    && e.getCause().getCause() instanceof SQLException setup
+                    && PSQLState.NOT_IMPLEMENTED.getState().equals(setup.getSQLState())) {
+                replace(asked);
+            }
+            throw e;
+        }
+    }
+
+    private synchronized void replace(HikariDataSource spoiled) {
+        if (!spoiled.isClosed() && spoiled.getHikariPoolMXBean().getTotalConnections() == 0) {
+            source = new HikariDataSource(config);
+            spoiled.close();
+        }
+    }
+
+    @Override
+    public synchronized void close() {
+        source.close();
+    }
+}

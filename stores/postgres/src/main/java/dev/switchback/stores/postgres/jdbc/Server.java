@@ -1,0 +1,346 @@
+package dev.switchback.stores.postgres.jdbc;
+
+import com.zaxxer.hikari.HikariConfig;
+import com.zaxxer.hikari.SQLExceptionOverride;
+import dev.switchback.protocol.ProblemException;
+import dev.switchback.protocol.data.Operation;
+import dev.switchback.stores.api.StoreException;
+import dev.switchback.stores.postgres.sql.Names;
+import java.net.URLDecoder;
+import java.nio.charset.StandardCharsets;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Properties;
+import java.util.WeakHashMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import org.postgresql.PGConnection;
+import org.postgresql.jdbcurlresolver.PgPassParser;
+import org.postgresql.util.PSQLException;
+import org.postgresql.util.PSQLState;
+
+/** The connections to one shard's database. Passwords come from the agent's pgpass file. */
+public final class Server implements AutoCloseable {
+    private static final Pattern LIBPQ_URL =
+            Pattern.compile("postgres(?:ql)?://(?:([^@/]*)@)?([^/?]+)(/[^?]*)?(?:\\?(.*))?");
+    private static final String DEFAULT_PORT = "5432";
+    private static final int FOREGROUND_CONNECTIONS = 12;
+    private static final int BACKGROUND_CONNECTIONS = 16;
+    private static final int COURIER_CONNECTIONS = 8;
+    private static final int PING_CONNECTIONS = 1;
+    public static final int MOST_CONNECTIONS =
+            FOREGROUND_CONNECTIONS + BACKGROUND_CONNECTIONS + COURIER_CONNECTIONS + PING_CONNECTIONS;
+    private static final int WAITS_FOR_A_CONNECTION = 12;
+
+    /** A pool logs in once at a time, which on a busy machine is slow. A look that gave up would call the server unreachable. */
+    private static final int WAITS_IN_A_QUEUE = 48;
+
+    private static final Duration WAIT_FOR_A_TURN = Duration.ofSeconds(3);
+
+    // Separate pools, so that traffic and couriers keep the sessions that have their plans cached, and never wait for
+    // the copy's.
+    private final Pool foreground;
+    private final Pool courier;
+    private final Pool background;
+    private final Pings pings;
+    private final Connections connections;
+    private final Standbys standbys;
+    private final Warming warming;
+    private final Standstill standstill;
+    private final AtomicBoolean refusing;
+    private final Map<Names, Server> byDataset;
+    private final Map<Place, Server> byPlace;
+    private final @Nullable Place place;
+
+    /** The connections that have been seen to lead to {@link #place}, each with the settings that it then has. */
+    private final Map<PGConnection, SessionSettings> confirmed = Collections.synchronizedMap(new WeakHashMap<>());
+
+    public Server(String url) {
+        place = null;
+        standstill = new Standstill();
+        byPlace = new ConcurrentHashMap<>();
+        connections = new Connections();
+        standbys = new Standbys();
+        warming = new Warming();
+        refusing = new AtomicBoolean();
+        byDataset = new ConcurrentHashMap<>();
+        foreground = pool(url, FOREGROUND_CONNECTIONS, Duration.ofSeconds(20), Duration.ofMinutes(10));
+        courier = pool(url, COURIER_CONNECTIONS, Duration.ofSeconds(20), Duration.ofMinutes(10));
+        background = pool(url, BACKGROUND_CONNECTIONS, Duration.ZERO, Duration.ofSeconds(30));
+        pings = new Pings(pool(url, PING_CONNECTIONS, Duration.ofSeconds(10), Duration.ofMinutes(10)));
+    }
+
+    private Server(Server whole, Standstill standstill, @Nullable Place place) {
+        this.standstill = standstill;
+        this.place = place;
+        byPlace = whole.byPlace;
+        foreground = whole.foreground;
+        courier = whole.courier;
+        background = whole.background;
+        pings = whole.pings;
+        connections = whole.connections;
+        standbys = whole.standbys;
+        warming = whole.warming;
+        refusing = whole.refusing;
+        byDataset = whole.byDataset;
+    }
+
+    /** The same connections, taken in this dataset's own {@link Turns}. */
+    public Server of(Names dataset) {
+        return place != null ? this : byDataset.computeIfAbsent(dataset, _ -> new Server(this, new Standstill(), null));
+    }
+
+    /** The dataset's connections, but only those that lead to no other shard's database. */
+    public Server at(Place meant) {
+        return byPlace.computeIfAbsent(meant, _ -> new Server(this, standstill(meant.names()), meant));
+    }
+
+    /** The statement by which a database that is being given the dataset says which shard it is. */
+    public String mark() {
+        return place == null ? "" : place.mark();
+    }
+
+    public Session foreground() {
+        return borrow(foreground);
+    }
+
+    /** For reading these records, which a commit that the standbys lack holds up only if it wrote one of them. */
+    public Session reading(List<Operation> gets) {
+        return gets.stream().map(Operation::key).anyMatch(standbys::doubts)
+                ? foreground()
+                : borrowUnconfirmed(foreground);
+    }
+
+    /** For carrying a move's writes to the other store. */
+    public Session courier() {
+        return borrow(courier);
+    }
+
+    public Session background() {
+        return borrow(background);
+    }
+
+    /** It waits for none of our other work, and is answered by a server that is too busy to log anyone in. */
+    public void ping() {
+        pings.ping();
+    }
+
+    /** How its sessions connect. */
+    public HikariConfig login() {
+        return background.config();
+    }
+
+    public Standbys standbys() {
+        return standbys;
+    }
+
+    public Warming warming() {
+        return warming;
+    }
+
+    public Standstill standstill(Names dataset) {
+        return of(dataset).standstill;
+    }
+
+    /** For a quick question, which must not wait hours for TCP to miss a dead host. */
+    public Session brief() {
+        Session session = background();
+        session.awaitRepliesFor(Duration.ofSeconds(10));
+        return session;
+    }
+
+    private Session borrow(Pool pool) {
+        if (standbys.isOwed()) {
+            try (Session session = borrowUnconfirmed(pool)) {
+                standbys.confirm(session);
+            }
+        }
+        return borrowUnconfirmed(pool);
+    }
+
+    private Session borrowUnconfirmed(Pool pool) {
+        // No request waits for background work.
+        if (pool.equals(background)) {
+            return connect(pool);
+        }
+        Object dataset = place == null ? this : Objects.requireNonNull(byDataset.get(place.names()));
+        if (!pool.takeTurn(dataset, WAIT_FOR_A_TURN)) {
+            throw unreachable(new SQLException("all of the dataset's connections to the server are busy"));
+        }
+        try {
+            return connect(pool).afterClose(() -> pool.endTurn(dataset));
+        } catch (RuntimeException e) {
+            pool.endTurn(dataset);
+            throw e;
+        }
+    }
+
+    private Session connect(Pool pool) {
+        for (int waits = 1; ; waits++) {
+            if (refusing.get()) {
+                knock(pool);
+            }
+            try {
+                return open(pool.connection(), pool.equals(background)).afterBreak(connections::broke);
+            } catch (SQLException e) {
+                Throwable reason = Objects.requireNonNullElse(e.getCause(), e);
+                // A pool that is merely busy gives no cause.
+                refusing.set(reason instanceof PSQLException failed && isNoServer(failed));
+                if (e.getCause() != null) {
+                    connections.broke();
+                }
+                boolean isQueueing = e.getCause() == null && pool.equals(background);
+                if (waits >= (isQueueing ? WAITS_IN_A_QUEUE : WAITS_FOR_A_CONNECTION)) {
+                    throw unreachable(reason);
+                }
+            }
+        }
+    }
+
+    /** Refused, unanswered, or with no primary among the URL's hosts. */
+    private static boolean isNoServer(SQLException failure) {
+        return PSQLState.CONNECTION_UNABLE_TO_CONNECT.getState().equals(failure.getSQLState());
+    }
+
+    private Session open(Connection connection, boolean inBackground) throws SQLException {
+        try {
+            SessionSettings settings = SessionSettings.of(connection);
+            Session session = new Session(connection, settings, standbys);
+            connections.opened(connection, session);
+            return place == null
+                    ? session
+                    : new Session(connection, confirm(place, connection, settings, inBackground), standbys);
+        } catch (StoreException | SQLException e) {
+            connections.broke();
+            try (connection) {
+                throw e instanceof StoreException known && known.code().equals(StoreException.WRONG_SHARD)
+                        ? known
+                        : unreachable(e);
+            }
+        }
+    }
+
+    /**
+     * A connection of our own is asked once. A pooler may lead elsewhere at any time, so there each transaction begins by
+     * asking. Background work may drop the mark, and asks before each session instead.
+     */
+    private SessionSettings confirm(Place meant, Connection connection, SessionSettings settings, boolean inBackground)
+            throws SQLException {
+        PGConnection driver = connection.unwrap(PGConnection.class);
+        SessionSettings known = confirmed.get(driver);
+        if (known != null) {
+            return known;
+        }
+        Session session = new Session(connection, settings, standbys);
+        if (!session.promptly(() -> meant.confirm(session)) || (inBackground && settings.isPooled())) {
+            return settings;
+        }
+        return confirmed.computeIfAbsent(driver, _ -> settings.requiring(meant.requirement()));
+    }
+
+    /** A pool would keep its callers waiting for a server that is down, and back off for seconds past its return. */
+    private void knock(Pool pool) {
+        Properties properties = new Properties();
+        properties.putAll(pool.config().getDataSourceProperties());
+        if (pool.config().getUsername() != null) {
+            properties.setProperty("user", pool.config().getUsername());
+        }
+        try (var _ = DriverManager.getConnection(pool.config().getJdbcUrl(), properties)) {
+            refusing.set(false);
+        } catch (SQLException e) {
+            if (isNoServer(e)) {
+                connections.unanswered();
+            }
+            throw unreachable(e);
+        }
+    }
+
+    static StoreException unreachable(Throwable reason) {
+        return new StoreException(
+                StoreException.Kind.UNREACHABLE, "store_unreachable", String.valueOf(reason.getMessage()), reason);
+    }
+
+    private static Pool pool(String url, int size, Duration replyTimeout, Duration idleTimeout) {
+        Matcher parts = LIBPQ_URL.matcher(url);
+        if (!parts.matches()) {
+            throw ProblemException.refused(
+                    "bad_url", url + " is not a PostgreSQL URL", "write postgresql://USER@HOST:PORT/DATABASE");
+        }
+        HikariConfig config = new HikariConfig();
+        config.setJdbcUrl(TlsSettings.added(
+                "jdbc:postgresql://" + parts.group(2) + Objects.requireNonNullElse(parts.group(3), "/")
+                        + (parts.group(4) == null ? "" : "?" + parts.group(4)),
+                System.getenv()));
+        if (parts.group(1) != null) {
+            config.setUsername(URLDecoder.decode(parts.group(1).replace("+", "%2B"), StandardCharsets.UTF_8));
+        }
+        config.addDataSourceProperty("ApplicationName", "switchback");
+        config.addDataSourceProperty("socketTimeout", Long.toString(replyTimeout.toSeconds()));
+        List<String> hosts = List.of(parts.group(2).split(","));
+        config.addDataSourceProperty("loginTimeout", Integer.toString(3 * hosts.size()));
+        if (hosts.size() > 1) {
+            findPrimary(
+                    config,
+                    hosts,
+                    Objects.requireNonNullElse(parts.group(3), "/").substring(1));
+        }
+        config.addDataSourceProperty("tcpKeepAlive", "true");
+        config.addDataSourceProperty("logServerErrorDetail", "false");
+        // Until SessionSettings knows that no pooler is in between.
+        config.addDataSourceProperty("prepareThreshold", "0");
+        config.setExceptionOverride(new AfterInternalError());
+        config.setMaximumPoolSize(size);
+        config.setMinimumIdle(0);
+        config.setIdleTimeout(idleTimeout.toMillis());
+        config.setConnectionTimeout(250);
+        config.setValidationTimeout(1_000);
+        config.setInitializationFailTimeout(-1);
+        return new Pool(config);
+    }
+
+    private static void findPrimary(HikariConfig config, List<String> hosts, String database) {
+        config.addDataSourceProperty("targetServerType", "primary");
+        // So that a host that has vanished leaves time to try the next.
+        config.addDataSourceProperty("connectTimeout", "2");
+        config.addDataSourceProperty("sslResponseTimeout", "2000");
+        // The driver would look for all of the hosts as one name in the password file.
+        String user = Objects.requireNonNullElse(config.getUsername(), System.getProperty("user.name"));
+        hosts.stream()
+                .map(host -> host.split(":(?=\\d+$)"))
+                .map(host -> PgPassParser.getPassword(
+                        host[0],
+                        host.length > 1 ? host[1] : DEFAULT_PORT,
+                        URLDecoder.decode(database, StandardCharsets.UTF_8),
+                        user))
+                .filter(Objects::nonNull)
+                .findFirst()
+                .ifPresent(password -> config.addDataSourceProperty("password", password));
+    }
+
+    /** A statement that was prepared while one of its functions was replaced fails for as long as its session lasts. */
+    private static final class AfterInternalError implements SQLExceptionOverride {
+        @java.lang.Override
+        public SQLExceptionOverride.Override adjudicate(SQLException error) {
+            return "XX000".equals(error.getSQLState())
+                    ? SQLExceptionOverride.Override.MUST_EVICT
+                    : SQLExceptionOverride.Override.CONTINUE_EVICT;
+        }
+    }
+
+    @Override
+    public void close() {
+        foreground.close();
+        courier.close();
+        background.close();
+        pings.close();
+    }
+}

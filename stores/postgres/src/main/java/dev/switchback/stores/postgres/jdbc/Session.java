@@ -1,0 +1,265 @@
+package dev.switchback.stores.postgres.jdbc;
+
+import dev.switchback.protocol.Json;
+import dev.switchback.stores.api.StoreException;
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Supplier;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** One connection, with failures as {@link StoreException}s. */
+public final class Session implements AutoCloseable {
+    /** Behind a pooler these run under the role's defaults. */
+    private static final Pattern NEVER_IN_A_TRANSACTION =
+            Pattern.compile("\\s*(VACUUM|(CREATE|CREATE UNIQUE|DROP) INDEX CONCURRENTLY)\\b");
+
+    private final Connection connection;
+    private final SessionSettings settings;
+    private final Standbys standbys;
+    private boolean began;
+    private Runnable afterClose = () -> {};
+    private Runnable afterBreak = () -> {};
+
+    public Session(Connection connection, SessionSettings settings) {
+        this(connection, settings, new Standbys());
+    }
+
+    Session(Connection connection, SessionSettings settings, Standbys standbys) {
+        this.standbys = standbys;
+        this.settings = settings;
+        this.connection = connection;
+    }
+
+    /** Reads one row of a result. */
+    public interface Row<T> {
+        T read(ResultSet row) throws SQLException;
+    }
+
+    /** Begins a transaction, which {@link #close} rolls back unless {@link #commit} came first. */
+    public Session begin(String mode) {
+        return open(opening(mode));
+    }
+
+    /** Begins a transaction that sees these tables in one snapshot. It locks them first, for the reason in rewrites.sql. */
+    public Session beginSnapshot(String access, List<String> tables) {
+        List<String> existing = tables.stream().filter(this::hasRelation).toList();
+        return open("BEGIN ISOLATION LEVEL REPEATABLE READ " + access + "; SET LOCAL lock_timeout = '2s';\n"
+                + (existing.isEmpty() ? "" : "LOCK TABLE " + String.join(", ", existing) + " IN ACCESS SHARE MODE;\n")
+                + settings.eachTransaction());
+    }
+
+    private Session open(String opening) {
+        began = true;
+        // The timeout frees the locks of an agent that is paused or cut off in the middle.
+        execute(opening + "SET LOCAL idle_in_transaction_session_timeout = '3s'; SET LOCAL lock_timeout = '2s'");
+        return this;
+    }
+
+    /** Sends the last statements with the commit, so that the locks they take are held for no round trip. */
+    public void commit(String lastStatements) {
+        // A plan's SQL may have hidden the warning that Standbys looks for.
+        execute(lastStatements + "\nSET LOCAL client_min_messages = warning; COMMIT");
+        began = false;
+    }
+
+    /** Gives up the connection if a reply takes longer. The pool undoes this when the session ends. */
+    public void awaitRepliesFor(Duration limit) {
+        try {
+            connection.setNetworkTimeout(Runnable::run, Math.toIntExact(limit.toMillis()));
+        } catch (SQLException e) {
+            throw Errors.translate(e);
+        }
+    }
+
+    /** For the first questions to a connection, which must not wait hours for TCP to miss a dead host. */
+    <T> T promptly(Supplier<T> questions) throws SQLException {
+        int usualLimit = connection.getNetworkTimeout();
+        awaitRepliesFor(Duration.ofSeconds(10));
+        T answer = questions.get();
+        awaitRepliesFor(Duration.ofMillis(usualLimit));
+        return answer;
+    }
+
+    public boolean isPooled() {
+        return settings.isPooled();
+    }
+
+    public void execute(String statements) {
+        run(statements, text -> {
+            try (Statement statement = connection.createStatement()) {
+                statement.setEscapeProcessing(false);
+                return send(statement, () -> statement.execute(text));
+            }
+        });
+    }
+
+    /** For SQL that may hold a user's question marks or braces, which the driver must leave alone. */
+    public <T> List<T> plainQuery(String sql, Row<T> reader) {
+        return run(sql, text -> {
+            try (Statement statement = connection.createStatement()) {
+                statement.setEscapeProcessing(false);
+                send(statement, () -> statement.execute(text));
+                return readAll(resultOf(sql, statement), reader);
+            }
+        });
+    }
+
+    public <T> List<T> query(String sql, Row<T> reader, @Nullable Object... parameters) {
+        return run(sql, text -> {
+            try (PreparedStatement statement = connection.prepareStatement(text)) {
+                for (int i = 0; i < parameters.length; i++) {
+                    statement.setObject(i + 1, parameters[i]);
+                }
+                send(statement, statement::execute);
+                return readAll(resultOf(sql, statement), reader);
+            }
+        });
+    }
+
+    private interface Sending {
+        boolean run() throws SQLException;
+    }
+
+    private boolean send(Statement statement, Sending sending) throws SQLException {
+        try {
+            return sending.run();
+        } finally {
+            // A session that is ended during its wait gets the warning too.
+            standbys.check(statement);
+        }
+    }
+
+    private interface Call<T> {
+        T with(String text) throws SQLException;
+    }
+
+    /** Behind a pooler, lone statements go out in a transaction that carries our settings, still in one round trip. */
+    private <T> T run(String sql, Call<T> call) {
+        boolean wrapped = needsTransaction(sql);
+        try {
+            return call.with(wrapped ? opening("") + sql + "\n;COMMIT" : sql);
+        } catch (SQLException e) {
+            if (wrapped) {
+                rollBackAfter(e);
+            }
+            Optional<String> lock = began ? Optional.empty() : Errors.lockAfter(e);
+            return runAfter(lock.orElseThrow(() -> Errors.translate(e)), sql, call);
+        }
+    }
+
+    private <T> T runAfter(String lock, String sql, Call<T> call) {
+        try {
+            begin("").execute(lock);
+            T result = run(sql, call);
+            commit("");
+            return result;
+        } catch (StoreException e) {
+            rollBackAfter(e);
+            began = false;
+            throw e;
+        }
+    }
+
+    private boolean needsTransaction(String sql) {
+        return isPooled() && !began && !NEVER_IN_A_TRANSACTION.matcher(sql).lookingAt();
+    }
+
+    /** Of two isolation levels, the later one counts. */
+    private String opening(String mode) {
+        return "BEGIN ISOLATION LEVEL READ COMMITTED " + mode + ";\n" + settings.eachTransaction();
+    }
+
+    private ResultSet resultOf(String sql, Statement executed) throws SQLException {
+        if (needsTransaction(sql)) {
+            // Past those of the opening's two statements.
+            executed.getMoreResults();
+            executed.getMoreResults();
+        }
+        return Objects.requireNonNull(executed.getResultSet(), "the statement is no query");
+    }
+
+    private void rollBackAfter(Exception failure) {
+        try (Statement statement = connection.createStatement()) {
+            statement.execute("ROLLBACK");
+        } catch (SQLException broken) {
+            failure.addSuppressed(broken);
+        }
+    }
+
+    public List<String> texts(String sql, @Nullable Object... parameters) {
+        return query(sql, row -> row.getString(1), parameters);
+    }
+
+    public long number(String sql, @Nullable Object... parameters) {
+        return query(sql, row -> row.getLong(1), parameters).getFirst();
+    }
+
+    public boolean isTrue(String sql, @Nullable Object... parameters) {
+        return query(sql, row -> row.getBoolean(1), parameters).getFirst();
+    }
+
+    /** The name is as SQL would spell it, as is that of {@link #hasSchema}. */
+    public boolean hasRelation(String name) {
+        return isTrue("SELECT to_regclass(?) IS NOT NULL", name);
+    }
+
+    public boolean hasSchema(String name) {
+        return isTrue("SELECT to_regnamespace(?) IS NOT NULL", name);
+    }
+
+    /** Each row as a record whose components are named after the columns. */
+    public <T> List<T> records(String sql, Class<T> type, @Nullable Object... parameters) {
+        return query(
+                "SELECT to_json(found) FROM (\n" + sql + "\n) found",
+                row -> Json.read(row.getString(1), type),
+                parameters);
+    }
+
+    private static <T> List<T> readAll(ResultSet rows, Row<T> reader) throws SQLException {
+        try (rows) {
+            List<T> all = new ArrayList<>();
+            while (rows.next()) {
+                all.add(reader.read(rows));
+            }
+            return all;
+        }
+    }
+
+    Session afterClose(Runnable step) {
+        afterClose = step;
+        return this;
+    }
+
+    Session afterBreak(Runnable step) {
+        afterBreak = step;
+        return this;
+    }
+
+    @Override
+    public void close() {
+        Runnable last = afterClose;
+        Runnable broken = afterBreak;
+        afterClose = () -> {};
+        afterBreak = () -> {};
+        try (connection) {
+            if (connection.isClosed()) {
+                broken.run();
+            } else if (began) {
+                execute("ROLLBACK");
+            }
+        } catch (SQLException e) {
+            throw Errors.translate(e);
+        } finally {
+            last.run();
+        }
+    }
+}

@@ -1,0 +1,46 @@
+package dev.switchback.stores.postgres.jdbc;
+
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Shares a pool among the datasets of one server. Each has a few connections of its own, so one whose calls all wait for
+ * a lock leaves the others theirs.
+ */
+public final class Turns {
+    public static final int OWN_CONNECTIONS = 2;
+
+    private final int common;
+    private final Map<Object, Integer> held = new HashMap<>();
+    private int heldInCommon;
+
+    /** {@code size} is what a lone dataset may hold. */
+    Turns(int size) {
+        this.common = size - OWN_CONNECTIONS;
+    }
+
+    /** False if none has come free in time. */
+    synchronized boolean take(Object dataset, Duration patience) throws InterruptedException {
+        long deadline = System.nanoTime() + patience.toNanos();
+        while (held.getOrDefault(dataset, 0) >= OWN_CONNECTIONS && heldInCommon == common) {
+            if (deadline - System.nanoTime() <= 0) {
+                return false;
+            }
+            TimeUnit.NANOSECONDS.timedWait(this, deadline - System.nanoTime());
+        }
+        heldInCommon += held.merge(dataset, 1, Integer::sum) > OWN_CONNECTIONS ? 1 : 0;
+        return true;
+    }
+
+    synchronized void giveBack(Object dataset) {
+        heldInCommon -= held.merge(dataset, -1, Integer::sum) >= OWN_CONNECTIONS ? 1 : 0;
+        notifyAll();
+    }
+
+    /** How large the pool must be for every dataset that has asked. */
+    synchronized int size() {
+        return common + OWN_CONNECTIONS * Math.max(1, held.size());
+    }
+}

@@ -1,0 +1,102 @@
+package dev.switchback.stores.postgres.model;
+
+import dev.switchback.protocol.Json;
+import dev.switchback.protocol.spec.Amendment;
+import dev.switchback.stores.postgres.catalog.Field;
+import dev.switchback.stores.postgres.catalog.SqlText;
+import dev.switchback.stores.postgres.catalog.Table;
+import dev.switchback.stores.postgres.sql.Sql;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The content of an {@link Amendment}. It is kept in the controllers' log.
+ *
+ * @param columns that have been added since the migration began
+ * @param rules that the old tables have gained, and that the operator or {@code carried} has taken care of
+ * @param carried those of them that a move's new store is given
+ * @param record in a move, takes the place of {@link Transplant#record}
+ * @param fields and this of {@link Transplant#fields}
+ */
+public record Alteration(
+        int format,
+        List<AddedColumn> columns,
+        List<Rule> rules,
+        List<CarriedRule> carried,
+        List<Table.Column> record,
+        List<Field> fields,
+        List<Redefinition> redefinitions) {
+    public static final int FORMAT = 2;
+
+    static final Alteration NONE =
+            new Alteration(FORMAT, List.of(), List.of(), List.of(), List.of(), List.of(), List.of());
+
+    /** Format 1 has no {@code redefinitions}. */
+    public Alteration {
+        redefinitions = Objects.requireNonNullElse(redefinitions, List.of());
+    }
+
+    /** {@code inOldStore} is true throughout a migration within one store. */
+    public record AddedColumn(boolean inOldStore, String table, Table.Column column) {
+        public String statement() {
+            return "ALTER TABLE " + table + " ADD COLUMN IF NOT EXISTS " + column.definition()
+                    + (column.defaultValue() == null ? "" : " DEFAULT " + column.defaultValue())
+                    + (column.notNull() ? " NOT NULL;" : ";");
+        }
+    }
+
+    /** As changes.sql names it. */
+    public record Rule(String relation, String kind, String name) {
+        public String label() {
+            return "the " + kind + " " + name + " of " + relation;
+        }
+
+        public FactKey key() {
+            return new FactKey(relation, kind, name);
+        }
+    }
+
+    public static Alteration of(@Nullable Amendment amendment) {
+        if (amendment == null) {
+            return NONE;
+        }
+        Installed.requireFormat(
+                "the amendment",
+                Json.MAPPER.readTree(amendment.structures()).path("format").asInt(0),
+                1,
+                FORMAT);
+        return Json.read(amendment.structures(), Alteration.class);
+    }
+
+    public Stream<AddedColumn> columnsIn(boolean oldStore) {
+        return columns.stream().filter(each -> each.inOldStore() == oldStore);
+    }
+
+    /** The statements that make or extend the types which a store's added columns may have. They are safe to repeat. */
+    public String typesIn(boolean oldStore) {
+        return Sql.lines(
+                redefinitions.stream()
+                        .filter(each -> each.inOldStore() == oldStore
+                                && List.of("schema", "type").contains(each.key().kind()))
+                        .sorted(Redefinition.IN_ORDER)
+                        .toList(),
+                each -> Objects.toString(each.make(), ""));
+    }
+
+    boolean dropsFromNewStore(Transplant.Index index) {
+        return redefinitions.stream()
+                .anyMatch(each -> !each.inOldStore()
+                        && each.dropsRule()
+                        && SqlText.mentions(index.name())
+                                .iterator()
+                                .next()
+                                .name()
+                                .equals(each.key().name()));
+    }
+
+    public Alteration withRecord(List<Table.Column> columnsOfRecord, List<Field> fieldsOfRecord) {
+        return new Alteration(format, columns, rules, carried, columnsOfRecord, fieldsOfRecord, redefinitions);
+    }
+}

@@ -1,0 +1,295 @@
+package dev.switchback.stores.postgres.model;
+
+import dev.switchback.protocol.LayoutId;
+import dev.switchback.protocol.ProblemException;
+import dev.switchback.protocol.spec.Layout;
+import dev.switchback.protocol.spec.Plan;
+import dev.switchback.protocol.spec.TableSpec;
+import dev.switchback.stores.postgres.catalog.CatalogChange;
+import dev.switchback.stores.postgres.catalog.Doomed;
+import dev.switchback.stores.postgres.catalog.Shelf;
+import dev.switchback.stores.postgres.catalog.Table;
+import dev.switchback.stores.postgres.catalog.Table.ForeignKey;
+import dev.switchback.stores.postgres.jdbc.Session;
+import dev.switchback.stores.postgres.sql.Refusals;
+import dev.switchback.stores.postgres.sql.Scope;
+import dev.switchback.stores.postgres.sql.Sql;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a migration added to a shard, and what it will drop. It is stored there, so that either can be done without the
+ * plan.
+ *
+ * @param recordKeys the key columns of each new table
+ * @param addedColumns what {@code from.add} gave the old tables
+ * @param heldBack the new tables' foreign keys, which are added after the copy
+ * @param unvacuumed new tables whose autovacuum is off until they are built
+ * @param strayChecks conditions that find rows which belong to no record, and which contract would drop
+ */
+public record Expansion(
+        LayoutId layout,
+        List<CatalogChange.Added> objects,
+        Map<String, List<String>> recordKeys,
+        List<Doomed> addedColumns,
+        List<ForeignKey> heldBack,
+        List<String> unvacuumed,
+        List<Doomed> doomed,
+        List<String> strayChecks,
+        List<Replacement> replacements) {
+    /** The first release stored no {@code replacements}. */
+    public Expansion {
+        replacements = Objects.requireNonNullElse(replacements, List.of());
+    }
+
+    /** When each kind of object can be dropped. Others go first. Functions and types use each other, so they go by age. */
+    private static final Map<String, Integer> DROP_ORDER = Map.of(
+            "table",
+            1,
+            "sequence",
+            2,
+            "aggregate",
+            2,
+            "function",
+            2,
+            "procedure",
+            2,
+            "type",
+            2,
+            "collation",
+            2,
+            "extension",
+            3,
+            "schema",
+            4);
+
+    /**
+     * Runs the plan's SQL in the session's transaction, which must be REPEATABLE READ.
+     *
+     * @param lock sent just before that SQL. Holding back a foreign key needs ACCESS EXCLUSIVE on its parent, and working up to that from the weaker lock that creates it would deadlock with the application.
+     */
+    public static Expansion run(Session session, Layout old, Plan plan, LayoutId layout, String lock) {
+        requireNewNames(session, old, plan);
+        List<Doomed> addedColumns = addToOld(session, old, plan, lock);
+        List<Doomed> doomed = Doomed.of(session, old, plan);
+        List<String> strayChecks = strayChecks(session, old, doomed);
+        Staging staging = Staging.of(session, old, plan);
+        CatalogChange created = create(session, lock, staging.around(plan.create()));
+        staging.dress();
+        Refusals refusals = new Refusals();
+
+        List<ForeignKey> heldBack = new ArrayList<>();
+        List<String> unvacuumed = new ArrayList<>();
+        Map<String, List<String>> recordKeys = new LinkedHashMap<>();
+        StringBuilder forTheCopy = new StringBuilder();
+        for (TableSpec spec : plan.tables()) {
+            Table table = newTable(session, Staging.staged(session, staging.replacements(), spec), refusals);
+            List<String> key = table.recordKey(spec);
+            recordKeys.put(table.name(), key);
+            heldBack.addAll(table.foreignKeys());
+            forTheCopy.append(Sql.lines(
+                    table.foreignKeys(),
+                    each -> "ALTER TABLE " + table.name() + " DROP CONSTRAINT " + Sql.identifier(each.name()) + ";"));
+            forTheCopy.append(table.indexIfMissing(key));
+            // Autovacuum would start on the fresh rows just as the foreign keys need their lock.
+            for (String leaf : table.leaves()) {
+                if (!session.isTrue(
+                        "SELECT coalesce(reloptions::text, '') LIKE '%autovacuum_enabled%' FROM pg_class WHERE oid = ?::regclass",
+                        leaf)) {
+                    unvacuumed.add(leaf);
+                    forTheCopy.append("ALTER TABLE " + leaf + " SET (autovacuum_enabled = off);");
+                }
+            }
+        }
+        refusals.throwIfAny();
+        session.execute(forTheCopy.toString());
+        return new Expansion(
+                layout,
+                created.objects(),
+                recordKeys,
+                addedColumns,
+                heldBack,
+                unvacuumed,
+                doomed,
+                strayChecks,
+                staging.replacements().stream()
+                        .map(each -> Conversions.noted(session, each, plan.create()))
+                        .toList());
+    }
+
+    /** Runs SQL that may only add objects. */
+    public static CatalogChange create(Session session, String lock, @Nullable String sql) {
+        CatalogChange created = CatalogChange.of(session, "create", lock, sql);
+        Refusals refusals = new Refusals();
+        created.touched()
+                .forEach(object -> refusals.add(
+                        "alters_existing",
+                        "create changes " + object + ", which a rollback could not restore",
+                        "create may only add new objects"));
+        created.columns()
+                .forEach(column -> refusals.add(
+                        "no_round_trip",
+                        "create adds the column " + column.column() + " to " + column.table(),
+                        "add it under from.add"));
+        refusals.throwIfAny();
+        return created;
+    }
+
+    /** One of the tables that the plan's SQL has just made. */
+    public static Table newTable(Session session, TableSpec spec, Refusals refusals) {
+        Table table = Table.find(session, spec.name())
+                .orElseThrow(() -> ProblemException.refused(
+                        "no_such_table", "create does not make the table " + spec.name(), "add its CREATE TABLE"));
+        table.deferredConstraints()
+                .forEach(name -> refusals.add(
+                        "unsupported_table",
+                        "the constraint " + name + " is checked at commit, where a misfit would fail a valid write",
+                        "make it INITIALLY IMMEDIATE"));
+        session.texts(new Scope().render("codegen/partitions#own_rules"), table.name())
+                .forEach(rule -> refusals.add(
+                        "unsupported_table",
+                        "the constraint " + rule + " is a foreign key or is checked at commit",
+                        "declare it on " + spec.name() + ", INITIALLY IMMEDIATE"));
+        if (session.isTrue("SELECT EXISTS (SELECT FROM " + table.name() + ")")) {
+            refusals.add(
+                    "no_round_trip",
+                    "create fills " + spec.name() + ", which must be empty",
+                    "leave that to the backfill");
+        }
+        return table;
+    }
+
+    /** Within one store, a table may also take the name of an old one that is not kept. */
+    public static void requireNewNames(Session session, Layout old, Plan plan) {
+        requireNewNames(
+                session,
+                plan.tables().stream()
+                        .filter(spec -> !old.givesUpName(plan, spec))
+                        .toList());
+    }
+
+    public static void requireNewNames(Session session, Plan plan) {
+        requireNewNames(session, plan.tables());
+    }
+
+    private static void requireNewNames(Session session, List<TableSpec> tables) {
+        for (TableSpec spec : tables) {
+            if (Table.find(session, spec.name()).isPresent()) {
+                throw ProblemException.refused(
+                        "table_exists",
+                        "the plan's table " + spec.name() + " exists already",
+                        "give the new table a new name, or list it under keep");
+            }
+        }
+    }
+
+    public Expansion holdingBack(List<ForeignKey> keys) {
+        return new Expansion(
+                layout, objects, recordKeys, addedColumns, keys, unvacuumed, doomed, strayChecks, replacements);
+    }
+
+    /** What contract drops with nothing to take its name. */
+    public List<Doomed> dropped() {
+        return doomed.stream().filter(each -> !replaces(each.table())).toList();
+    }
+
+    public boolean replaces(String oldTable) {
+        return replacements.stream().anyMatch(each -> each.table().equals(oldTable));
+    }
+
+    public List<String> newTables() {
+        return List.copyOf(recordKeys.keySet());
+    }
+
+    private static List<Doomed> addToOld(Session session, Layout old, Plan plan, String lock) {
+        if (plan.addToOld() == null) {
+            return List.of();
+        }
+        if (old.record() != null) {
+            throw ProblemException.refused(
+                    "not_supported",
+                    "from.add is not supported on a layout that an earlier migration made",
+                    "release the dataset and adopt its tables as they are now");
+        }
+        List<String> tables = old.tables().stream()
+                .map(spec -> Table.require(session, spec.name()).name())
+                .toList();
+        CatalogChange change = CatalogChange.of(session, "from.add", lock, plan.addToOld());
+        Refusals refusals = new Refusals();
+        String next = "from.add may only add columns to the dataset's tables, with no default or a constant one";
+        change.touched()
+                .forEach(object -> refusals.add("alters_existing", "from.add changes or rewrites " + object, next));
+        change.objects()
+                .forEach(object -> refusals.add(
+                        "alters_existing", "from.add creates " + object.type() + " " + object.identity(), next));
+        change.columns().stream()
+                .filter(column -> !tables.contains(column.table()))
+                .forEach(column -> refusals.add("alters_existing", "from.add changes " + column.table(), next));
+        for (Doomed added : change.columns()) {
+            Table.Column column = Table.require(session, added.table()).column(Objects.requireNonNull(added.column()));
+            if (column.notNull() && column.defaultValue() == null && !column.generated()) {
+                refusals.add(
+                        "alters_existing",
+                        "the NOT NULL column " + column.name() + " would fail the inserts that leave it out",
+                        "give it a default");
+            }
+        }
+        refusals.throwIfAny();
+        return change.columns();
+    }
+
+    private static List<String> strayChecks(Session session, Layout old, List<Doomed> doomed) {
+        List<String> checks = new ArrayList<>();
+        for (TableSpec spec : old.tables()) {
+            Table table = Table.require(session, spec.name());
+            if (doomed.stream().anyMatch(each -> each.table().equals(table.name()))) {
+                spec.recordKey().stream()
+                        .map(table::column)
+                        .filter(column -> !column.notNull())
+                        .forEach(column -> checks.add(strayCheck(table, column)));
+            }
+        }
+        return checks;
+    }
+
+    public static String strayCheck(Table table, Table.Column keyColumn) {
+        return "EXISTS (SELECT FROM " + table.name() + " WHERE " + keyColumn.quoted() + " IS NULL)";
+    }
+
+    /** A condition: the old tables hold rows that no record covers. */
+    public String strays() {
+        return strayChecks.isEmpty() ? "false" : String.join(" OR ", strayChecks);
+    }
+
+    /** The statements that drop what {@code create} made, or else put it on the {@link Shelf}. They never cascade. */
+    public static String remove(List<CatalogChange.Added> objects) {
+        return Shelf.dropObjects(
+                drop(objects),
+                objects.stream()
+                        .sorted(Comparator.comparing(object -> DROP_ORDER.getOrDefault(object.type(), 0)))
+                        .toList());
+    }
+
+    /** Takes the objects newest first. */
+    public static String drop(List<CatalogChange.Added> objects) {
+        Map<Integer, List<CatalogChange.Added>> byKind = objects.stream()
+                .collect(Collectors.groupingBy(
+                        object -> DROP_ORDER.getOrDefault(object.type(), 0), TreeMap::new, Collectors.toList()));
+        // Tables may refer to each other, so they go in one statement.
+        return Sql.lines(
+                byKind.values(),
+                kind -> kind.getFirst().type().equals("table")
+                        ? "DROP TABLE IF EXISTS " + Sql.list(kind, CatalogChange.Added::identity) + ";"
+                        : Sql.lines(
+                                kind,
+                                object -> "DROP " + object.type().replace("composite ", "") + " IF EXISTS "
+                                        + object.identity() + ";"));
+    }
+}

@@ -1,0 +1,67 @@
+package dev.switchback.stores.postgres.model;
+
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A definition that an amendment gives to every shard of one store. It is kept in the controllers' log.
+ *
+ * @param amendment the one that brought it. Each shard takes it once.
+ * @param inOldStore true throughout a migration within one store
+ * @param root null for an object that stands alone
+ * @param definition null if it has been dropped
+ * @param make null if each shard must have it already; empty if each keeps what it has
+ * @param isNew no shard had it before
+ */
+public record Redefinition(
+        int amendment,
+        boolean inOldStore,
+        FactKey key,
+        @Nullable String root,
+        @Nullable String definition,
+        @Nullable String make,
+        boolean isNew) {
+
+    private static final List<String> ORDER = List.of(
+            "schema",
+            "type",
+            "function",
+            "procedure",
+            "partition",
+            "constraint",
+            "index",
+            "identity of",
+            "default of",
+            "NOT NULL on",
+            "default",
+            "NOT NULL",
+            "check",
+            "trigger",
+            "policy",
+            "row security",
+            "setting",
+            "setting of",
+            "option of",
+            "statistics object",
+            "cache",
+            "owner",
+            "rights for",
+            "comment on");
+
+    /** Each after what it may use. An enum, whose definition is an array, comes before a domain over it. */
+    public static final Comparator<Redefinition> IN_ORDER = Comparator.<Redefinition>comparingInt(
+                    each -> ORDER.indexOf(each.key().kind()))
+            .thenComparing(each -> !Objects.toString(each.definition(), "").startsWith("{"))
+            .thenComparing(each -> each.key().holder());
+
+    public boolean isInPlaceOf(Redefinition other) {
+        return inOldStore == other.inOldStore && key.equals(other.key);
+    }
+
+    /** Whether the store is to lose the constraint or index that it was planned with under this name. */
+    boolean dropsRule() {
+        return definition == null && key.isRule();
+    }
+}

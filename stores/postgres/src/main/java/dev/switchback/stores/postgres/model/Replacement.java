@@ -1,0 +1,77 @@
+package dev.switchback.stores.postgres.model;
+
+import dev.switchback.stores.postgres.catalog.Attachment;
+import dev.switchback.stores.postgres.catalog.Definitions;
+import dev.switchback.stores.postgres.catalog.SqlText;
+import dev.switchback.stores.postgres.jdbc.Session;
+import dev.switchback.stores.postgres.sql.Scope;
+import dev.switchback.stores.postgres.sql.Sql;
+import java.util.List;
+import java.util.Objects;
+
+/**
+ * A new table that takes an old one's name at contract. Until then the name means the old table.
+ *
+ * @param table the old table, qualified and quoted
+ * @param staged the new one
+ * @param parts of the old table when the new one was made, so that a later change to them shows
+ * @param converted the columns whose casts are {@link Conversions}
+ */
+public record Replacement(String table, String staged, List<Part> parts, List<String> converted) {
+    public static final Scope SCOPE = Definitions.scope()
+            .with("pair", new Scope().render("shard/replace#pair"))
+            .with("reach", Definitions.scope().render("shard/replace#reach"));
+
+    /** A column, default, constraint or index. An {@code arbiter} is one that ON CONFLICT can name. */
+    public record Part(String label, String definition, boolean arbiter) {}
+
+    /** Shard format 1 has no {@code converted}. */
+    public Replacement {
+        converted = Objects.requireNonNullElse(converted, List.of());
+    }
+
+    Replacement converting(List<String> columns) {
+        return new Replacement(table, staged, parts, columns);
+    }
+
+    String stagingSchema() {
+        return Sql.identifier(Objects.requireNonNull(
+                SqlText.mentions(staged).iterator().next().schema()));
+    }
+
+    public static List<Part> partsOf(Session session, String table) {
+        return session.records(SCOPE.render("shard/replace#parts"), Part.class, table);
+    }
+
+    public static String[] oldTables(List<Replacement> replacements) {
+        return replacements.stream().map(Replacement::table).toArray(String[]::new);
+    }
+
+    /** The triggers, policies and other attachments of these tables or views, with every name qualified. */
+    public static List<Attachment> attachments(Session session, List<String> relations) {
+        Definitions definitions = new Definitions(session, List.of(), List.of());
+        List<Attachment> all = relations.stream()
+                .flatMap(relation -> definitions.attachments(relation).stream())
+                .toList();
+        definitions.restoreSearchPath();
+        return all;
+    }
+
+    /** The answers of a template in replace.sql that compares the two tables. */
+    public List<String> ask(Session session, String template) {
+        return session.texts(SCOPE.render("shard/replace#" + template), table, staged);
+    }
+
+    /** Statements that give the new table the old one's owner, settings and grants, and no policies. */
+    public String likeness(Session session) {
+        return Sql.script(ask(session, "settings"))
+                + grants(session, table, staged)
+                + Sql.script(
+                        session.texts(SCOPE.render("shard/replace#drop_policies"), (Object) new String[] {staged}));
+    }
+
+    /** Statements that give {@code target} exactly the grants that {@code source} has now. */
+    public static String grants(Session session, String source, String target) {
+        return Sql.script(session.texts(SCOPE.render("shard/replace#grants"), target, source));
+    }
+}

@@ -1,0 +1,106 @@
+package dev.switchback.stores.postgres.model;
+
+import dev.switchback.protocol.Json;
+import dev.switchback.protocol.ProblemException;
+import dev.switchback.stores.postgres.catalog.Mapping;
+import dev.switchback.stores.postgres.jdbc.Session;
+import dev.switchback.stores.postgres.sql.Names;
+import dev.switchback.stores.postgres.sql.Scope;
+import dev.switchback.stores.postgres.sql.Sql;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A sequence on one old shard.
+ *
+ * @param taken the last value that the new store of an earlier move may have given out, or 0
+ * @param widths of the columns that it feeds, and of those that refer to them
+ * @param feeds the columns that take its values as they are
+ */
+public record SequenceState(String name, Options options, Span span, long taken, List<Width> widths, List<Draw> feeds) {
+    /** The most that a column can take. One that is not {@code fed} only refers to the values, and may have been outgrown. */
+    record Width(String label, long holds, boolean fed) {}
+
+    /** Where it stands, and the highest of that and of the values in its columns, other than those that it will skip. */
+    record Span(long last, long top) {}
+
+    /** It is {@code ours} if our role may alter it. */
+    public record Options(long increment, long min, long max, long cache, boolean cycles, boolean ours) {
+        Options upTo(long most) {
+            return new Options(increment, min, most, cache, cycles, ours);
+        }
+    }
+
+    /** A column that a sequence feeds. {@code holds} is its limit, if it takes the values as they are. */
+    public record Draw(
+            String sequence,
+            String table,
+            String column,
+            @Nullable Long holds) {
+        /** Needs an empty search path. */
+        public static List<Draw> all(Session session) {
+            return session.records(withHolds().render("plan/survey#draws"), Draw.class);
+        }
+    }
+
+    public static SequenceState read(Session session, Names names, String name, List<Draw> draws, Mapping old) {
+        Options options = session.records(new Scope().render("plan/survey#sequence"), Options.class, name)
+                .getFirst();
+        if (!options.ours()) {
+            throw ProblemException.refused(
+                    "unsupported_sequence",
+                    "our role does not own the sequence " + name
+                            + ", so it cannot keep it below the new store's values",
+                    "give it the tables' owner, with ALTER SEQUENCE ... OWNER TO");
+        }
+        Optional<Skips.Skip> skip = new Skips(names).of(session, name);
+        List<String> stretches = skip.map(
+                        each -> List.of("WHERE %1$s <= " + each.cap(), "WHERE %1$s > " + each.given()))
+                .orElse(List.of(""));
+        List<Draw> feeds = draws.stream()
+                .filter(draw -> draw.sequence().equals(name) && draw.holds() != null)
+                .toList();
+        List<String> values = new ArrayList<>(List.of("SELECT last_value AS high FROM " + name));
+        for (Draw feed : feeds) {
+            stretches.forEach(stretch -> values.add(
+                    ("SELECT max(%1$s) FROM %2$s " + stretch).formatted(Sql.identifier(feed.column()), feed.table())));
+        }
+        Span span = session.plainQuery(
+                        new Scope()
+                                .with("name", name)
+                                .with("values", String.join(" UNION ALL ", values))
+                                .render("plan/survey#span"),
+                        row -> new Span(row.getLong(1), row.getLong(2)))
+                .getFirst();
+        return new SequenceState(
+                name,
+                skip.map(each -> options.upTo(each.max())).orElse(options),
+                span,
+                skip.map(Skips.Skip::given).orElse(0L),
+                widths(session, feeds, old),
+                feeds);
+    }
+
+    /** A further table's record key refers to the root's, with or without a foreign key. */
+    private static List<Width> widths(Session session, List<Draw> feeds, Mapping old) {
+        List<Holder> holders = new ArrayList<>();
+        for (Draw feed : feeds) {
+            holders.add(new Holder(feed.table(), feed.column(), true));
+            int part = feed.table().equals(old.root().name()) ? old.root().key().indexOf(feed.column()) : -1;
+            if (part >= 0) {
+                old.tables()
+                        .forEach(table ->
+                                holders.add(new Holder(table.name(), table.key().get(part), false)));
+            }
+        }
+        return session.records(withHolds().render("plan/survey#widths"), Width.class, Json.text(holders));
+    }
+
+    private record Holder(String relation, String name, boolean fed) {}
+
+    private static Scope withHolds() {
+        return new Scope().with("holds", new Scope().render("plan/survey#holds"));
+    }
+}

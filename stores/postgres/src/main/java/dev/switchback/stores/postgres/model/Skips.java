@@ -1,0 +1,77 @@
+package dev.switchback.stores.postgres.model;
+
+import dev.switchback.stores.api.StoreException;
+import dev.switchback.stores.postgres.jdbc.Server;
+import dev.switchback.stores.postgres.jdbc.Session;
+import dev.switchback.stores.postgres.sql.Names;
+import dev.switchback.stores.postgres.sql.Scope;
+import dev.switchback.stores.postgres.sql.Sql;
+import java.util.List;
+import java.util.Optional;
+
+/** The stretches of ids that a shard's sequences have yet to step over. Fills in skips.sql. */
+public record Skips(Names names) {
+
+    /** The ids after {@code cap}, up to {@code given}, are taken. {@code max} is the MAXVALUE that the cap stands in for. */
+    record Skip(long cap, long given, long max) {}
+
+    /** The statements with which an old shard leaves a move that has been removed. */
+    public String atRemoval(Transplant transplant) {
+        List<String> sequences =
+                transplant.sequences().stream().map(Transplant.Sequence::name).toList();
+        Scope scope = scope().with("sequences", Sql.textArray(sequences));
+        return String.join(
+                "\n", scope.render("model/skips#note_caps"), transplant.unguardOld(), scope.render("model/skips#keep"));
+    }
+
+    /** Nobody watches the sequences once the dataset is released, so they step over now. */
+    public String atRelease() {
+        return end("true", true);
+    }
+
+    /** A sequence that outlasts a move's contract is as far from the new store's ids as it can be. */
+    public String atContract() {
+        return end("true", false);
+    }
+
+    Optional<Skip> of(Session session, String sequence) {
+        return exist(session)
+                ? session.records(scope().render("model/skips#find"), Skip.class, sequence).stream()
+                        .findFirst()
+                : Optional.empty();
+    }
+
+    public void stepOverIfDue(Server server) {
+        try (Session session = server.background()) {
+            List<String> patience =
+                    exist(session) ? session.texts(scope().render("model/skips#patience_millis")) : List.of();
+            if (!patience.isEmpty()) {
+                session.begin("")
+                        .commit("SET LOCAL lock_timeout = " + patience.getFirst() + ";"
+                                + end(scope().get("isDue"), true));
+            }
+        } catch (StoreException e) {
+            // The next look tries again.
+            if (e.kind() != StoreException.Kind.CONTENDED) {
+                throw e;
+            }
+        }
+    }
+
+    private boolean exist(Session session) {
+        return session.hasRelation(names.state() + ".skips");
+    }
+
+    private String end(String which, boolean jumps) {
+        return "\n" + scope().with("ends", which).with("jumps", jumps).render("model/skips#end");
+    }
+
+    private Scope scope() {
+        Scope scope = names.scope();
+        return scope.with("skipsName", Sql.literal(names.state() + ".skips"))
+                .with("sequenceOfK", scope.render("model/skips#sequence_of_k"))
+                .with("typeMax", scope.render("model/skips#type_max"))
+                .with("isDue", scope.render("model/skips#is_due"))
+                .with("advance", scope.render("model/skips#advance"));
+    }
+}

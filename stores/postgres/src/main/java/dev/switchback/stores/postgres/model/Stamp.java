@@ -1,0 +1,99 @@
+package dev.switchback.stores.postgres.model;
+
+import dev.switchback.protocol.Json;
+import dev.switchback.protocol.spec.Amendment;
+import dev.switchback.stores.postgres.jdbc.Session;
+import dev.switchback.stores.postgres.sql.Names;
+import dev.switchback.stores.postgres.sql.Scope;
+import dev.switchback.stores.postgres.sql.Sql;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a shard's functions were made by and for. It is the comment on their schema, so it comes and goes with them.
+ *
+ * @param amendment the last one that they take in, or 0
+ * @param rulesOwed a move's new store has yet to be given that amendment's indexes and constraints
+ * @param valuesOwed some records have yet to take their added columns' values to the other layout
+ */
+public record Stamp(int format, int amendment, boolean rulesOwed, boolean valuesOwed) {
+    /** The version of the generated functions. Raise it in each release that changes them, and agents replace the older ones. */
+    public static final int FORMAT = 3;
+
+    public static final Stamp FRESH = new Stamp(FORMAT, 0, false, false);
+
+    /** It left no comment. */
+    private static final Stamp FIRST_RELEASE = new Stamp(1, 0, false, false);
+
+    public static Stamp read(Session session, Names names) {
+        return parse(session.texts(query(names)).getFirst(), names);
+    }
+
+    public static String query(Names names) {
+        return scope(names).render("codegen/amend#stamp");
+    }
+
+    public static Stamp parse(@Nullable String comment, Names names) {
+        Stamp stamp = comment == null ? FIRST_RELEASE : Json.read(comment, Stamp.class);
+        Installed.requireFormat("the schema " + names.code(), stamp.format(), 1, FORMAT);
+        return stamp;
+    }
+
+    public static Stamp of(@Nullable Amendment amendment, boolean inNewStore) {
+        return new Stamp(
+                FORMAT,
+                numberOf(amendment),
+                inNewStore && !Alteration.of(amendment).carried().isEmpty(),
+                false);
+    }
+
+    public Stamp owingValues(boolean owed) {
+        return new Stamp(format, amendment, rulesOwed, owed);
+    }
+
+    public static int numberOf(@Nullable Amendment amendment) {
+        return amendment == null ? 0 : amendment.number();
+    }
+
+    public boolean isOfEarlierRelease() {
+        return format < FORMAT;
+    }
+
+    public boolean lacks(@Nullable Amendment wanted) {
+        return amendment < numberOf(wanted);
+    }
+
+    public boolean hasYetToFinish(@Nullable Amendment wanted) {
+        return lacks(wanted) || rulesOwed || valuesOwed;
+    }
+
+    /** Functions cannot be made for tables that have been altered, until that is undone or amended. */
+    public boolean callsForRefit(@Nullable Amendment wanted, boolean shapeChanged) {
+        return hasYetToFinish(wanted) || (isOfEarlierRelease() && !shapeChanged);
+    }
+
+    /** The statement that marks the values as carried, or else the rules as given, unless the functions have been replaced since. */
+    public String settle(Names names) {
+        Stamp settled = new Stamp(format, amendment, valuesOwed && rulesOwed, false);
+        return scope(names)
+                .with("owesFunction", settled.owesFunction(names))
+                .with("owing", Sql.literal(Json.text(this)))
+                .with("settled", Sql.literal(Json.text(settled)))
+                .render("codegen/amend#settle_stamp");
+    }
+
+    /** A constant, so that asking costs nothing. */
+    private String owesFunction(Names names) {
+        return names.scope().with("owes", valuesOwed).render("shard/owed#owes");
+    }
+
+    private static Scope scope(Names names) {
+        return names.scope().with("codeName", Sql.literal(names.code()));
+    }
+
+    /** The statements that put it on the current functions. */
+    public String statements(Names names) {
+        return "\nCOMMENT ON SCHEMA " + names.code() + " IS " + Sql.literal(Json.text(this)) + ";\n"
+                + names.scope().with("number", amendment).render("codegen/amend#amendment") + "\n" + owesFunction(names)
+                + "\n";
+    }
+}

@@ -1,0 +1,114 @@
+package dev.switchback.stores.postgres.model;
+
+import dev.switchback.protocol.Json;
+import dev.switchback.protocol.spec.MoveDesign;
+import dev.switchback.stores.postgres.catalog.Field;
+import dev.switchback.stores.postgres.catalog.Table;
+import dev.switchback.stores.postgres.sql.Sql;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The structures of a move: all that the new store must be given, and the little that the old one must change. It is
+ * kept in the controllers' log, as {@link MoveDesign#structures}.
+ *
+ * @param keyColumns as the old store's version table has them
+ * @param record the record's fields, with the old layout's types, in which records travel between the stores
+ * @param fields how clients may write each of those
+ * @param create run on each new shard, in one transaction, before the copy. It has every constraint that can make a
+ *     record a misfit.
+ * @param createOnShard for each new shard, what follows {@code create} there
+ * @param indexes built after the copy
+ * @param atContract run on each new shard as it leaves the move
+ * @param guardOld run on each old shard, with its tables locked, before mirroring starts
+ * @param unguardOld undoes that. It is safe to run where the objects that it names have gone.
+ * @param wholeRows the fields that travel as a further table's own rows, with their columns; see {@code RecordForm}
+ * @param definitions those of the old store from which all this was made
+ */
+public record Transplant(
+        int format,
+        List<Table.Column> keyColumns,
+        List<Table.Column> record,
+        List<Field> fields,
+        String create,
+        List<String> createOnShard,
+        List<Index> indexes,
+        String atContract,
+        String guardOld,
+        String unguardOld,
+        List<Sequence> sequences,
+        Map<String, String> wholeRows,
+        List<PlannedFact> definitions) {
+
+    public static final int FORMAT = 2;
+
+    /** Format 1 has no {@code wholeRows} and no {@code definitions}. */
+    public Transplant {
+        wholeRows = new TreeMap<>(Objects.requireNonNullElse(wholeRows, Map.of()));
+        definitions = Objects.requireNonNullElse(definitions, List.of());
+    }
+
+    /** A setting that is {@code on} while a record from the other store is being stored. */
+    public static final String LANDING = "switchback.landing";
+
+    /**
+     * A secondary index.
+     *
+     * @param name qualified and quoted
+     * @param create a {@code CREATE INDEX CONCURRENTLY}
+     */
+    public record Index(String name, String create) {}
+
+    /**
+     * A rising sequence that both stores have under one name. The new store's values lie above all of the old one's.
+     *
+     * @param floor an old shard whose sequence is past this could reach the new store's values, so it {@link Skips skips} them
+     *     if the move is removed
+     * @param limit the most that the sequence and its columns can hold
+     * @param keepsDistance every shard jumps equally far, because nothing else keeps their values apart
+     * @param start the first of the new store's values, which a design of format 1 does not give
+     */
+    public record Sequence(
+            String name,
+            long floor,
+            long limit,
+            boolean keepsDistance,
+            @Nullable Long start) {}
+
+    public static Transplant of(String structures) {
+        Installed.requireFormat(
+                "the move's design",
+                Json.MAPPER.readTree(structures).path("format").asInt(0),
+                1,
+                FORMAT);
+        return Json.read(structures, Transplant.class);
+    }
+
+    /** A design of format 1 has its records travel as that release sent them, so either store may be upgraded first. */
+    public boolean isExact() {
+        return format > 1;
+    }
+
+    Transplant amended(Alteration alteration) {
+        return new Transplant(
+                format,
+                keyColumns,
+                alteration.record(),
+                alteration.fields(),
+                create + "\n;" + alteration.typesIn(false)
+                        + Sql.lines(alteration.columnsIn(false).toList(), Alteration.AddedColumn::statement),
+                createOnShard,
+                indexes.stream()
+                        .filter(index -> !alteration.dropsFromNewStore(index))
+                        .toList(),
+                atContract,
+                guardOld,
+                unguardOld,
+                sequences,
+                wholeRows,
+                definitions);
+    }
+}

@@ -1,0 +1,211 @@
+package dev.switchback.stores.postgres.move;
+
+import dev.switchback.protocol.Json;
+import dev.switchback.protocol.ProblemException;
+import dev.switchback.protocol.orders.DatasetOrders;
+import dev.switchback.protocol.spec.Layout;
+import dev.switchback.stores.api.LockAttempt;
+import dev.switchback.stores.api.StoreException;
+import dev.switchback.stores.postgres.catalog.CatalogChange;
+import dev.switchback.stores.postgres.catalog.Keys;
+import dev.switchback.stores.postgres.catalog.Table;
+import dev.switchback.stores.postgres.codegen.Blueprint;
+import dev.switchback.stores.postgres.codegen.CodeSwap;
+import dev.switchback.stores.postgres.codegen.RecordForm;
+import dev.switchback.stores.postgres.codegen.TriggerCode;
+import dev.switchback.stores.postgres.jdbc.Session;
+import dev.switchback.stores.postgres.model.Alteration;
+import dev.switchback.stores.postgres.model.Expansion;
+import dev.switchback.stores.postgres.model.Installed;
+import dev.switchback.stores.postgres.model.Move;
+import dev.switchback.stores.postgres.model.Moving;
+import dev.switchback.stores.postgres.model.Stamp;
+import dev.switchback.stores.postgres.model.Transplant;
+import dev.switchback.stores.postgres.shard.Installer;
+import dev.switchback.stores.postgres.shard.MoveEnding;
+import dev.switchback.stores.postgres.shard.Site;
+import dev.switchback.stores.postgres.shard.Site.LockMode;
+import dev.switchback.stores.postgres.sql.Scope;
+import dev.switchback.stores.postgres.sql.Sql;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** Gives a server the structures of a move. Any of its links' workers may do so, and only the first has any effect. */
+record MoveInstaller(Site site, Move move, LockAttempt attempt) {
+
+    void install(DatasetOrders orders) {
+        if (move.isOld()) {
+            site.installed()
+                    .filter(Installed::moving)
+                    .ifPresent(installed -> leaveEarlierMove(installed, orders.layout()));
+            site.installed().ifPresent(installed -> leaveEarlierSplit(installed, orders));
+            site.installed()
+                    .filter(installed -> !installed.moving())
+                    .ifPresent(installed -> installOld(installed, orders.layout()));
+        } else {
+            new PostgresRemnant(
+                            site,
+                            moving -> moving.isLeftOverBefore(move.layout().id()))
+                    .remove(attempt);
+            installNew();
+        }
+    }
+
+    String armTriggers(DatasetOrders orders) {
+        Installed installed = site.installed().orElseThrow();
+        Scope scope = site.names().scope();
+        site.step(installed.tables(), LockMode.WRITERS, session -> {
+            if (session.isTrue(scope.render("shard/shard#disarmed")) && site.beginFrom(installed, session)) {
+                Blueprint blueprint = Blueprint.ofMove(
+                        session,
+                        move,
+                        Keys.installed(session, site.names(), site.slicing()),
+                        installed,
+                        orders.layout());
+                session.commit(site.lock(installed.tables(), LockMode.WRITERS, attempt)
+                        + new TriggerCode(blueprint).triggers());
+            }
+        });
+        try (Session session = site.server().background()) {
+            return session.texts(scope.fill("SELECT ${code}.fingerprint()")).getFirst();
+        }
+    }
+
+    /** It is then as a disk from before this move, and its fences stay closed until the readmit. */
+    private void leaveEarlierMove(Installed installed, Layout old) {
+        Optional<Moving> earlier;
+        try (Session session = site.server().brief()) {
+            earlier = Moving.read(session, site.names()).filter(moving -> moving.isOfAnEarlierMoveThan(move));
+        }
+        if (earlier.isPresent() && !installed.layout().equals(old.id())) {
+            throw Installer.restoredFromBefore(installed, old);
+        }
+        earlier.ifPresent(moving -> MoveEnding.leave(site, installed, moving, old, attempt));
+    }
+
+    private void leaveEarlierSplit(Installed installed, DatasetOrders orders) {
+        Expansion expansion = installed.expansion();
+        if (expansion != null
+                && expansion.layout().value() < move.layout().id().value()
+                && installed.layout().equals(orders.layout().id())) {
+            new Installer(site, orders, attempt).leaveEarlierMigration(installed, expansion);
+        }
+    }
+
+    private void installOld(Installed installed, Layout old) {
+        if (installed.epoch().value() >= move.layout().id().value()) {
+            // The move has ended, and these orders are late.
+            return;
+        }
+        if (!installed.layout().equals(old.id()) || installed.expansion() != null) {
+            throw Installer.restoredFromBefore(installed, old);
+        }
+        CodeSwap code = new CodeSwap(site.names());
+        site.stepFrom(installed, installed.tables(), LockMode.WRITERS, session -> {
+            Keys keys = Keys.installed(session, site.names(), site.slicing());
+            Blueprint blueprint = Blueprint.ofMove(session, move, keys, installed, old);
+            if (!isKnown(blueprint.old().fields())
+                    || (move.amendment() == null
+                            && !RecordForm.of(blueprint)
+                                    .rowDefinitions()
+                                    .equals(move.transplant().wholeRows()))) {
+                throw ProblemException.refused(
+                        "schema_changed",
+                        installed.admitted()
+                                ? "the record's fields have changed since the plan was inspected"
+                                : "the record's fields are not those of the plan; if the shard was restored from before a change to its tables, make that change again",
+                        "start it afresh");
+            }
+            createState(session, keys, List.of(), strays(blueprint));
+            code.prepare(session, blueprint);
+            String changedTriggers = PlannedDefinitions.agreeOn(
+                    session, site.names(), move.transplant().definitions());
+            site.commitSwap(
+                    session,
+                    installed.tables(),
+                    LockMode.WRITERS,
+                    attempt,
+                    move.transplant().guardOld() + "\n" + changedTriggers
+                            + code.activate(blueprint)
+                            + code.dropOld()
+                            + code.seal()
+                            + site.names().scope().render("move/move_fences#take_over_fences")
+                            + "\n" + site.names().scope().render("shard/shard#unlog_writers"));
+        });
+    }
+
+    /** A disk from before the move has the fields that were planned, and then takes in the amendment as any shard does. */
+    private boolean isKnown(List<Table.Column> fields) {
+        return Stream.of(Transplant.of(move.design().structures()), move.transplant())
+                .anyMatch(known -> definitions(known.record()).equals(definitions(fields)));
+    }
+
+    private void installNew() {
+        Transplant transplant = move.transplant();
+        Scope scope = site.names().scope();
+        try (Session session = site.server().background()) {
+            session.begin("ISOLATION LEVEL REPEATABLE READ");
+            if (!session.isTrue(scope.fill("SELECT pg_try_advisory_xact_lock(${buildLock})"))) {
+                throw new StoreException(
+                        StoreException.Kind.CONTENDED, "contended", "another link is creating the tables", null);
+            }
+            if (Installed.exists(session, site.names())) {
+                return;
+            }
+            CatalogChange created = CatalogChange.of(
+                    session,
+                    "the new store's tables",
+                    "",
+                    transplant.create() + "\n;" + transplant.createOnShard().get(move.shard()));
+            Keys keys = new Keys(site.names(), site.slicing(), transplant.keyColumns());
+            session.execute(Installer.createState(keys, move.layout().id())
+                    + site.server().mark());
+            createState(session, keys, created.objects(), "false");
+            Blueprint blueprint = Blueprint.transplanted(session, keys, 1, move.layout(), transplant)
+                    .in(move);
+            blueprint.createFunctions(session);
+            CodeSwap code = new CodeSwap(site.names());
+            session.commit(code.activate(blueprint) + firstStamp().statements(site.names()) + code.seal() + "\n"
+                    + scope.render("shard/shard#unlog_boot") + "\n" + scope.render("shard/shard#unlog_writers"));
+        }
+    }
+
+    /** The design has the amended columns but not the amended definitions, so a shard that lacks any is amended like the others. */
+    private Stamp firstStamp() {
+        return Alteration.of(move.amendment()).redefinitions().isEmpty()
+                ? Stamp.of(move.amendment(), true)
+                : new Stamp(Stamp.FORMAT, Stamp.numberOf(move.amendment()) - 1, false, false);
+    }
+
+    private void createState(Session session, Keys keys, List<CatalogChange.Added> objects, String strays) {
+        session.execute(keys.scope()
+                .with("links", Sql.list(move.ownLinks(), String::valueOf))
+                .with("buckets", move.links().bucketsPerShard())
+                .render("move/move_state"));
+        session.texts(
+                keys.scope()
+                        .fill(
+                                "INSERT INTO ${move}.move (format, is_old, layout, structures, objects, strays) VALUES (?, ?, ?, ?, ?::jsonb, ?) RETURNING format"),
+                Move.FORMAT,
+                move.isOld(),
+                move.layout().id().value(),
+                move.design().structures(),
+                Json.text(objects),
+                strays);
+    }
+
+    private static String strays(Blueprint blueprint) {
+        return blueprint.tables().stream()
+                .flatMap(table -> table.key().stream()
+                        .map(table.table()::column)
+                        .filter(column -> !column.notNull())
+                        .map(column -> " OR " + Expansion.strayCheck(table.table(), column)))
+                .collect(Collectors.joining("", "false", ""));
+    }
+
+    private static List<String> definitions(List<Table.Column> fields) {
+        return fields.stream().map(Table.Column::definition).toList();
+    }
+}

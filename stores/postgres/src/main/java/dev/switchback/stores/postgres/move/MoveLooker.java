@@ -1,0 +1,214 @@
+package dev.switchback.stores.postgres.move;
+
+import dev.switchback.protocol.Blocker;
+import dev.switchback.protocol.Json;
+import dev.switchback.protocol.orders.DatasetOrders;
+import dev.switchback.protocol.orders.MirrorFacts;
+import dev.switchback.stores.api.SideLook;
+import dev.switchback.stores.api.Standing;
+import dev.switchback.stores.api.StoreException;
+import dev.switchback.stores.postgres.catalog.Doomed;
+import dev.switchback.stores.postgres.catalog.Subscriptions;
+import dev.switchback.stores.postgres.codegen.Changes;
+import dev.switchback.stores.postgres.jdbc.Session;
+import dev.switchback.stores.postgres.model.Fingerprint;
+import dev.switchback.stores.postgres.model.Installed;
+import dev.switchback.stores.postgres.model.Move;
+import dev.switchback.stores.postgres.model.Moving;
+import dev.switchback.stores.postgres.model.Stamp;
+import dev.switchback.stores.postgres.shard.Flagged;
+import dev.switchback.stores.postgres.shard.LookStart;
+import dev.switchback.stores.postgres.shard.Looker;
+import dev.switchback.stores.postgres.shard.Site;
+import dev.switchback.stores.postgres.sql.Names;
+import dev.switchback.stores.postgres.sql.Scope;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Reads what one end of a link holds. */
+record MoveLooker(Site site, Move move, int link) {
+
+    private record Seen(
+            Standing standing,
+            String fingerprint,
+            boolean shapeChanged,
+            boolean built,
+            long round,
+            long verifiedRound,
+            @Nullable String verdictFingerprint,
+            long totalRecords,
+            boolean copied,
+            long copiedRecords,
+            long verifiedRecords,
+            Flagged misfits,
+            Flagged differences,
+            List<String> writers,
+            long replicaLagMillis,
+            @Nullable String stamp,
+            List<String> disabledTriggers,
+            @Nullable String lastChange,
+            @Nullable Flagged displaced,
+            boolean subscribes) {}
+
+    private record Stored(String boot, String moving, long format, boolean keepsDisplaced) {}
+
+    private record Held(String boot, Optional<Moving> moving, boolean keepsDisplaced) {}
+
+    Optional<SideLook> look(DatasetOrders orders, String oldFingerprint) {
+        Scope scope = site.names().scope().with("link", link);
+        try (Session session = site.server().background()) {
+            LookStart start = LookStart.of(session, site.names()).orElse(null);
+            if (start == null) {
+                return Optional.empty();
+            }
+            start.zone().follow(site.server(), site.names(), session);
+            Held stored = held(session, start);
+            String boot = stored.boot();
+            Optional<Moving> moving = stored.moving();
+            if (!move.isOld()
+                    && moving.filter(held -> held.layout().equals(move.layout().id()))
+                            .isEmpty()) {
+                return Optional.empty();
+            }
+            if (moving.isEmpty() || moving.get().isOfAnEarlierMoveThan(move)) {
+                MirrorFacts nothing = MirrorFacts.untouched(move.layout().id());
+                return Optional.of(new SideLook(
+                        start.number(), boot, null, "", nothing, List.of(), 0, 0, 0, Duration.ZERO, false));
+            }
+            requireThisMove(moving.get());
+            session.execute(scope.render("move/move_ranges#forget_writers"));
+            Seen seen = session.records(query(scope, start.present().facts(), stored.keepsDisplaced()), Seen.class)
+                    .getFirst();
+            Stamp stamp = Stamp.parse(seen.stamp(), site.names());
+            Fingerprint own = new Fingerprint(
+                    seen.fingerprint(),
+                    seen.lastChange() == null
+                            ? new Changes(session, site.names()).lastChange(seen.fingerprint())
+                            : Optional.of(seen.lastChange()).filter(words -> !words.isEmpty()));
+            boolean cutOver = move.isOld() && seen.standing().fences().stream().noneMatch(Standing.Fence::authority);
+            return Optional.of(new SideLook(
+                    start.number(),
+                    boot,
+                    seen.standing(),
+                    own.text(),
+                    new MirrorFacts(
+                            move.layout().id(),
+                            seen.copied(),
+                            seen.built(),
+                            false,
+                            seen.verifiedRound(),
+                            withObstacles(
+                                    session,
+                                    seen,
+                                    Flagged.faults(
+                                            seen.misfits(),
+                                            seen.differences(),
+                                            new Changes(session, site.names())
+                                                    .fault(
+                                                            stamp.hasYetToFinish(move.amendment()),
+                                                            seen.shapeChanged(),
+                                                            seen.disabledTriggers(),
+                                                            voided(
+                                                                    seen.verdictFingerprint(),
+                                                                    own,
+                                                                    Fingerprint.parse(oldFingerprint))))),
+                            cutOver ? contractBlockers(session, moving.get()) : List.of()),
+                    seen.writers(),
+                    seen.copied() ? seen.copiedRecords() : Math.max(seen.totalRecords(), seen.copiedRecords()),
+                    seen.copiedRecords(),
+                    seen.round() == Objects.requireNonNull(orders.migration()).verifyRound()
+                            ? seen.verifiedRecords()
+                            : 0,
+                    Duration.ofMillis(seen.replicaLagMillis()),
+                    stamp.callsForRefit(move.amendment(), seen.shapeChanged())));
+        }
+    }
+
+    private Held held(Session session, LookStart start) {
+        Names names = site.names();
+        if (!start.present().move() && !session.hasSchema(names.move())) {
+            return new Held(
+                    session.texts(names.scope().fill("SELECT token FROM ${state}.boot"))
+                            .getFirst(),
+                    Optional.empty(),
+                    false);
+        }
+        Stored stored = session.records(
+                        names.scope().render("shard/looks#of_a_move"), Stored.class, names.move() + ".displaced")
+                .getFirst();
+        Installed.requireFormat("the schema " + names.move(), stored.format(), Move.FORMAT, Move.FORMAT);
+        return new Held(stored.boot(), Optional.of(Json.read(stored.moving(), Moving.class)), stored.keepsDisplaced());
+    }
+
+    private String query(Scope scope, boolean keepsFacts, boolean keepsDisplaced) {
+        String look = Flagged.queries(scope, site.slicing(), site.names().move(), "link = " + link)
+                .with("standing", scope.render("move/move_fences#standing"))
+                .with("replicaLag", scope.render("shard/shard#replica_lag"))
+                .render("move/move_ranges#look");
+        String displaced = Flagged.query(
+                scope.fill("${move}.displaced JOIN ${state}.repairs ON id = repair WHERE link = ${link}"),
+                "'the ' || (rows ->> 'displaced_from') || ' store''s write gave way'",
+                "id");
+        return scope.with("look", LookStart.withStampAndTriggers(site.names(), look, "true"))
+                .with("lastChange", keepsFacts ? scope.render("shard/looks#last_change") : "NULL")
+                .with("displaced", move.isOld() && keepsDisplaced ? displaced : "NULL")
+                .render("shard/looks#with_obstacles");
+    }
+
+    /** The fence would stop a subscription that writes the old store at cutover, and contract would drop a displaced write. */
+    private List<Blocker> withObstacles(Session session, Seen seen, List<Blocker> faults) {
+        List<Blocker> all = new ArrayList<>(faults);
+        if (seen.subscribes()) {
+            all.addAll(Subscriptions.inTheWay(session, site.names()));
+        }
+        Optional.ofNullable(seen.displaced())
+                .flatMap(displaced -> displaced.blocker(
+                        "displaced_writes",
+                        "had a write by plain SQL on a restored disk, and another that the disk lacked",
+                        "read what gave way in the old store's table "
+                                + site.names().state()
+                                + ".repairs, write again what you need of it, and then delete those rows"))
+                .ifPresent(all::add);
+        return List.copyOf(all);
+    }
+
+    private static Optional<Blocker> voided(@Nullable String verdict, Fingerprint own, Fingerprint ofOld) {
+        if (verdict == null || verdict.equals(own.digest() + ofOld.digest())) {
+            return Optional.empty();
+        }
+        if (verdict.isEmpty()) {
+            return Changes.ifVoid(true);
+        }
+        return Optional.of(Changes.voidAfter(
+                verdict.startsWith(own.digest())
+                        ? ofOld.lastChange().map(words -> words + " in the old store")
+                        : own.lastChange().map(words -> words + " in the new store")));
+    }
+
+    private void requireThisMove(Moving moving) {
+        if (moving.isOld() != move.isOld()
+                || !moving.structures().equals(move.design().structures())) {
+            throw new StoreException(
+                    StoreException.Kind.FAILED,
+                    "old_disk",
+                    "the shard takes part in an earlier move, so it was restored from before that ended",
+                    null);
+        }
+    }
+
+    private List<Blocker> contractBlockers(Session session, Moving moving) {
+        List<String> tables =
+                Installed.read(session, site.names()).orElseThrow().tables();
+        // An earlier release began moves of such columns.
+        return Stream.concat(
+                        new BoundValues(session).inTheWayOfContract(tables).stream(),
+                        Looker.inTheWayOfDropping(session, site.names(), Doomed.tables(tables), moving.strays())
+                                .stream())
+                .toList();
+    }
+}

@@ -1,0 +1,175 @@
+package dev.switchback.stores.postgres.move;
+
+import dev.switchback.protocol.Epoch;
+import dev.switchback.stores.api.Fences;
+import dev.switchback.stores.api.LockAttempt;
+import dev.switchback.stores.api.Standing;
+import dev.switchback.stores.api.StoreException;
+import dev.switchback.stores.postgres.jdbc.Parcels;
+import dev.switchback.stores.postgres.jdbc.Session;
+import dev.switchback.stores.postgres.model.Move;
+import dev.switchback.stores.postgres.shard.Site;
+import dev.switchback.stores.postgres.sql.Scope;
+import dev.switchback.stores.postgres.sql.Sql;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+
+/** Calls the functions of move_fences.sql and the statements of move_suspension.sql, on the sessions that traffic keeps warm, since clients wait for each step. */
+public final class PostgresFences implements Fences {
+
+    private final Site site;
+    private final Move move;
+    private final int link;
+    private final Scope scope;
+    private final String standing;
+    private final String mirrorEpochs;
+
+    public PostgresFences(Site site, Move move, int link) {
+        this.site = site;
+        this.move = move;
+        this.link = link;
+        this.scope = site.names().scope().with("link", link);
+        this.standing = scope.render("move/move_fences#standing");
+        this.mirrorEpochs = scope.render("move/move_fences#mirror_epochs");
+    }
+
+    @Override
+    public Optional<Standing> read() {
+        try (Session session = site.server().foreground()) {
+            if (!session.hasSchema(site.names().move())) {
+                return Optional.empty();
+            }
+            // As Moving.isOfAnEarlierMoveThan, in the same round trip, since a stale request waits for this.
+            return read(
+                    session,
+                    "layout = ? OR is_old AND (layout > ? OR structures = ?)",
+                    layout(),
+                    layout(),
+                    move.design().structures());
+        }
+    }
+
+    @Override
+    public List<Epoch> mirrorEpochs() {
+        try (Session session = site.server().foreground()) {
+            return session.query(mirrorEpochs, row -> Parcels.epochs(row, 1), link)
+                    .getFirst();
+        }
+    }
+
+    @Override
+    public Standing beginReadmit(Epoch epoch, String boot, LockAttempt attempt) {
+        return step("begin_readmit(?, ?, ?, ?)", millis(attempt), link, epoch.value(), boot);
+    }
+
+    @Override
+    public Standing endReadmit(Epoch epoch, Standing other) {
+        return step(
+                "end_readmit(?, ?, ?::bigint[], ?::bigint[])",
+                link,
+                epoch.value(),
+                other.peerSequences(),
+                other.sequences());
+    }
+
+    @Override
+    public Standing attach(Epoch epoch, LockAttempt attempt) {
+        return step("attach(?, ?, ?)", millis(attempt), link, epoch.value());
+    }
+
+    @Override
+    public Standing close(List<Epoch> epochs, LockAttempt attempt) {
+        return step("close(?, ?, ?)", millis(attempt), link, values(epochs));
+    }
+
+    @Override
+    public Standing open(List<Epoch> epochs, Occasion occasion, LockAttempt attempt) {
+        return step("open(?, ?, ?, ?)", millis(attempt), link, values(epochs), occasion.name());
+    }
+
+    @Override
+    public Standing detach(Epoch epoch, String boot, LockAttempt attempt) {
+        return step("detach(?, ?, ?, ?)", millis(attempt), link, epoch.value(), boot);
+    }
+
+    @Override
+    public Standing beginSuspension(Epoch epoch, String boot) {
+        return step(at(epoch).with("boot", Sql.literal(boot)), "begin");
+    }
+
+    @Override
+    public Standing suspend(Epoch epoch, String boot, LockAttempt attempt) {
+        Scope values = at(epoch).with("boot", Sql.literal(boot)).with("waitMs", millis(attempt));
+        step(values, "vouch");
+        return step(values, "suspend");
+    }
+
+    @Override
+    public Standing resume(Epoch epoch, LockAttempt attempt) {
+        return step(at(epoch).with("waitMs", millis(attempt)), "resume");
+    }
+
+    @Override
+    public Standing forgetVerdict(Epoch epoch) {
+        return step(at(epoch), "forget_verdict");
+    }
+
+    @Override
+    public void learnSequences(Standing otherLink) {
+        step("note_sequences(?, ?::bigint[])", link, otherLink.peerSequences());
+    }
+
+    @Override
+    public Standing contract(Epoch epoch, LockAttempt attempt) {
+        return step("contract(?, ?, ?)", millis(attempt), link, epoch.value());
+    }
+
+    private Scope at(Epoch epoch) {
+        return scope.with("epoch", epoch.value());
+    }
+
+    private Standing step(Scope values, String ofSuspension) {
+        return step(session -> session.execute(values.render("move/move_suspension#" + ofSuspension)));
+    }
+
+    private Standing step(String call, Object... parameters) {
+        return step(session -> session.texts("SELECT " + site.names().code() + "." + call, parameters));
+    }
+
+    private Standing step(Consumer<Session> change) {
+        try (Session session = site.server().foreground()) {
+            change.accept(session);
+            return read(session, "is_old OR layout = ?", layout())
+                    .orElseThrow(() -> StoreException.notReady("the store holds another move's layout"));
+        } catch (StoreException e) {
+            throw e.kind() == StoreException.Kind.CONTENDED
+                    ? e.heldUpBy(site.holders(List.of(), Site.LockMode.WRITERS))
+                    : e;
+        }
+    }
+
+    /** The old store keeps its structures through a detach, so only the new one's must be this very layout's. */
+    private Optional<Standing> read(Session session, String isThisMove, Object... parameters) {
+        return session
+                .records(
+                        standing + " AND (SELECT " + isThisMove + " FROM "
+                                + site.names().move() + ".move)",
+                        Standing.class,
+                        parameters)
+                .stream()
+                .findFirst();
+    }
+
+    private long layout() {
+        return move.layout().id().value();
+    }
+
+    private static int millis(LockAttempt attempt) {
+        return Math.toIntExact(attempt.patience().toMillis());
+    }
+
+    private static long[] values(List<Epoch> epochs) {
+        return epochs.stream().mapToLong(Epoch::value).toArray();
+    }
+}

@@ -1,0 +1,142 @@
+package dev.switchback.stores.postgres.move;
+
+import dev.switchback.protocol.Epoch;
+import dev.switchback.protocol.Version;
+import dev.switchback.stores.api.Outbox;
+import dev.switchback.stores.api.Parcel;
+import dev.switchback.stores.api.StoreException;
+import dev.switchback.stores.postgres.jdbc.Parcels;
+import dev.switchback.stores.postgres.jdbc.Session;
+import dev.switchback.stores.postgres.shard.Site;
+import dev.switchback.stores.postgres.sql.Scope;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** Calls the functions of move_outbox.sql and move_landing.sql. */
+public final class PostgresOutbox implements Outbox {
+
+    private static final int RECORDS_AT_ONCE = 1_000;
+    private static final int RECORDS_BESIDE_WAITERS = 400;
+    private static final Duration VACUUM_LIMIT = Duration.ofMinutes(1);
+
+    private final Site site;
+    private final int link;
+    private final Scope scope;
+    private final String take;
+    private final String land;
+    private final String clear;
+
+    public PostgresOutbox(Site site, int link) {
+        this.site = site;
+        this.link = link;
+        this.scope = site.names().scope();
+        take = scope.fill(
+                "SELECT admitted_at, reconciling, alone, epochs, mark, more, (parcel).* FROM ${code}.take(?, ?, ?::text[])");
+        land = scope.fill("SELECT doubt, reasons, (parcel).* FROM ${code}.land(?, " + Parcels.ARGUMENT + ")");
+        clear = scope.fill("SELECT ${code}.clear(?, ?, ?, ?, ?)");
+    }
+
+    @Override
+    public Taken take(Collection<List<String>> first) {
+        return call(
+                        take,
+                        row -> new Taken(
+                                new Epoch(row.getLong(1)),
+                                row.getBoolean(2),
+                                row.getBoolean(3),
+                                Parcels.epochs(row, 4),
+                                row.getLong(5),
+                                row.getBoolean(6),
+                                Parcels.read(row, 7)),
+                        link,
+                        first.isEmpty() ? RECORDS_AT_ONCE : RECORDS_BESIDE_WAITERS,
+                        Parcels.parts(first))
+                .getFirst();
+    }
+
+    @Override
+    public Optional<Rejection> land(Parcel parcel) {
+        return call(land, PostgresOutbox::rejection, link, parcel).getFirst();
+    }
+
+    private static Optional<Rejection> rejection(ResultSet row) throws SQLException {
+        String doubt = row.getString(1);
+        if (doubt != null) {
+            throw new StoreException(StoreException.Kind.FAILED, StoreException.CANNOT_TAKE_BACK, doubt, null);
+        }
+        List<String> reasons = Parcels.texts(row, 2);
+        return reasons == null ? Optional.empty() : Optional.of(new Rejection(Parcels.read(row, 3), reasons));
+    }
+
+    @Override
+    public boolean clear(Parcel landed) {
+        List<@Nullable String> versions = Parcels.versions(landed);
+        return call(
+                        clear,
+                        row -> row.getBoolean(1),
+                        link,
+                        versions.get(0),
+                        versions.get(1),
+                        versions.get(2),
+                        versions.get(3))
+                .getFirst();
+    }
+
+    @Override
+    public void undo(Parcel sent, Rejection rejection) {
+        call(
+                scope.fill("SELECT ${code}.undo(?, " + Parcels.ARGUMENT + ", " + Parcels.ARGUMENT + ", ?::text[])"),
+                _ -> true,
+                link,
+                sent,
+                rejection.held(),
+                rejection.reasons());
+    }
+
+    @Override
+    public Optional<String> whyUndone(Taken settled, long mark, List<String> key, Version version) {
+        return reason(
+                link, settled.admittedAt().value(), mark, key, version.epoch().value(), version.counter(), null);
+    }
+
+    @Override
+    public Optional<String> whyUndone(Taken settled, long mark, long transaction) {
+        return reason(link, settled.admittedAt().value(), mark, null, null, null, transaction);
+    }
+
+    @Override
+    public void compact() {
+        try (Session session = site.server().background()) {
+            session.awaitRepliesFor(VACUUM_LIMIT);
+            session.execute(scope.fill("VACUUM (SKIP_LOCKED, INDEX_CLEANUP on) ${move}.outbox"));
+        }
+    }
+
+    @Override
+    public void thin() {
+        try (Session session = site.server().background()) {
+            session.awaitRepliesFor(VACUUM_LIMIT);
+            session.execute(site.thinning(site.names().move() + ".outbox", "link = " + link));
+        }
+        compact();
+    }
+
+    private Optional<String> reason(@Nullable Object... values) {
+        return call(
+                        scope.fill("SELECT ${code}.why_undone(?, ?, ?, ?::text[], ?, ?, ?)"),
+                        row -> Optional.ofNullable(row.getString(1)),
+                        values)
+                .getFirst();
+    }
+
+    private <T> List<T> call(String sql, Session.Row<T> reader, @Nullable Object... values) {
+        try (Session session = site.server().courier()) {
+            return session.query(sql, reader, Parcels.parameters(values));
+        }
+    }
+}

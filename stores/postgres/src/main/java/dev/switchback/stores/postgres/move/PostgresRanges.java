@@ -1,0 +1,195 @@
+package dev.switchback.stores.postgres.move;
+
+import dev.switchback.protocol.Epoch;
+import dev.switchback.protocol.Version;
+import dev.switchback.stores.api.Parcel;
+import dev.switchback.stores.api.Ranges;
+import dev.switchback.stores.postgres.jdbc.Parcels;
+import dev.switchback.stores.postgres.jdbc.Session;
+import dev.switchback.stores.postgres.shard.MisfitList;
+import dev.switchback.stores.postgres.shard.Site;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Calls the functions of move_ranges.sql. */
+record PostgresRanges(Site site, int link) implements Ranges {
+
+    private static final int VERSIONS_AT_ONCE = 20_000;
+
+    @Override
+    public Survey survey() {
+        return calls().call("SELECT * FROM ${code}.survey()", row -> new Survey(row.getLong(1), row.getString(2)))
+                .getFirst();
+    }
+
+    @Override
+    public void divide(Epoch readmit, Survey survey) {
+        calls().run("divide(?, ?, ?, ?::json)", link, readmit.value(), survey.records(), survey.bounds());
+    }
+
+    @Override
+    public List<Range> unfinished(Pass pass) {
+        try (Session session = calls().session()) {
+            return session.records(
+                    site.names()
+                            .scope()
+                            .with("progress", pass == Pass.COPY ? "copied" : "verified")
+                            .render("move/move_ranges#unfinished"),
+                    Range.class,
+                    link);
+        }
+    }
+
+    @Override
+    public Chunk copyOut(Range range, int size) {
+        return calls().chunk("copy_out(?, ?::text[], ?::text[], ?)", link, range.from(), range.upto(), size);
+    }
+
+    @Override
+    public boolean copyIn(Range range, Chunk chunk) {
+        return calls().ask(
+                        "copy_in(?, ?, ?::text[], ?::text[], " + Parcels.ARGUMENT + ")",
+                        link,
+                        range.id(),
+                        range.from(),
+                        chunk.ends(),
+                        chunk.parcel());
+    }
+
+    @Override
+    public Digest digest(@Nullable List<String> from, @Nullable List<String> upto, int size) {
+        return calls().call(
+                        "SELECT * FROM ${code}.digest(?, ?::text[], ?::text[], ?)",
+                        row -> new Digest(Parcels.texts(row, 1), row.getInt(2), row.getObject(3, Long.class)),
+                        link,
+                        from,
+                        upto,
+                        size)
+                .getFirst();
+    }
+
+    @Override
+    public Map<List<String>, Optional<Long>> hashes(@Nullable List<String> from, @Nullable List<String> upto) {
+        return calls()
+                .call(
+                        "SELECT * FROM ${code}.hashes(?, ?::text[], ?::text[])",
+                        row -> Map.entry(Parcels.key(row), Optional.ofNullable(row.getObject(2, Long.class))),
+                        link,
+                        from,
+                        upto)
+                .stream()
+                .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue, (_, _) -> Optional.empty()));
+    }
+
+    @Override
+    public List<List<String>> misfits(@Nullable List<String> from, @Nullable List<String> upto) {
+        return calls().call(
+                        "SELECT * FROM ${code}.misfits_between(?, ?::text[], ?::text[])",
+                        Parcels::key,
+                        link,
+                        from,
+                        upto);
+    }
+
+    @Override
+    public List<List<String>> misfitsAfter(@Nullable List<String> key, int most) {
+        return MisfitList.keysAfter(site, site.names().move() + ".misfits", "link = " + link, key, most);
+    }
+
+    @Override
+    public Parcel pack(Collection<List<String>> keys) {
+        return calls().parcel("pack_keys(?, ?::text[])", link, Parcels.parts(keys));
+    }
+
+    @Override
+    public List<Comparison> compare(Parcel fromOld) {
+        return calls().call(
+                        "SELECT * FROM ${code}.compare(?, " + Parcels.ARGUMENT + ")",
+                        row -> new Comparison(
+                                Parcels.key(row),
+                                Version.parse(row.getString(2)),
+                                Version.parse(row.getString(3)),
+                                row.getString(4)),
+                        link,
+                        fromOld);
+    }
+
+    @Override
+    public void saveRows(Collection<List<String>> keys) {
+        calls().run("save_rows(?::text[])", Parcels.parts(keys));
+    }
+
+    @Override
+    public void resend(Collection<List<String>> keys) {
+        calls().run("resend(?::text[])", Parcels.parts(keys));
+    }
+
+    @Override
+    public void takeBack(Parcel fromMirror) {
+        calls().run("take_back(" + Parcels.ARGUMENT + ")", fromMirror);
+    }
+
+    @Override
+    public void beginRound(long round, String oldFingerprint) {
+        calls().run("begin_round(?, ?, ?)", link, round, oldFingerprint);
+    }
+
+    @Override
+    public boolean noteVerified(Range range, Digest chunk, Map<List<String>, String> differences) {
+        return calls().ask(
+                        "note_verified(?, ?, ?, ?, ?::text[], ?::text[], ?, ?::text[], ?::text[])",
+                        link,
+                        range.id(),
+                        range.round(),
+                        range.readmit().value(),
+                        range.from(),
+                        chunk.ends(),
+                        chunk.size(),
+                        Parcels.parts(differences.keySet()),
+                        List.copyOf(differences.values()));
+    }
+
+    @Override
+    public void finishRound() {
+        calls().run("finish_round(?)", link);
+    }
+
+    @Override
+    public void voidVerdict() {
+        calls().call(site.names().scope().render("move/move_ranges#void_verdict"), _ -> true, link);
+    }
+
+    @Override
+    public Chunk listVersions(Epoch readmit, Epoch since, @Nullable List<String> from) {
+        return calls().chunk(
+                        "list_versions(?, ?, ?, ?::text[], ?)",
+                        link,
+                        readmit.value(),
+                        since.value(),
+                        from,
+                        VERSIONS_AT_ONCE);
+    }
+
+    @Override
+    public List<List<String>> behindOn(Epoch readmit, Parcel versions) {
+        return calls().call(
+                        "SELECT * FROM ${code}.behind_on(?, ?, " + Parcels.ARGUMENT + ")",
+                        Parcels::key,
+                        link,
+                        readmit.value(),
+                        versions);
+    }
+
+    @Override
+    public Parcel packToReconcile(Epoch readmit, List<List<String>> keys) {
+        return calls().parcel("pack_to_reconcile(?, ?, ?::text[])", link, readmit.value(), Parcels.parts(keys));
+    }
+
+    private LinkCalls calls() {
+        return new LinkCalls(site, link);
+    }
+}

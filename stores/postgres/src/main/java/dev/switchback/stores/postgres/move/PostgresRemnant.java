@@ -1,0 +1,85 @@
+package dev.switchback.stores.postgres.move;
+
+import dev.switchback.protocol.ProblemException;
+import dev.switchback.stores.api.Holder;
+import dev.switchback.stores.api.LockAttempt;
+import dev.switchback.stores.api.Remnant;
+import dev.switchback.stores.postgres.catalog.Doomed;
+import dev.switchback.stores.postgres.catalog.Shelf;
+import dev.switchback.stores.postgres.codegen.Partitions;
+import dev.switchback.stores.postgres.jdbc.Session;
+import dev.switchback.stores.postgres.model.Expansion;
+import dev.switchback.stores.postgres.model.Installed;
+import dev.switchback.stores.postgres.model.Moving;
+import dev.switchback.stores.postgres.model.Skips;
+import dev.switchback.stores.postgres.model.Transplant;
+import dev.switchback.stores.postgres.shard.MoveEnding;
+import dev.switchback.stores.postgres.shard.PostgresShard;
+import dev.switchback.stores.postgres.shard.Site;
+import dev.switchback.stores.postgres.shard.Site.LockMode;
+import dev.switchback.stores.postgres.sql.Names;
+import dev.switchback.stores.postgres.sql.Scope;
+import java.util.List;
+import java.util.function.Predicate;
+
+/**
+ * The layout that lost a move, on one server.
+ *
+ * @param isMeant tells this move's structures from a later one's
+ */
+public record PostgresRemnant(Site site, Predicate<Moving> isMeant) implements Remnant {
+
+    @Override
+    public void remove(LockAttempt attempt) {
+        Installed installed = site.installed().filter(Installed::moving).orElse(null);
+        if (installed == null) {
+            return;
+        }
+        Names names = site.names();
+        site.step(installed.tables(), LockMode.EVERYONE, session -> {
+            if (Moving.read(session, names).filter(isMeant).isEmpty() || !site.beginFrom(installed, session)) {
+                return;
+            }
+            Moving moving = Moving.read(session, names).filter(isMeant).orElse(null);
+            if (moving != null) {
+                String drop =
+                        moving.isOld() ? dropOldTables(session, installed, moving) : Expansion.remove(moving.objects());
+                session.commit(site.lockExisting(session, installed.tables(), LockMode.EVERYONE, attempt)
+                        + (moving.isOld() ? requireNothingNew() + new Skips(names).atContract() : "")
+                        + Shelf.dropSchemasOf(names)
+                        + drop);
+            }
+        });
+    }
+
+    private String requireNothingNew() {
+        Scope scope = site.names().scope();
+        return scope.render("move/move_fences#require_same_shape")
+                + Partitions.installed(scope).requireNoUnknownRows();
+    }
+
+    private String dropOldTables(Session session, Installed installed, Moving moving) {
+        List<Doomed> doomed = Doomed.tables(installed.tables());
+        Doomed.requireNoDependents(session, site.names(), doomed);
+        // Asked first without the locks, so that a blocked contract does not keep stopping the application.
+        session.execute(requireNothingNew());
+        if (session.isTrue("SELECT " + moving.strays())) {
+            throw ProblemException.refused(
+                    "dependents",
+                    "an old table has rows with a null record key, so nothing was dropped",
+                    "move or delete them");
+        }
+        return MoveEnding.withoutTriggers(Transplant.of(moving.structures()).unguardOld()) + "\n"
+                + Doomed.drop(session, site.names(), doomed);
+    }
+
+    @Override
+    public List<Holder> stillRunning(List<Holder> holders) {
+        return new PostgresShard(site).stillRunning(holders);
+    }
+
+    @Override
+    public void cancel(Holder holder) {
+        new PostgresShard(site).cancel(holder);
+    }
+}

@@ -1,0 +1,182 @@
+package dev.switchback.stores.postgres.move;
+
+import dev.switchback.protocol.orders.DatasetOrders;
+import dev.switchback.protocol.spec.Amendment;
+import dev.switchback.stores.api.Fences;
+import dev.switchback.stores.api.Journal;
+import dev.switchback.stores.api.LockAttempt;
+import dev.switchback.stores.api.Outbox;
+import dev.switchback.stores.api.Ranges;
+import dev.switchback.stores.api.Shard;
+import dev.switchback.stores.api.Side;
+import dev.switchback.stores.api.SideLook;
+import dev.switchback.stores.api.Tombstones;
+import dev.switchback.stores.postgres.codegen.Facts;
+import dev.switchback.stores.postgres.jdbc.Session;
+import dev.switchback.stores.postgres.model.Alteration;
+import dev.switchback.stores.postgres.model.CarriedRule;
+import dev.switchback.stores.postgres.model.Installed;
+import dev.switchback.stores.postgres.model.Move;
+import dev.switchback.stores.postgres.model.Stamp;
+import dev.switchback.stores.postgres.shard.OwedValues;
+import dev.switchback.stores.postgres.shard.PostgresShard;
+import dev.switchback.stores.postgres.shard.Refit;
+import dev.switchback.stores.postgres.shard.Site;
+import dev.switchback.stores.postgres.sql.Scope;
+import java.util.List;
+import java.util.Optional;
+
+/** One end of a link, on one PostgreSQL server. */
+public record PostgresSide(Site site, Move move, int link) implements Side {
+
+    @Override
+    public Shard shard() {
+        return new PostgresShard(site);
+    }
+
+    @Override
+    public Fences fences() {
+        return new PostgresFences(site, move, link);
+    }
+
+    @Override
+    public Outbox outbox() {
+        return new PostgresOutbox(site, link);
+    }
+
+    @Override
+    public Ranges ranges() {
+        return new PostgresRanges(site, link);
+    }
+
+    @Override
+    public Tombstones tombstones() {
+        return new PostgresTombstones(new LinkCalls(site, link));
+    }
+
+    @Override
+    public Journal journal() {
+        return new PostgresJournal(new LinkCalls(site, link));
+    }
+
+    @Override
+    public Optional<SideLook> look(DatasetOrders orders, String oldFingerprint) {
+        site.server().standbys().notesOf(site.names()).clearIfDue(site.server(), site.names());
+        return new MoveLooker(site, asOrdered(orders), link).look(orders, oldFingerprint);
+    }
+
+    @Override
+    public void install(DatasetOrders orders, LockAttempt attempt) {
+        InstallQueue.OF_THIS_PROCESS.inTurn(() -> new MoveInstaller(site, asOrdered(orders), attempt).install(orders));
+    }
+
+    @Override
+    public void warmCourier() {
+        site.server().warming().courier(site.server(), site.names(), link);
+    }
+
+    @Override
+    public void warmTraffic(int sessions) {
+        site.server().warming().traffic(site.server(), site.names(), link, sessions);
+    }
+
+    @Override
+    public String armTriggers(DatasetOrders orders, LockAttempt attempt) {
+        return new MoveInstaller(site, asOrdered(orders), attempt).armTriggers(orders);
+    }
+
+    @Override
+    public Basis basis() {
+        try (Session session = site.server().foreground()) {
+            return new Basis(session.texts(site.names().scope().render("move/move_fences#basis"))
+                    .getFirst());
+        }
+    }
+
+    @Override
+    public void requireBasis(Basis ofOld) {
+        try (Session session = site.server().foreground()) {
+            session.texts(site.names().scope().render("move/move_fences#require_basis"), link, ofOld.fingerprint());
+        }
+    }
+
+    @Override
+    public boolean build() {
+        Scope scope = site.names().scope().with("layout", move.layout().id());
+        try (Session session = site.server().background()) {
+            if (!session.isTrue(scope.render("move/move_ranges#all_copied"))) {
+                return false;
+            }
+        }
+        return Builder.alone(site.server(), site.names(), session -> {
+            if (!session.isTrue(scope.fill("SELECT NOT built AND layout = ${layout} FROM ${move}.move"))) {
+                return "";
+            }
+            move.transplant().indexes().forEach(index -> Builder.build(session, index));
+            List<String> tables =
+                    Installed.read(session, site.names()).orElseThrow().tables();
+            session.execute("ANALYZE " + String.join(", ", tables));
+            return Facts.agreeOnBuiltIndexes(session, site.names())
+                    + scope.fill("UPDATE ${move}.move SET built = true WHERE layout = ${layout};");
+        });
+    }
+
+    @Override
+    public void prepareRefit(DatasetOrders orders, LockAttempt attempt) {
+        refitFor(orders).prepare(attempt);
+    }
+
+    @Override
+    public void refit(DatasetOrders orders, LockAttempt attempt) {
+        refitFor(orders).run(attempt);
+    }
+
+    private Refit refitFor(DatasetOrders orders) {
+        Move ordered = asOrdered(orders);
+        return new Refit(site, orders.layout(), ordered.layout(), ordered, ordered.amendment());
+    }
+
+    @Override
+    public boolean carryValues(DatasetOrders orders) {
+        return new OwedValues(site).carrySome(orders, move.isOld());
+    }
+
+    @Override
+    public void addRules(DatasetOrders orders, LockAttempt attempt) {
+        Amendment amendment = asOrdered(orders).amendment();
+        Stamp owing = new Stamp(Stamp.FORMAT, Stamp.numberOf(amendment), true, false);
+        Builder.alone(site.server(), site.names(), session -> {
+            if (!Stamp.read(session, site.names()).equals(owing)) {
+                return "";
+            }
+            Alteration.of(amendment).carried().stream()
+                    .filter(rule -> !rule.isIn(session))
+                    .forEach(rule -> add(session, rule, attempt));
+            Facts.agree(
+                    session,
+                    site.names(),
+                    Alteration.of(amendment).carried().stream()
+                            .map(each -> each.rule().key())
+                            .toList());
+            return owing.settle(site.names());
+        });
+    }
+
+    private void add(Session session, CarriedRule rule, LockAttempt attempt) {
+        Optional.ofNullable(rule.index()).ifPresent(index -> Builder.build(session, index));
+        List<String> table = List.of(rule.rule().relation());
+        for (CarriedRule.Step step : rule.steps()) {
+            site.step(
+                    table,
+                    Site.LockMode.EVERYONE,
+                    own -> own.begin("")
+                            .commit((step.scans() ? "" : site.lock(table, Site.LockMode.EVERYONE, attempt))
+                                    + step.sql()));
+        }
+    }
+
+    /** An amendment changes a move's orders while its sides stay open. */
+    private Move asOrdered(DatasetOrders orders) {
+        return Move.of(orders, link, move.isOld());
+    }
+}

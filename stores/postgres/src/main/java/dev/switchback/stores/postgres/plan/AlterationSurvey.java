@@ -1,0 +1,310 @@
+package dev.switchback.stores.postgres.plan;
+
+import dev.switchback.protocol.ProblemException;
+import dev.switchback.protocol.orders.Inspection;
+import dev.switchback.protocol.orders.MoveOrders;
+import dev.switchback.protocol.spec.TableSpec;
+import dev.switchback.stores.postgres.catalog.Inspector;
+import dev.switchback.stores.postgres.catalog.Table;
+import dev.switchback.stores.postgres.catalog.Table.Column;
+import dev.switchback.stores.postgres.codegen.Changes;
+import dev.switchback.stores.postgres.codegen.Facts;
+import dev.switchback.stores.postgres.jdbc.Session;
+import dev.switchback.stores.postgres.model.Alteration;
+import dev.switchback.stores.postgres.model.Alteration.AddedColumn;
+import dev.switchback.stores.postgres.model.Alteration.Rule;
+import dev.switchback.stores.postgres.model.CarriedRule;
+import dev.switchback.stores.postgres.model.Expansion;
+import dev.switchback.stores.postgres.model.Installed;
+import dev.switchback.stores.postgres.model.Redefinition;
+import dev.switchback.stores.postgres.move.BoundValues;
+import dev.switchback.stores.postgres.shard.Redefiner;
+import dev.switchback.stores.postgres.sql.Names;
+import dev.switchback.stores.postgres.sql.Refusals;
+import dev.switchback.stores.postgres.sql.Sql;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+
+/** Asks every shard what has been done to a migration's tables, and decides what the other layout must be given. */
+final class AlterationSurvey {
+    static final String MAP_IT =
+            "give each layout a place for it, write the mapping in the plan, and run amend with --plan FILE";
+
+    private static final String CODE = "cannot_amend";
+    private static final Pattern CONSTANT = Pattern.compile("'(?:[^']|'')*+'(::[^']+)?|[\\d.]+|true|false");
+
+    private final Inspector inspector;
+    private final Inspection.OfAmendment request;
+    private final Names names;
+    private final Refusals refusals = new Refusals();
+    private final Set<AddedColumn> columns = new LinkedHashSet<>();
+    private final Set<Rule> rules = new LinkedHashSet<>();
+    private final Set<String> changes = new LinkedHashSet<>();
+    private final List<CarriedRule> carried = new ArrayList<>();
+
+    /** The old tables that the new layout has as they are. */
+    private final Map<String, KeptTable> kept = new HashMap<>();
+
+    /** Within one store, each replaced table and the one that replaces it, both ways round. */
+    private final Map<String, String> twins = new HashMap<>();
+
+    private List<Redefinition> redefinitions = List.of();
+
+    private record KeptTable(Table table, List<String> key) {}
+
+    private record OnShard(
+            Changes.Found found, List<AddedColumn> added, List<String> words, RedefinitionSurvey.OnShard definitions) {}
+
+    private AlterationSurvey(Inspector inspector, Inspection.OfAmendment request) {
+        this.inspector = inspector;
+        this.request = request;
+        this.names = Names.of(request.plan().dataset());
+    }
+
+    /** Fails with all that cannot be carried. */
+    static AlterationSurvey of(Inspector inspector, Inspection.OfAmendment request) {
+        AlterationSurvey survey = new AlterationSurvey(inspector, request);
+        survey.run();
+        return survey;
+    }
+
+    Alteration alteration() {
+        return new Alteration(
+                Alteration.FORMAT,
+                List.copyOf(columns),
+                List.copyOf(rules),
+                carried,
+                List.of(),
+                List.of(),
+                redefinitions);
+    }
+
+    /** In words. */
+    List<String> changes() {
+        return List.copyOf(changes);
+    }
+
+    private void run() {
+        Expansion expansion = inspector
+                .onShard(request.store(), 0, (session, _) -> findTables(session))
+                .expansion();
+        Alteration earlier = Alteration.of(request.earlier());
+        rules.addAll(earlier.rules());
+        List<OnShard> shards =
+                new ArrayList<>(inspector.onEveryShard(request.store(), (session, _) -> read(session, true)));
+        MoveOrders move = request.move();
+        if (move != null) {
+            shards.addAll(inspector.onEveryShard(move.store(), (session, _) -> read(session, false)));
+        }
+        shards.forEach(shard -> {
+            rules.addAll(shard.found().rules());
+            changes.addAll(shard.words());
+        });
+        shards.stream()
+                .flatMap(shard -> shard.found().columns().stream())
+                .distinct()
+                .forEach(this::refuseUnlessAdded);
+        shards.stream().flatMap(shard -> shard.added().stream()).distinct().forEach(this::take);
+        // A shard that was restored, or has yet to be amended, needs the earlier ones too.
+        List<AddedColumn> fresh = List.copyOf(columns);
+        columns.clear();
+        earlier.columns().stream()
+                .filter(each -> fresh.stream().noneMatch(other -> isSamePlace(each, other)))
+                .forEach(columns::add);
+        columns.addAll(fresh);
+        RedefinitionSurvey redefined = new RedefinitionSurvey(
+                request,
+                kept.keySet(),
+                expansion == null ? List.of() : expansion.replacements(),
+                shards.stream().map(OnShard::definitions).toList(),
+                refusals);
+        redefinitions = redefined.all();
+        rules.removeIf(redefined::drops);
+        rules.addAll(redefined.rebuilt());
+        for (Rule rule : List.copyOf(rules)) {
+            take(rule, earlier.rules().contains(rule));
+        }
+        refusals.throwIfAny();
+        if (!redefinitions.equals(earlier.redefinitions())) {
+            inspector.onEveryShard(request.store(), (session, _) -> tryRedefinitions(session, true));
+            if (move != null) {
+                inspector.onEveryShard(move.store(), (session, _) -> tryRedefinitions(session, false));
+            }
+        }
+    }
+
+    /** In a transaction that is rolled back. */
+    private Redefiner tryRedefinitions(Session session, boolean oldStore) {
+        Alteration alteration = alteration();
+        Redefiner redefiner = Redefiner.of(names, alteration, oldStore);
+        redefiner.giveObjects(session.begin(""));
+        session.execute("SET LOCAL lock_timeout = '500ms';"
+                + Sql.lines(
+                        alteration
+                                .columnsIn(oldStore)
+                                .filter(each -> Table.require(session, each.table())
+                                        .exactColumn(each.column().name())
+                                        .isEmpty())
+                                .toList(),
+                        AddedColumn::statement));
+        redefiner.giveTheRest(session);
+        return redefiner;
+    }
+
+    private Installed findTables(Session session) {
+        for (TableSpec spec : request.old().tables()) {
+            if (request.plan().keeps(spec)) {
+                Table table = Table.require(session, spec.name());
+                kept.put(
+                        table.name(),
+                        new KeptTable(
+                                table,
+                                spec.recordKey().stream().map(Table::spelled).toList()));
+            }
+        }
+        Installed installed = Installed.require(session, names);
+        if (installed.expansion() != null && request.old().isOnlyAlteredBy(request.plan())) {
+            installed.expansion().replacements().forEach(each -> {
+                twins.put(each.table(), each.staged());
+                twins.put(each.staged(), each.table());
+            });
+        }
+        return installed;
+    }
+
+    private OnShard read(Session session, boolean oldStore) {
+        Changes seen = new Changes(session, names);
+        if (!seen.areKnown()) {
+            throw ProblemException.refused(
+                    CODE,
+                    "an earlier release made its functions, and kept no note of the tables",
+                    "undo the change, so that the agents can upgrade them; then make it again");
+        }
+        Changes.Found found = seen.found();
+        if (request.move() != null) {
+            new BoundValues(session).requireNoneAdded(found.columns());
+        }
+        return new OnShard(
+                found,
+                found.columns().stream()
+                        .filter(each -> each.was() == null)
+                        .map(each -> new AddedColumn(
+                                oldStore,
+                                each.relation(),
+                                Table.require(session, each.relation()).column(Objects.requireNonNull(each.now()))))
+                        .toList(),
+                seen.inWords(),
+                new RedefinitionSurvey.OnShard(
+                        oldStore, !found.columns().isEmpty(), seen.definitions(), Facts.agreedKeys(session, names)));
+    }
+
+    private void refuseUnlessAdded(Changes.Column changed) {
+        if (changed.was() != null) {
+            refusals.add(
+                    CODE,
+                    changed.relation() + "." + changed.was()
+                            + " was renamed, retyped or dropped, and a rollback would have to bring it back",
+                    "undo that, or run rollback --all; make the change once the migration has ended");
+        }
+    }
+
+    private void take(AddedColumn added) {
+        Column column = added.column();
+        String label = added.table() + "." + column.name();
+        boolean shared = request.move() == null && kept.containsKey(added.table());
+        boolean plain = !column.generated()
+                && !column.ownsSequence()
+                && (column.defaultValue() == null
+                        ? !column.notNull()
+                        : CONSTANT.matcher(column.defaultValue()).matches());
+        if (!shared && !plain) {
+            refusals.add(
+                    CODE,
+                    label
+                            + " must allow NULL or have a constant default, or the rows that exist would differ between the layouts",
+                    "change its default until contract, or drop it");
+        }
+        for (AddedColumn each :
+                Stream.concat(Stream.of(added), twinOf(added).stream()).toList()) {
+            if (columns.stream().anyMatch(other -> isSamePlace(each, other) && !other.equals(each))) {
+                refusals.add(
+                        "shards_differ",
+                        label + " is not the same wherever it has been added",
+                        "give it one type, default and NOT NULL");
+            }
+            columns.add(each);
+        }
+    }
+
+    private Optional<AddedColumn> twinOf(AddedColumn added) {
+        return request.move() == null
+                ? Optional.ofNullable(twins.get(added.table())).map(twin -> new AddedColumn(true, twin, added.column()))
+                : Optional.of(new AddedColumn(!added.inOldStore(), added.table(), added.column()))
+                        .filter(_ -> kept.containsKey(added.table()));
+    }
+
+    private static boolean isSamePlace(AddedColumn one, AddedColumn other) {
+        return one.inOldStore() == other.inOldStore()
+                && one.table().equals(other.table())
+                && one.column().name().equals(other.column().name());
+    }
+
+    private void take(Rule rule, boolean known) {
+        KeptTable table = kept.get(rule.relation());
+        if (table == null) {
+            if (!known && !request.planGiven()) {
+                refusals.add(
+                        CODE,
+                        "contract drops " + rule.label()
+                                + ", and only you can say what the new tables need in its place",
+                        "add that to them, if anything, and run amend with --plan FILE");
+            }
+        } else if (request.move() != null) {
+            carry(rule, table, request.move());
+        }
+    }
+
+    private void carry(Rule rule, KeptTable table, MoveOrders move) {
+        List<Optional<CarriedRule.Described>> described =
+                inspector
+                        .onEveryShard(request.store(), (session, _) -> CarriedRule.Described.of(session, rule))
+                        .stream()
+                        .distinct()
+                        .toList();
+        if (described.size() > 1) {
+            refusals.add(
+                    "shards_differ",
+                    rule.label() + " is not the same on every old shard",
+                    "add it to all of them, or to none");
+            return;
+        }
+        CarriedRule.Described found = described.getFirst().orElse(null);
+        if (found == null) {
+            rules.remove(rule);
+            return;
+        }
+        boolean oneShard =
+                request.store().shards().size() == 1 && move.store().shards().size() == 1;
+        Optional<CarriedRule> way = CarriedRule.of(rule, found)
+                .filter(each -> each.index() == null || !table.table().partitioned())
+                .filter(_ -> !found.isUnique()
+                        || oneShard
+                        || found.columns()
+                                .contains(table.key().get(request.slicing().column())));
+        way.ifPresentOrElse(
+                carried::add,
+                () -> refusals.add(
+                        CODE,
+                        rule.label() + " cannot be added to the new store while records arrive there",
+                        "drop it until contract. Amend carries NOT NULL, validated checks, and indexes of unpartitioned tables;"
+                                + " a unique one must include the placement column"));
+    }
+}

@@ -1,0 +1,311 @@
+package dev.switchback.stores.postgres.plan;
+
+import dev.switchback.protocol.Json;
+import dev.switchback.protocol.ProblemException;
+import dev.switchback.protocol.operator.PlanPreview;
+import dev.switchback.protocol.orders.Inspection;
+import dev.switchback.protocol.spec.MoveDesign;
+import dev.switchback.protocol.spec.Placement;
+import dev.switchback.protocol.spec.Plan;
+import dev.switchback.protocol.spec.Slicing;
+import dev.switchback.protocol.spec.StoreSpec;
+import dev.switchback.stores.postgres.catalog.DatabaseTraits;
+import dev.switchback.stores.postgres.catalog.Inspector;
+import dev.switchback.stores.postgres.catalog.Table;
+import dev.switchback.stores.postgres.codegen.OwnZone;
+import dev.switchback.stores.postgres.codegen.RecordForm;
+import dev.switchback.stores.postgres.jdbc.Session;
+import dev.switchback.stores.postgres.model.PlannedFact;
+import dev.switchback.stores.postgres.model.SequenceBlock;
+import dev.switchback.stores.postgres.model.SequenceState;
+import dev.switchback.stores.postgres.model.Transplant;
+import dev.switchback.stores.postgres.move.PlannedDefinitions;
+import dev.switchback.stores.postgres.shard.DatasetCheck;
+import dev.switchback.stores.postgres.sql.Names;
+import dev.switchback.stores.postgres.sql.Refusals;
+import dev.switchback.stores.postgres.sql.Remarks;
+import dev.switchback.stores.postgres.sql.Sql;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Works out a move from the catalogs of both stores, and rehearses it. It changes neither store. */
+public record MovePlanner(Inspector inspector, Inspection.OfPlan request, StoreSpec target) {
+    private static final int NAMES_SHOWN = 5;
+
+    /**
+     * What is known before anything is built on a new shard.
+     *
+     * @param slicing the new store's
+     */
+    record Groundwork(
+            Inspection.OfPlan request,
+            Slicing slicing,
+            List<Origin> origins,
+            List<DatabaseTraits> databases,
+            List<SequenceBlock> blocks,
+            Remarks remarks) {
+        Destination.Outcome rehearse(Session session, int newShard, List<Origin.Sample> samples) {
+            return new Destination(session, request, request.slicing().towards(slicing), origins.getFirst(), blocks)
+                    .rehearse(databases.get(newShard).release(), samples);
+        }
+    }
+
+    Groundwork groundwork() {
+        Plan plan = request.plan();
+        if (plan.addToOld() != null) {
+            throw ProblemException.refused(
+                    "not_supported",
+                    "from.add is not supported in a move",
+                    "add the columns to the old tables first, with ALTER TABLE; the record follows");
+        }
+        if (!plan.tables().isEmpty() && plan.record() == null) {
+            throw ProblemException.refused(
+                    "no_round_trip", "a plan with new tables needs a record query", "add to.record");
+        }
+        Slicing slicing = newSlicing();
+        StoreSpec store = request.store();
+        List<Origin> origins = inspector.onEveryShard(store, (session, _) -> Origin.read(session, request, slicing));
+        requireAlike(store, origins.stream().map(Origin::fingerprints).toList(), "make them the same");
+        Origin origin = origins.getFirst();
+        Remarks remarks = new Remarks();
+        origins.forEach(each -> remarks.addAll(each.remarks()));
+        List<DatabaseTraits> databases = inspector.onEveryShard(target, (session, _) -> {
+            DatasetCheck.requireFitServer(session);
+            return DatabaseTraits.read(session);
+        });
+        Refusals refusals = new Refusals();
+        compareDatabases(origins, databases, refusals, remarks);
+        compareZones(remarks);
+        List<SequenceBlock> blocks = IntStream.range(0, origin.sequences().size())
+                .mapToObj(i ->
+                        origins.stream().map(each -> each.sequences().get(i)).toList())
+                .flatMap(states ->
+                        SequenceBlock.above(
+                                states, slicing.shards(), placesByRanges(origin, states.getFirst()), refusals)
+                                .stream())
+                .toList();
+        refusals.throwIfAny();
+        return new Groundwork(request, slicing, origins, databases, blocks, remarks);
+    }
+
+    public PlanPreview preview() {
+        // First, so that a change which comes while the rest is read is taken for a later one.
+        List<PlannedFact> definitions = PlannedDefinitions.common(inspector.onEveryShard(
+                request.store(),
+                (session, _) ->
+                        PlannedDefinitions.read(session, Names.of(request.plan().dataset()))));
+        Groundwork groundwork = groundwork();
+        StoreSpec store = request.store();
+        Slicing slicing = groundwork.slicing();
+        Origin origin = groundwork.origins().getFirst();
+        Remarks remarks = groundwork.remarks();
+        List<Origin.Sample> samples = samples(slicing, origin);
+        List<Destination.Outcome> outcomes = inspector.onEveryShard(
+                target, (session, shard) -> groundwork.rehearse(session, shard, shard == 0 ? samples : List.of()));
+        requireAlike(
+                target,
+                outcomes.stream().map(MovePlanner::fingerprints).toList(),
+                "give every new shard the same objects and roles");
+        Destination.Outcome outcome = outcomes.getFirst();
+        remarks.addAll(outcome.remarks());
+        groundwork.blocks().forEach(block -> remarks.note(block.note()));
+
+        Transplant transplant = transplant(origin, outcome, groundwork.blocks(), definitions);
+        long records = groundwork.origins().stream()
+                .mapToLong(each -> each.mapping().root().table().rows())
+                .sum();
+        return new Preview(
+                        request.plan(),
+                        List.of(outcome.sample()),
+                        records,
+                        Math.min(store.shards().size(), slicing.shards()))
+                .build(
+                        MoveSteps.of(store, target, origin.mapping(), transplant),
+                        remarks.warnings(),
+                        remarks.notes(),
+                        new MoveDesign(slicing, Json.text(transplant)));
+    }
+
+    private boolean placesByRanges(Origin origin, SequenceState sequence) {
+        Slicing old = request.slicing();
+        return old.rule() == Placement.Rule.RANGES
+                && origin.mapping().tables().stream()
+                        .anyMatch(table -> sequence.feeds().stream()
+                                .anyMatch(draw -> draw.table().equals(table.name())
+                                        && draw.column().equals(table.key().get(old.column()))));
+    }
+
+    private Slicing newSlicing() {
+        Slicing old = request.slicing();
+        Placement placement = request.plan().placement();
+        int shards = target.shards().size();
+        String column = old.keyColumns().get(old.column());
+        if (placement != null
+                && !placement.column().equals(column)
+                && !Table.spelled(placement.column()).equals(column)) {
+            throw ProblemException.refused(
+                    "bad_placement",
+                    "the dataset's slices follow " + column + ", so a move cannot place records by "
+                            + placement.column(),
+                    "use " + column + ", or release the dataset and adopt it with that placement");
+        }
+        List<Long> ownBounds = shards == 1 ? List.of() : old.bounds();
+        return DatasetCheck.requirePlaceable(
+                new Slicing(
+                        old.keyColumns(),
+                        old.column(),
+                        old.type(),
+                        placement == null ? old.rule() : placement.rule(),
+                        placement == null ? ownBounds : placement.bounds(),
+                        shards,
+                        null),
+                "the column " + column);
+    }
+
+    private void compareZones(Remarks remarks) {
+        Names names = Names.of(request.plan().dataset());
+        List<String> old = OwnZone.ofShards(inspector, request.store(), names);
+        List<String> next = OwnZone.ofShards(inspector, target, names);
+        if (!old.containsAll(next)) {
+            remarks.warn(
+                    "time_zone",
+                    "the new store's time zone is " + String.join(" or ", next) + " and the old one's "
+                            + String.join(" or ", old)
+                            + ", so from cutover a default such as current_date would give other values",
+                    "run ALTER DATABASE ... SET timezone = " + Sql.literal(old.getFirst()) + " in the new store");
+        }
+    }
+
+    private void compareDatabases(
+            List<Origin> origins, List<DatabaseTraits> databases, Refusals refusals, Remarks remarks) {
+        Map<String, String> seen = new HashMap<>();
+        for (int shard = 0; shard < origins.size(); shard++) {
+            seen.put(origins.get(shard).database().identity(), request.store().shardName(shard));
+        }
+        for (int shard = 0; shard < databases.size(); shard++) {
+            String name = target.shardName(shard);
+            DatabaseTraits next = databases.get(shard);
+            String twin = seen.putIfAbsent(next.identity(), name);
+            if (twin != null) {
+                refusals.add(
+                        "same_database",
+                        name + " is the same database as " + twin,
+                        "give each new shard a database of its own");
+            }
+            List<String> keys = origins.getFirst().sortedKeys();
+            origins.stream()
+                    .map(Origin::database)
+                    .filter(old -> !old.encoding().equals(next.encoding())
+                            || !old.collation().equals(next.collation())
+                            || !old.collationVersion().equals(next.collationVersion()))
+                    .findFirst()
+                    .ifPresent(old -> explainDifference(name, old, next, keys, refusals, remarks));
+        }
+    }
+
+    private static void explainDifference(
+            String shard,
+            DatabaseTraits old,
+            DatabaseTraits next,
+            List<String> keys,
+            Refusals refusals,
+            Remarks remarks) {
+        String collations = shard + " sorts text by " + next.collation() + ", and the old store by " + old.collation();
+        if (!old.encoding().equals(next.encoding())) {
+            refusals.add(
+                    "unfit_server",
+                    shard + " has the encoding " + next.encoding() + ", and the old store " + old.encoding(),
+                    "create its database with ENCODING " + Sql.literal(old.encoding()));
+        } else if (old.collation().equals(next.collation())) {
+            remarks.warn(
+                    "collation",
+                    shard + " has version " + next.collationVersion() + " of the collation " + next.collation()
+                            + ", and the old store " + old.collationVersion() + ", so some text may sort differently",
+                    "use the same library in both stores if keys are text");
+        } else if (keys.isEmpty()) {
+            remarks.warn(
+                    "collation",
+                    collations + ", so queries may order and compare text differently",
+                    "create its database with the same locale if that matters");
+        } else {
+            refusals.add(
+                    "unfit_server",
+                    collations + ", so the key " + String.join(", ", keys) + " would not have the same order in both",
+                    "create its database with the same locale");
+        }
+    }
+
+    /** Records of different old shards are tried together only if they will share a shard, where they could collide. */
+    private List<Origin.Sample> samples(Slicing slicing, Origin origin) {
+        Names names = Names.of(request.plan().dataset());
+        return inspector.onSomeShards(
+                request.store(),
+                (session, _) -> Origin.sample(session, names, SampledRecords.of(names, slicing.keyColumns(), origin)),
+                sample -> slicing.shards() > 1 && sample.size() > 0 ? Inspector.ENOUGH_SAMPLED : sample.size());
+    }
+
+    private Transplant transplant(
+            Origin origin, Destination.Outcome outcome, List<SequenceBlock> blocks, List<PlannedFact> definitions) {
+        return new Transplant(
+                Transplant.FORMAT,
+                origin.keyColumns(),
+                origin.mapping().fields(),
+                origin.fields(),
+                outcome.create(),
+                IntStream.range(0, target.shards().size())
+                        .mapToObj(shard -> Sql.lines(blocks, block -> block.onNewShard(shard)))
+                        .toList(),
+                origin.cargo().afterCopy().stream()
+                        .map(index -> new Transplant.Index(
+                                index.qualifiedName(),
+                                index.sql().replaceFirst("^CREATE INDEX", "CREATE INDEX CONCURRENTLY")))
+                        .toList(),
+                outcome.atContract(),
+                Sql.script(List.of(origin.triggers().guard(), Sql.lines(blocks, SequenceBlock::capOld))),
+                Sql.script(List.of(origin.triggers().restore(), Sql.lines(blocks, SequenceBlock::uncapOld))),
+                blocks.stream().map(SequenceBlock::afterRemoval).toList(),
+                wholeRows(origin, outcome),
+                definitions);
+    }
+
+    /** The rehearsal knows which tables the new layout keeps whole, and the old store how it spells their types. */
+    private Map<String, String> wholeRows(Origin origin, Destination.Outcome outcome) {
+        Map<String, String> rows =
+                new TreeMap<>(RecordForm.alone("", request.slicing().keyColumns(), origin.mapping())
+                        .rowDefinitions());
+        rows.keySet()
+                .retainAll(RecordForm.of(outcome.blueprint()).rowDefinitions().keySet());
+        return rows;
+    }
+
+    private static Map<String, String> fingerprints(Destination.Outcome outcome) {
+        Map<String, String> all = new TreeMap<>();
+        outcome.missing().forEach(label -> all.put(label, ""));
+        all.put("what must be created", outcome.create());
+        return all;
+    }
+
+    private static void requireAlike(StoreSpec store, List<Map<String, String>> shards, String next) {
+        Map<String, String> first = shards.getFirst();
+        for (int shard = 1; shard < shards.size(); shard++) {
+            Map<String, String> other = shards.get(shard);
+            List<String> differing = Stream.concat(first.keySet().stream(), other.keySet().stream())
+                    .filter(label -> !Objects.equals(first.get(label), other.get(label)))
+                    .distinct()
+                    .limit(NAMES_SHOWN)
+                    .toList();
+            if (!differing.isEmpty()) {
+                throw ProblemException.refused(
+                        "shards_differ",
+                        store.shardName(shard) + " differs from " + store.shardName(0) + " in: "
+                                + String.join("; ", differing),
+                        next);
+            }
+        }
+    }
+}

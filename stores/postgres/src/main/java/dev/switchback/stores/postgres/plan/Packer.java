@@ -1,0 +1,212 @@
+package dev.switchback.stores.postgres.plan;
+
+import dev.switchback.protocol.ProblemException;
+import dev.switchback.protocol.spec.Slicing;
+import dev.switchback.stores.postgres.catalog.Attachment;
+import dev.switchback.stores.postgres.catalog.Definition;
+import dev.switchback.stores.postgres.catalog.Definitions;
+import dev.switchback.stores.postgres.catalog.Doomed;
+import dev.switchback.stores.postgres.catalog.MappedTable;
+import dev.switchback.stores.postgres.catalog.Mapping;
+import dev.switchback.stores.postgres.catalog.SqlText;
+import dev.switchback.stores.postgres.model.Cargo;
+import dev.switchback.stores.postgres.sql.Remarks;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Stream;
+
+/** Decides what goes to the new store, and when, and says what does not. */
+final class Packer {
+    private static final String LEFT = "not_carried";
+
+    private final Definitions definitions;
+    private final Map<String, MappedTable> moved = new LinkedHashMap<>();
+    private final List<Doomed> doomed;
+    private final Slicing target;
+    private final Remarks remarks;
+    private final Crossings crossings;
+    private final List<Attachment> beforeCopy = new ArrayList<>();
+    private final List<Attachment> afterCopy = new ArrayList<>();
+    private final List<Attachment> atContract = new ArrayList<>();
+
+    /** {@code doomed} is what the new layout does not keep. */
+    Packer(Definitions definitions, Mapping old, List<Doomed> doomed, Slicing target, Remarks remarks) {
+        this.definitions = definitions;
+        old.tables().forEach(table -> moved.put(table.name(), table));
+        this.doomed = doomed;
+        this.target = target;
+        this.remarks = remarks;
+        this.crossings = new Crossings(remarks);
+    }
+
+    /** Takes the attachments of all the moving tables, and what the record and the layout's SQL need. */
+    Cargo pack(List<Attachment> attachments, List<Definition> alsoNeeded) {
+        List<Definition> roots = new ArrayList<>(alsoNeeded);
+        List<String> ownerships = new ArrayList<>();
+        for (String table : moved.keySet()) {
+            if (!keeps(table)) {
+                remarks.note("The plan replaces " + table
+                        + ", so its constraints, indexes, grants and triggers are not copied.");
+                continue;
+            }
+            for (String relation : definitions.withPartitions(table)) {
+                roots.add(definitions.ofTable(relation));
+                for (Definitions.OwnedSequence owned : definitions.ownedSequences(relation)) {
+                    if (!doomed.contains(new Doomed(table, owned.column()))) {
+                        roots.add(definitions.of(owned.sequence()));
+                        ownerships.add(owned.sql());
+                    }
+                }
+            }
+        }
+        attachments.stream()
+                .filter(each -> each.partOf() == null)
+                .sorted(Comparator.comparing(Attachment::kind))
+                .forEach(this::place);
+        attachments.stream().filter(each -> each.partOf() != null).forEach(this::placeBeforeItsWhole);
+        // A foreign key needs only its tables and their keys.
+        Stream.of(beforeCopy, afterCopy, atContract)
+                .flatMap(List::stream)
+                .filter(each -> each.kind() != Attachment.Kind.FOREIGN_KEY)
+                .forEach(each -> roots.addAll(definitions.of(each.needs())));
+        return new Cargo(
+                definitions.inCreationOrder(definitions.closure(roots)), ownerships, beforeCopy, afterCopy, atContract);
+    }
+
+    private void place(Attachment attachment) {
+        if (crosses(attachment) || !keeps(attachment.table()) || losesAColumn(attachment)) {
+            return;
+        }
+        switch (attachment.kind()) {
+            case CHECK -> (attachment.valid() ? beforeCopy : atContract).add(attachment);
+            case UNIQUE, INDEX -> placeIndex(attachment);
+            case FOREIGN_KEY -> placeKey(attachment);
+            case STATISTICS, POLICY, TRIGGER -> beforeCopy.add(attachment);
+        }
+    }
+
+    /** A partition's index must be there before its table's is made, or the server would build one under another name. */
+    private void placeBeforeItsWhole(Attachment part) {
+        Stream.of(beforeCopy, afterCopy)
+                .filter(stage ->
+                        stage.stream().anyMatch(each -> each.qualifiedName().equals(part.partOf())))
+                .forEach(stage -> stage.addFirst(part));
+    }
+
+    private boolean crosses(Attachment attachment) {
+        if (attachment.kind() == Attachment.Kind.FOREIGN_KEY && !moved.containsKey(attachment.parent())) {
+            crossings.outgoingKey(attachment);
+            return true;
+        }
+        if (attachment.kind() != Attachment.Kind.TRIGGER) {
+            return false;
+        }
+        List<String> reached = definitions.tablesReachedBy(attachment);
+        List<String> staying =
+                reached.stream().filter(table -> !moved.containsKey(table)).toList();
+        if (!staying.isEmpty()) {
+            crossings.outgoingTrigger(attachment, staying);
+            return true;
+        }
+        List<String> replaced = reached.stream().filter(table -> !keeps(table)).toList();
+        if (keeps(attachment.table()) && !replaced.isEmpty()) {
+            leave(attachment, "uses " + String.join(", ", replaced) + ", which the plan replaces");
+            return true;
+        }
+        return false;
+    }
+
+    private boolean losesAColumn(Attachment attachment) {
+        List<String> lost = Stream.concat(attachment.columns().stream(), doomedNamesIn(attachment))
+                .filter(column -> doomed.contains(new Doomed(attachment.table(), column)))
+                .distinct()
+                .toList();
+        if (lost.isEmpty()) {
+            return false;
+        }
+        boolean onlyAboutThem = attachment.kind() != Attachment.Kind.TRIGGER
+                && attachment.kind() != Attachment.Kind.POLICY
+                && lost.containsAll(attachment.columns());
+        if (onlyAboutThem) {
+            remarks.note(
+                    "The " + attachment.label() + " goes with " + String.join(", ", lost) + ", and is not copied.");
+        } else {
+            leave(attachment, "uses " + String.join(", ", lost) + ", which the plan drops");
+        }
+        return true;
+    }
+
+    /** A trigger's function reads the row's columns by name, unseen by the catalog. */
+    private Stream<String> doomedNamesIn(Attachment attachment) {
+        return attachment.kind() != Attachment.Kind.TRIGGER
+                ? Stream.empty()
+                : definitions.of(attachment.needs()).stream()
+                        .flatMap(used -> Stream.ofNullable(used.body()))
+                        .flatMap(body -> SqlText.mentions(body).stream())
+                        .filter(mention -> "new".equals(mention.schema()) || "old".equals(mention.schema()))
+                        .map(SqlText.Mention::name);
+    }
+
+    private void placeIndex(Attachment index) {
+        List<String> key = recordKey(index.table());
+        if (!index.valid()) {
+            leave(index, "is invalid, because its build failed or is still running");
+        } else if (index.kind() == Attachment.Kind.UNIQUE
+                || (index.findsRowsBy(key)
+                        && beforeCopy.stream()
+                                .noneMatch(each ->
+                                        List.of(index.table(), index.relation()).contains(each.relation())
+                                                && each.findsRowsBy(key)))) {
+            beforeCopy.add(index);
+        } else {
+            afterCopy.add(index);
+        }
+    }
+
+    private void placeKey(Attachment key) {
+        String parent = Objects.requireNonNull(key.parent());
+        List<String> own = recordKey(key.table());
+        List<String> parents = recordKey(parent);
+        if (!keeps(parent)
+                || key.parentKey().stream().anyMatch(column -> doomed.contains(new Doomed(parent, column)))) {
+            leave(key, "points at what the plan replaces in " + parent);
+        } else if (key.joins(own, parents)) {
+            (key.valid() ? beforeCopy : atContract).add(key);
+        } else if (target.shards() == 1
+                || key.joins(List.of(own.get(target.column())), List.of(parents.get(target.column())))) {
+            if (key.partitioned()) {
+                throw ProblemException.refused(
+                        "unsupported_table",
+                        "the " + key.label()
+                                + " joins different records, and a partitioned table cannot take it at contract without a scan",
+                        "declare it on each partition instead, or drop it for the move");
+            }
+            atContract.add(key);
+            remarks.note("The " + key.label()
+                    + " joins different records, so the new store gets it at contract, as NOT VALID."
+                    + " Until then the old store enforces it."
+                    + (key.cascades() ? " Its action does not work for slices that are cut over." : ""));
+        } else {
+            crossings.keyAcrossShards(key);
+        }
+    }
+
+    private void leave(Attachment attachment, String because) {
+        remarks.warn(
+                LEFT,
+                "the " + attachment.label() + " " + because + ", so it is not carried over",
+                "write what should take its place in the plan's create");
+    }
+
+    private boolean keeps(String table) {
+        return !doomed.contains(new Doomed(table, null));
+    }
+
+    private List<String> recordKey(String table) {
+        return Objects.requireNonNull(moved.get(table)).key();
+    }
+}

@@ -1,0 +1,253 @@
+package dev.switchback.stores.postgres.plan;
+
+import dev.switchback.protocol.orders.Inspection;
+import dev.switchback.stores.postgres.catalog.SqlText;
+import dev.switchback.stores.postgres.codegen.Changes.Redefined;
+import dev.switchback.stores.postgres.model.Alteration;
+import dev.switchback.stores.postgres.model.Alteration.Rule;
+import dev.switchback.stores.postgres.model.FactKey;
+import dev.switchback.stores.postgres.model.Redefinition;
+import dev.switchback.stores.postgres.model.Replacement;
+import dev.switchback.stores.postgres.model.Staging;
+import dev.switchback.stores.postgres.model.Stamp;
+import dev.switchback.stores.postgres.model.TriggerGuard;
+import dev.switchback.stores.postgres.sql.Refusals;
+import dev.switchback.stores.postgres.sql.Sql;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Decides which stores must be given each definition that has changed on some shard. */
+final class RedefinitionSurvey {
+    private static final String AS_IT_IS = "";
+    private static final Pattern SCHEMA_OF_INDEX =
+            Pattern.compile("(?<=^ALTER INDEX IF EXISTS )(?:(?:\"[^\"]*+\")++|[^.]++)");
+
+    private final Inspection.OfAmendment request;
+    private final Set<String> kept;
+    private final List<Replacement> replacements;
+    private final Refusals refusals;
+    private final List<OnShard> shards;
+    private final List<Redefinition> fresh = new ArrayList<>();
+    private final List<Rule> rebuilt = new ArrayList<>();
+
+    /** @param agreed the keys of the definitions that it had before */
+    record OnShard(boolean inOldStore, boolean gainedColumns, List<Redefined> changes, Set<FactKey> agreed) {}
+
+    /** {@code kept} has the old tables that the new layout has as they are. */
+    RedefinitionSurvey(
+            Inspection.OfAmendment request,
+            Set<String> kept,
+            List<Replacement> replacements,
+            List<OnShard> shards,
+            Refusals refusals) {
+        this.request = request;
+        this.kept = kept;
+        this.replacements = replacements;
+        this.shards = shards;
+        this.refusals = refusals;
+        Map<FactKey, Redefined> inOld = changesIn(true);
+        Map<FactKey, Redefined> inNew = changesIn(false);
+        inOld.values().forEach(change -> take(change, true, inNew.get(change.key())));
+        inNew.values().forEach(change -> take(change, false, inOld.get(change.key())));
+    }
+
+    /** With the earlier amendments' too, for a shard that was restored or has yet to be amended. */
+    List<Redefinition> all() {
+        return Stream.concat(
+                        Alteration.of(request.earlier()).redefinitions().stream()
+                                .filter(earlier -> fresh.stream().noneMatch(earlier::isInPlaceOf)),
+                        fresh.stream())
+                .toList();
+    }
+
+    /** The rules of a move that have changed under their names. The new store drops them, and must then be given them again. */
+    List<Rule> rebuilt() {
+        return rebuilt;
+    }
+
+    boolean drops(Rule rule) {
+        return fresh.stream()
+                .anyMatch(each -> each.inOldStore()
+                        && each.definition() == null
+                        && each.key().equals(rule.key()));
+    }
+
+    private Map<FactKey, Redefined> changesIn(boolean oldStore) {
+        Map<FactKey, Redefined> found = new LinkedHashMap<>();
+        shardsOf(oldStore).flatMap(shard -> shard.changes().stream()).forEach(change -> {
+            Redefined other = found.putIfAbsent(change.key(), change);
+            if (other != null && !isExcused(change)) {
+                requireAlike(change, other);
+            }
+        });
+        return found;
+    }
+
+    private void requireAlike(Redefined one, Redefined other) {
+        if (!Objects.equals(one.now(), other.now())) {
+            refusals.add(
+                    "shards_differ",
+                    one.key().label() + " has been changed in different ways",
+                    "make it the same wherever it was changed");
+        }
+    }
+
+    /** {@code opposite} is the other store's change of the same definition. */
+    private void take(Redefined change, boolean inOldStore, @Nullable Redefined opposite) {
+        give(inOldStore, change, isExcused(change) ? AS_IT_IS : statementFor(change, inOldStore));
+        if (request.move() == null) {
+            takeInOneStore(change);
+        } else if (opposite != null) {
+            if (inOldStore && !isExcused(change)) {
+                requireAlike(change, opposite);
+            }
+        } else if (!hasPlaceIn(!inOldStore, change)) {
+            if (inOldStore && change.root() != null && !isPlannedAway(change)) {
+                requireTheOperatorsWord(change);
+            }
+        } else if (inOldStore && change.key().isRule() && change.was() != null && change.now() != null) {
+            rebuild(change);
+        } else if (!isExcused(change)) {
+            give(!inOldStore, change, statementFor(change, inOldStore));
+        }
+    }
+
+    private void rebuild(Redefined change) {
+        // A foreign key that was not valid joins the new store at contract, when nothing could validate it.
+        if (!Objects.toString(change.now()).startsWith("FOREIGN KEY")
+                || !Objects.equals(change.was(), change.now() + " NOT VALID")) {
+            fresh.add(new Redefinition(number(), false, change.key(), change.root(), null, change.unmake(), false));
+            rebuilt.add(new Rule(change.holder(), change.kind(), change.name()));
+        }
+    }
+
+    private void takeInOneStore(Redefined change) {
+        for (Replacement each : replacements) {
+            if (each.table().equals(change.holder())) {
+                giveToReplacement(each, change);
+                return;
+            }
+            if (each.staged().equals(change.holder())) {
+                requireInTheOldTableToo(each, change);
+                return;
+            }
+        }
+        if (change.root() != null && !kept.contains(change.root())) {
+            requireTheOperatorsWord(change);
+        }
+    }
+
+    private void giveToReplacement(Replacement replacement, Redefined change) {
+        String staging = Sql.identifier(Staging.schemaOf(request.plan().dataset()));
+        String planned = Objects.toString(change.make(), AS_IT_IS);
+        String make = switch (change.kind()) {
+            case "index" -> "DROP INDEX IF EXISTS " + staging + "." + Sql.identifier(change.name()) + ";";
+            case "option of" -> SCHEMA_OF_INDEX.matcher(planned).replaceFirst(Matcher.quoteReplacement(staging));
+            default -> SqlText.renamed(planned, Staging.stagedNames(List.of(replacement)));
+        };
+        FactKey key = new FactKey(replacement.staged(), change.kind(), change.name());
+        fresh.add(new Redefinition(number(), true, key, replacement.staged(), change.now(), make, false));
+    }
+
+    private void requireInTheOldTableToo(Replacement replacement, Redefined change) {
+        if (!request.planGiven()) {
+            refusals.add(
+                    "cannot_amend",
+                    "contract would undo the change to " + change.key().label() + ", because it gives that table what "
+                            + replacement.table() + " then has",
+                    "make the change to " + replacement.table()
+                            + ", and either undo it here or run amend with --plan FILE");
+        }
+    }
+
+    private void requireTheOperatorsWord(Redefined change) {
+        if (!request.planGiven()) {
+            refusals.add(
+                    "cannot_amend",
+                    change.inWords()
+                            + ", which contract drops, and only you can say what the new tables need in its place",
+                    "do that to them, if anything, and run amend with --plan FILE");
+        }
+    }
+
+    /** Of a move: whether the store has the table or the object, and had this definition if the other store did. */
+    private boolean hasPlaceIn(boolean oldStore, Redefined change) {
+        if (change.root() != null && !kept.contains(change.root())) {
+            return false;
+        }
+        if (!change.unsettled()) {
+            return shardsOf(!oldStore).anyMatch(OnShard::gainedColumns)
+                    || shardsOf(!oldStore)
+                            .flatMap(shard -> shard.changes().stream())
+                            .anyMatch(user -> user.unsettled() && hasPlaceIn(oldStore, user));
+        }
+        if (change.key().isOfAColumn() && !had(oldStore, new FactKey(change.holder(), "column", change.name()))) {
+            return false;
+        }
+        boolean hasHolder = shardsOf(oldStore)
+                .flatMap(shard -> shard.agreed().stream())
+                .anyMatch(key -> key.holder().equals(change.holder()));
+        // The new store gets some rules, and their comments and settings, late.
+        boolean mayBeLate = change.key().isRule()
+                || Set.of("comment on", "setting", "option of").contains(change.kind());
+        return hasHolder && (change.was() == null || mayBeLate || had(oldStore, change.key()));
+    }
+
+    /** A trigger, policy or right of a kept table that the new store never got, as {@code plan} warned. */
+    private boolean isPlannedAway(Redefined change) {
+        return kept.contains(change.root())
+                && change.was() != null
+                && !change.key().isOfAColumn();
+    }
+
+    /** The stores' sequences count differently by design, and no statement carries a table that a function reads. */
+    private boolean isExcused(Redefined change) {
+        return request.planGiven() && change.make() == null && change.root() == null;
+    }
+
+    private @Nullable String statementFor(Redefined change, boolean fromOldStore) {
+        String make = change.make();
+        if (make == null || change.now() == null) {
+            return make;
+        }
+        if (change.kind().equals("trigger")
+                && request.move() != null
+                && (change.was() == null
+                        || had(fromOldStore, new FactKey(change.holder(), "guard on", change.name())))) {
+            return TriggerGuard.guarded(make);
+        }
+        // Its own rights follow, PUBLIC's among them.
+        return change.kind().equals("function") && change.was() == null
+                ? make + "REVOKE ALL ON FUNCTION " + change.holder() + " FROM PUBLIC;"
+                : make;
+    }
+
+    private void give(boolean oldStore, Redefined change, @Nullable String make) {
+        fresh.add(new Redefinition(
+                number(), oldStore, change.key(), change.root(), change.now(), make, change.was() == null));
+        if (change.kind().equals("trigger")) {
+            FactKey guard = new FactKey(change.holder(), "guard on", change.name());
+            fresh.add(new Redefinition(number(), oldStore, guard, change.root(), null, AS_IT_IS, false));
+        }
+    }
+
+    private boolean had(boolean oldStore, FactKey key) {
+        return shardsOf(oldStore).anyMatch(shard -> shard.agreed().contains(key));
+    }
+
+    private Stream<OnShard> shardsOf(boolean oldStore) {
+        return shards.stream().filter(shard -> shard.inOldStore() == oldStore);
+    }
+
+    private int number() {
+        return Stamp.numberOf(request.earlier()) + 1;
+    }
+}

@@ -1,0 +1,170 @@
+package dev.switchback.stores.postgres.plan;
+
+import dev.switchback.protocol.Blocker;
+import dev.switchback.protocol.Json;
+import dev.switchback.protocol.LayoutId;
+import dev.switchback.protocol.ProblemException;
+import dev.switchback.protocol.orders.Inspection;
+import dev.switchback.protocol.spec.Layout;
+import dev.switchback.protocol.spec.Plan;
+import dev.switchback.stores.api.StoreException;
+import dev.switchback.stores.postgres.catalog.Doomed;
+import dev.switchback.stores.postgres.catalog.Keys;
+import dev.switchback.stores.postgres.catalog.MappedTable;
+import dev.switchback.stores.postgres.catalog.Mapping;
+import dev.switchback.stores.postgres.catalog.Resolver;
+import dev.switchback.stores.postgres.catalog.Shadows;
+import dev.switchback.stores.postgres.catalog.Table;
+import dev.switchback.stores.postgres.codegen.Blueprint;
+import dev.switchback.stores.postgres.codegen.Facts;
+import dev.switchback.stores.postgres.codegen.HiddenDependencies;
+import dev.switchback.stores.postgres.codegen.OwnZone;
+import dev.switchback.stores.postgres.jdbc.Session;
+import dev.switchback.stores.postgres.model.Conversions;
+import dev.switchback.stores.postgres.model.Expansion;
+import dev.switchback.stores.postgres.model.Installed;
+import dev.switchback.stores.postgres.model.Replacement;
+import dev.switchback.stores.postgres.model.Staging;
+import dev.switchback.stores.postgres.shard.HandoverCheck;
+import dev.switchback.stores.postgres.shard.Installer;
+import dev.switchback.stores.postgres.shard.PlanCheck;
+import dev.switchback.stores.postgres.sql.Names;
+import dev.switchback.stores.postgres.sql.Refusals;
+import dev.switchback.stores.postgres.sql.Remarks;
+import dev.switchback.stores.postgres.sql.Scope;
+import dev.switchback.stores.postgres.sql.Sql;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+
+/**
+ * Runs a plan on a sample of one shard, with the code that the migration would run, in a transaction that is rolled
+ * back. The plan's SQL meets small copies of the old tables, so the real ones are only read.
+ *
+ * @param bytes of the new tables, for the sample
+ * @param unstable keys whose rows came out differently the second time
+ */
+public record Rehearsal(
+        int records, double seconds, long bytes, List<String> misfits, List<String> reasons, List<String> unstable) {
+    public static final int SAMPLE = 400;
+    private static final int SAMPLE_UNDER_LOCK = 40;
+
+    /** A rehearsal, and what it learned of the plan. {@code real} is the old layout, where the blueprint has its copies. */
+    public record Outcome(
+            Rehearsal sample,
+            Mapping real,
+            Blueprint blueprint,
+            Optional<Blocker> dependents,
+            String scratchSchema,
+            boolean lockedRealTables,
+            Remarks handover) {}
+
+    public static Outcome run(Session session, Inspection.OfPlan request) {
+        String id = Shadows.freshSchema();
+        try {
+            return run(session, request, id);
+        } catch (ProblemException e) {
+            throw Refusals.reworded(e, message -> message.replace(id + ".", ""));
+        }
+    }
+
+    private static Outcome run(Session session, Inspection.OfPlan request, String id) {
+        Plan plan = request.plan();
+        Names real = Names.of(plan.dataset());
+        Names names = Names.of(id);
+        session.beginSnapshot("", Installed.require(session, real).tables());
+        Keys keys = new Keys(
+                names,
+                request.slicing(),
+                Keys.installed(session, real, request.slicing()).columns());
+        session.execute(Installer.createState(keys, request.layout().id()));
+        Mapping old =
+                Resolver.plain(session, names, request.slicing().keyColumns()).resolve(request.layout(), null);
+        List<Replacement> replacements =
+                Staging.of(session, request.layout(), plan).replacements();
+        List<Doomed> doomed = Doomed.of(session, request.layout(), plan);
+        Optional<Blocker> dependents = Doomed.dependents(
+                session,
+                real,
+                doomed.stream()
+                        .filter(each -> !Staging.stagedNames(replacements).containsKey(each.table()))
+                        .toList());
+
+        boolean shadowed = Shadows.create(session, request.layout(), plan, id);
+        if (shadowed) {
+            OwnZone.execute(session, real, Sql.lines(old.tables(), table -> fill(old, table, id)));
+        }
+        session.execute("SET LOCAL lock_timeout = '200ms'");
+        LayoutId nextId = new LayoutId(request.layout().id().value() + 1);
+        Expansion expansion = Expansion.run(
+                session,
+                request.layout(),
+                plan,
+                nextId,
+                shadowed ? "" : "LOCK TABLE " + String.join(", ", old.tableNames()) + ";");
+        requireSafeguards(session, old, doomed, expansion);
+        Conversions.requireSettings(session, expansion.replacements(), plan.create());
+        Layout next = request.layout().successor(nextId, plan);
+        Blueprint alone = Blueprint.single(session, keys, 1, request.layout(), List.of(), List.of());
+        Remarks handover = new Remarks();
+        if (!replacements.isEmpty()) {
+            // Of the real tables, because their copies have no views, triggers or keys that point at them.
+            HandoverCheck check = HandoverCheck.of(session, replacements, expansion);
+            check.require();
+            check.tryOut(id);
+            handover = check.remarks();
+            new Resolver(session, names, request.slicing().keyColumns(), expansion.doomed(), expansion.heldBack())
+                    .resolve(Staging.asAfterContract(session, expansion.replacements(), next, alone.old()), null);
+        }
+        Blueprint blueprint = alone.beside(session, next, expansion, false);
+        return new Outcome(
+                of(session, blueprint, shadowed ? SAMPLE : SAMPLE_UNDER_LOCK),
+                old,
+                blueprint,
+                dependents,
+                id,
+                !shadowed,
+                handover);
+    }
+
+    private static void requireSafeguards(Session session, Mapping old, List<Doomed> doomed, Expansion expansion) {
+        List<String> ownNames = expansion.newTables().stream()
+                .filter(table -> !Staging.stagedNames(expansion.replacements()).containsValue(table))
+                .toList();
+        Safeguards safeguards = Safeguards.of(session, old, doomed, ownNames);
+        Refusals refusals = new Refusals();
+        safeguards.rowsStayHidden(refusals);
+        safeguards.triggersFireOnce(refusals);
+        refusals.throwIfAny();
+    }
+
+    /** Checks the blueprint's new layout, and stores the old one's first records in it. */
+    static Rehearsal of(Session session, Blueprint blueprint, int sample) {
+        PlanCheck.require(session, blueprint);
+        try {
+            blueprint.createFunctions(session);
+            new HiddenDependencies(session, blueprint.keys().names())
+                    .requireNoneInTheNewLayout(Facts.sqlOf(Objects.requireNonNull(blueprint.next())));
+            session.execute(blueprint.scope().with("sample", sample).render("shard/shard#rehearse"));
+            return Json.read(
+                    session.texts("SELECT " + blueprint.keys().names().code() + ".rehearse()")
+                            .getFirst(),
+                    Rehearsal.class);
+        } catch (StoreException e) {
+            throw Refusals.ofSql("the mapping", e);
+        }
+    }
+
+    private static String fill(Mapping real, MappedTable table, String schema) {
+        List<Table.Column> writable = table.table().writable();
+        return new Scope()
+                .with("shadow", Shadows.nameOf(table.table(), schema))
+                .with("table", table.name())
+                .with("columns", Sql.columns("", Table.names(writable)))
+                .with("key", Sql.columns("t.", table.key()))
+                .with("root", real.root().name())
+                .with("rootKey", Sql.columns("t.", real.root().key()))
+                .with("sample", SAMPLE)
+                .render("shard/shard#fill_shadow");
+    }
+}

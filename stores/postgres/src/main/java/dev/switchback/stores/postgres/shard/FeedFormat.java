@@ -1,0 +1,56 @@
+package dev.switchback.stores.postgres.shard;
+
+import dev.switchback.stores.postgres.catalog.Keys;
+import dev.switchback.stores.postgres.codegen.Blueprint;
+import dev.switchback.stores.postgres.codegen.Partitions;
+import dev.switchback.stores.postgres.jdbc.Session;
+import dev.switchback.stores.postgres.model.Installed;
+import dev.switchback.stores.postgres.sql.Names;
+import dev.switchback.stores.postgres.sql.Scope;
+import dev.switchback.stores.postgres.sql.Sql;
+
+/** The version of feed.sql's schema. A new schema is made at the first format, and brought up like an old one. */
+public final class FeedFormat {
+    public static final int FIRST = 1;
+    private static final int CURRENT = 4;
+
+    private FeedFormat() {}
+
+    /** For a shard that may never have fed an index. */
+    static void upgradeIfThere(Site site) {
+        try (Session session = site.server().brief()) {
+            if (FeedFormat.exists(session, site.names())) {
+                upgrade(session, site);
+            }
+        }
+    }
+
+    /** Fails on a format from a later release. It takes part in the session's transaction, if there is one. */
+    public static void upgrade(Session session, Site site) {
+        Names names = site.names();
+        long format = session.number("SELECT format FROM " + names.feed() + ".format");
+        if (format >= FIRST && format < CURRENT) {
+            Keys keys = Keys.installed(session, names, site.slicing());
+            Scope scope = keys.scope()
+                    .with("pinned", Blueprint.PINNED)
+                    .with("versionsName", Sql.literal(names.state() + ".versions"))
+                    .with("keyOfAfter", Sql.columns("_after.", keys.parts()))
+                    .with("keyOfLast", Sql.columns("_last.", keys.parts()))
+                    .with(
+                            "rangesJoinUp",
+                            new Scope()
+                                    .with("ranges", names.feed() + ".ranges WHERE layout = _layout")
+                                    .render("codegen/verify#ranges_join_up"));
+            // Each step does nothing to a schema of another format.
+            session.execute(scope.render("index/feed_rounds#to_format_2"));
+            session.execute(scope.render("index/feed_checkpoints#to_format_3"));
+            session.execute(scope.with("sources", Partitions.installed(scope).render("index/feed_sources#to_format_4"))
+                    .render("index/feed_suspensions#to_format_4"));
+        }
+        Installed.requireFormat(session, names.feed(), "format", CURRENT);
+    }
+
+    public static boolean exists(Session session, Names names) {
+        return session.hasSchema(names.feed());
+    }
+}

@@ -1,0 +1,389 @@
+package dev.switchback.stores.postgres.shard;
+
+import dev.switchback.protocol.Json;
+import dev.switchback.protocol.LayoutId;
+import dev.switchback.protocol.orders.DatasetOrders;
+import dev.switchback.protocol.orders.MigrationOrders;
+import dev.switchback.protocol.orders.ShardOrders;
+import dev.switchback.protocol.spec.Layout;
+import dev.switchback.protocol.spec.Plan;
+import dev.switchback.protocol.spec.TableSpec;
+import dev.switchback.stores.api.LockAttempt;
+import dev.switchback.stores.api.StoreException;
+import dev.switchback.stores.postgres.catalog.Doomed;
+import dev.switchback.stores.postgres.catalog.Field;
+import dev.switchback.stores.postgres.catalog.Keys;
+import dev.switchback.stores.postgres.catalog.Neighbours;
+import dev.switchback.stores.postgres.catalog.Shadows;
+import dev.switchback.stores.postgres.catalog.Shelf;
+import dev.switchback.stores.postgres.catalog.Table;
+import dev.switchback.stores.postgres.codegen.Blueprint;
+import dev.switchback.stores.postgres.codegen.Changes;
+import dev.switchback.stores.postgres.codegen.CodeSwap;
+import dev.switchback.stores.postgres.codegen.Partitions;
+import dev.switchback.stores.postgres.codegen.TriggerCode;
+import dev.switchback.stores.postgres.jdbc.Session;
+import dev.switchback.stores.postgres.model.Expansion;
+import dev.switchback.stores.postgres.model.Installed;
+import dev.switchback.stores.postgres.model.Moving;
+import dev.switchback.stores.postgres.model.Skips;
+import dev.switchback.stores.postgres.model.Stamp;
+import dev.switchback.stores.postgres.shard.Site.LockMode;
+import dev.switchback.stores.postgres.sql.Scope;
+import dev.switchback.stores.postgres.sql.Sql;
+import java.util.List;
+import java.util.Optional;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Brings a shard's structures and fences up to its orders. Each rung is one transaction, which does its slow work
+ * first and locks the application out only for its last statements.
+ */
+public final class Installer {
+    private static final Logger LOG = LoggerFactory.getLogger(Installer.class);
+
+    private final Site site;
+    private final Scope scope;
+    private final CodeSwap code;
+    private final DatasetOrders dataset;
+    private final ShardOrders orders;
+    private final LockAttempt attempt;
+
+    public Installer(Site site, DatasetOrders dataset, LockAttempt attempt) {
+        this.site = site;
+        this.scope = site.names().scope();
+        this.code = new CodeSwap(site.names());
+        this.dataset = dataset;
+        this.orders = dataset.shards().get(site.index());
+        this.attempt = attempt;
+    }
+
+    void apply() {
+        while (climb()) {
+            // Each rung reads the state afresh.
+        }
+    }
+
+    /** Takes one rung, and says whether there may be another. */
+    private boolean climb() {
+        Optional<Installed> found = site.installed();
+        if (found.isEmpty()) {
+            if (dataset.stage() == DatasetOrders.Stage.ADOPTING) {
+                adopt();
+            }
+            return false;
+        }
+        Installed installed = found.get();
+        if (installed.moving()) {
+            return leaveMove(installed);
+        }
+        if (!orders.epoch().isAfter(installed.epoch())) {
+            if (orders.epoch().equals(installed.epoch())
+                    && installed.expansion() == null
+                    && dataset.migration() == null) {
+                followAlteredTables(installed);
+            }
+            return false;
+        }
+        if (dataset.stage() == DatasetOrders.Stage.RELEASING) {
+            release(installed);
+            return false;
+        }
+        MigrationOrders migration = dataset.migration();
+        MigrationOrders.Stage stage = migration == null ? null : migration.stage();
+        Layout base =
+                migration != null && stage == MigrationOrders.Stage.CONTRACTING ? migration.layout() : dataset.layout();
+        MigrationOrders mirroring = stage == MigrationOrders.Stage.MIRRORING ? migration : null;
+        Expansion expansion = installed.expansion();
+
+        if (!installed.admitted()) {
+            // After the readmit, nothing would show that an earlier release's feed is of another run.
+            FeedFormat.upgradeIfThere(site);
+            // Traffic must not wait for a change of structure that may be held up.
+            raiseFences(installed, "");
+            installed = site.installed().orElseThrow();
+        }
+        if (expansion == null) {
+            Handover.validate(site);
+        }
+        if (expansion != null && expansion.layout().equals(base.id())) {
+            contract(installed, expansion, base);
+        } else if (!installed.layout().equals(base.id())) {
+            throw restoredFromBefore(installed, base);
+        } else if (expansion != null
+                && (mirroring == null
+                        || !expansion.layout().equals(mirroring.layout().id()))) {
+            discard(installed, expansion, base);
+        } else if (mirroring != null && expansion == null) {
+            createTables(installed, mirroring);
+        } else if (mirroring != null && expansion != null && installed.mirror() == null) {
+            startMirroring(installed, expansion, mirroring);
+        } else {
+            raiseFences(installed, finish());
+        }
+        return true;
+    }
+
+    public static StoreException restoredFromBefore(Installed installed, Layout expected) {
+        return new StoreException(
+                StoreException.Kind.FAILED,
+                "old_disk",
+                "the shard holds layout " + installed.layout() + " where layout " + expected.id()
+                        + " is expected, so it was restored from before a migration ended",
+                null);
+    }
+
+    /** The store that survives a move becomes an ordinary shard again. Orders from before the move change nothing. */
+    private boolean leaveMove(Installed found) {
+        Moving moving;
+        try (Session session = site.server().background()) {
+            moving = Moving.read(session, site.names()).orElse(null);
+        }
+        if (moving == null || orders.epoch().value() <= moving.layout().value()) {
+            return moving == null;
+        }
+        if (!found.layout().equals(dataset.layout().id())) {
+            throw restoredFromBefore(found, dataset.layout());
+        }
+        raiseFences(found, "");
+        Installed installed = site.installed().orElseThrow();
+        if (installed.generation() == found.generation()) {
+            MoveEnding.leave(site, installed, moving, dataset.layout(), attempt);
+        }
+        return true;
+    }
+
+    private void adopt() {
+        List<String> tables =
+                dataset.layout().tables().stream().map(TableSpec::name).toList();
+        site.step(tables, LockMode.WRITERS, session -> {
+            session.begin("");
+            Adoptions.claim(session, site.names(), attempt);
+            Keys keys = DatasetCheck.keysOf(
+                    session,
+                    site.names(),
+                    site.slicing(),
+                    dataset.layout().tables().getFirst());
+            session.execute(
+                    createState(keys, dataset.layout().id()) + site.server().mark());
+            Blueprint blueprint = Blueprint.single(session, keys, 1, dataset.layout(), List.of(), List.of());
+            blueprint.createFunctions(session);
+            session.commit(site.lock(blueprint.tableNames(), LockMode.WRITERS, attempt)
+                    + code.activate(blueprint)
+                    + code.seal()
+                    + fences()
+                    + finish()
+                    + "\n" + keys.scope().render("shard/shard#unlog_boot"));
+        });
+    }
+
+    public static String createState(Keys keys, LayoutId layout) {
+        return keys.scope()
+                .with("format", Installed.FORMAT)
+                .with("layout", layout)
+                .with("buckets", keys.slicing().bucketsPerShard())
+                .render("shard/state");
+    }
+
+    private void release(Installed installed) {
+        site.stepFrom(installed, installed.tables(), LockMode.EVERYONE, session -> {
+            session.commit(site.lockExisting(session, installed.tables(), LockMode.EVERYONE, attempt)
+                    + new Skips(site.names()).atRelease()
+                    + Shelf.dropSchemasOf(site.names()));
+        });
+    }
+
+    private void followAlteredTables(Installed installed) {
+        site.step(installed.tables(), LockMode.WRITERS, session -> {
+            if (site.beginFrom(installed, session)
+                    && (session.isTrue("SELECT " + scope.render("shard/shard#outdated"))
+                            || Stamp.read(session, site.names()).isOfEarlierRelease())) {
+                Blueprint blueprint = Blueprint.single(
+                        session,
+                        Keys.installed(session, site.names(), site.slicing()),
+                        installed.generation() + 1,
+                        dataset.layout(),
+                        Field.without(
+                                installed.fields(),
+                                new Changes(session, site.names())
+                                        .droppedDefaults(installed.tables().getFirst())),
+                        List.of());
+                code.prepare(session, blueprint);
+                site.commitSwap(
+                        session,
+                        installed.tables(),
+                        LockMode.WRITERS,
+                        attempt,
+                        code.activate(blueprint) + code.dropOld() + code.seal());
+            }
+        });
+    }
+
+    /** A transaction of its own, because the plan's SQL may lock the old tables until it ends. */
+    private void createTables(Installed installed, MigrationOrders migration) {
+        site.step(installed.tables(), LockMode.EVERYONE, session -> {
+            if (site.beginFrom(installed, session, "REPEATABLE READ")) {
+                Plan plan = migration.plan();
+                LayoutId id = migration.layout().id();
+                Expansion expansion = StandIns.expand(session, dataset.layout(), plan, id)
+                        .orElseGet(() -> expandUnderLock(session, installed, plan, id));
+                new Neighbours(session, site.names()).afterCreatingLayout();
+                session.commit(TriggerCode.closeUntilMirrored(scope, expansion.newTables())
+                        + scope.with("expansion", Sql.literal(Json.text(expansion)))
+                                .fill("UPDATE ${state}.state SET expansion = ${expansion};"));
+            }
+        });
+    }
+
+    private Expansion expandUnderLock(Session session, Installed installed, Plan plan, LayoutId id) {
+        // A cold run holds the lock several times as long, so the same steps first run where they lock nothing.
+        session.execute("SAVEPOINT warming");
+        if (Shadows.create(session, dataset.layout(), plan, Shadows.freshSchema())) {
+            Expansion.run(session, dataset.layout(), plan, id, "");
+        }
+        session.execute("ROLLBACK TO warming; RELEASE warming");
+        return Expansion.run(
+                session, dataset.layout(), plan, id, site.lock(installed.tables(), LockMode.EVERYONE, attempt));
+    }
+
+    private void startMirroring(Installed installed, Expansion expansion, MigrationOrders migration) {
+        site.stepFrom(installed, installed.tables(), LockMode.WRITERS, session -> {
+            boolean keysFirst = Partitions.needKeysBeforeCopy(
+                    expansion.newTables().stream().map(name -> Table.require(session, name)), expansion);
+            Blueprint blueprint = site.blueprint(session, installed, dataset.layout(), List.of())
+                    .beside(session, migration.layout(), expansion, keysFirst);
+            PlanCheck.require(session, blueprint);
+            code.prepare(session, blueprint);
+            session.execute(scope.with("layout", expansion.layout())
+                    .fill("INSERT INTO ${state}.mirror (layout) VALUES (${layout});"));
+            site.commitSwap(
+                    session,
+                    blueprint.tableNames(),
+                    LockMode.WRITERS,
+                    attempt,
+                    (keysFirst ? PostgresMirror.attachKeys(scope, expansion, true) : "")
+                            + code.activate(blueprint)
+                            + code.dropOld()
+                            + code.seal()
+                            + fences()
+                            + finish());
+        });
+    }
+
+    private void contract(Installed installed, Expansion expansion, Layout next) {
+        if (!isCutOverTo(next)) {
+            // A restore has undone the cutover. The fences decline again unless the shard has a verdict by now.
+            raiseFences(installed, "");
+        }
+        List<String> locked = Handover.toLock(site, installed.tables(), expansion);
+        site.stepFrom(installed, locked, LockMode.EVERYONE, session -> {
+            String requireVerdict = scope.with("layout", next.id())
+                    .with("strays", expansion.strays())
+                    .render("shard/shard#require_verdict");
+            // Asked first without the locks, so that a blocked contract does not keep stopping the application.
+            session.execute(requireVerdict);
+            Doomed.requireNoDependents(session, site.names(), expansion.dropped());
+            String drop = Doomed.drop(session, site.names(), expansion.dropped());
+            if (!expansion.replacements().isEmpty()) {
+                Handover.run(session, site, locked, attempt, expansion, requireVerdict + dropCode() + drop);
+                Blueprint blueprint = site.blueprint(session, installed, next, List.of());
+                code.prepare(session, blueprint);
+                // The orders are not yet carried out: the next rung validates the foreign keys.
+                session.commit(code.activate(blueprint) + code.dropOld() + forgetMirror(next) + fences() + code.seal());
+                return;
+            }
+            Blueprint blueprint = site.blueprint(session, installed, next, expansion.doomed());
+            code.prepare(session, blueprint);
+            session.commit(site.lock(installed.tables(), LockMode.EVERYONE, attempt)
+                    + requireVerdict
+                    + code.activate(blueprint)
+                    + code.dropOld()
+                    + forgetMirror(next)
+                    + fences()
+                    + drop
+                    + code.seal()
+                    + finish());
+        });
+    }
+
+    private boolean isCutOverTo(Layout next) {
+        try (Session session = site.server().brief()) {
+            return session.isTrue(scope.with("layout", next.id()).render("shard/shard#cut_over"));
+        }
+    }
+
+    private void discard(Installed before, Expansion expansion, Layout old) {
+        // The way back comes first, and must not wait for whatever holds up the removal.
+        raiseFences(before, "");
+        removeExpansion(before, expansion, old, "");
+    }
+
+    /** For a move's old store, on a disk from a migration that has since been removed. Its epochs are the move's to raise. */
+    public void leaveEarlierMigration(Installed before, Expansion expansion) {
+        Layout old = dataset.layout();
+        removeExpansion(before, expansion, old, scope.with("layout", old.id()).render("shard/shard#hand_back"));
+    }
+
+    private void removeExpansion(Installed before, Expansion expansion, Layout old, String alongWith) {
+        List<Doomed> unused = new AddedColumns(site, before, attempt).sealUnused(expansion.addedColumns());
+        if (unused.size() < expansion.addedColumns().size()) {
+            LOG.warn(
+                    "{}: keeping the added columns that hold data or may not be dropped, of {}",
+                    dataset.name(),
+                    expansion.addedColumns());
+        }
+        site.stepFrom(before, before.tables(), LockMode.EVERYONE, session -> {
+            // The columns go first, under the lock, because an adopted record is whatever columns there are.
+            String locks = site.lockExisting(session, before.tables(), LockMode.EVERYONE, attempt);
+            if (!unused.isEmpty()) {
+                session.execute(
+                        locks + dropCode() + Expansion.remove(expansion.objects()) + Doomed.dropStatements(unused));
+                locks = "";
+            }
+            Blueprint blueprint = site.blueprint(session, before, old, List.of());
+            code.prepare(session, blueprint);
+            session.commit(locks
+                    + code.activate(blueprint)
+                    + code.dropOld()
+                    + Expansion.remove(expansion.objects())
+                    + alongWith
+                    + forgetMirror(old)
+                    + code.seal());
+        });
+    }
+
+    private void raiseFences(Installed installed, String then) {
+        site.stepFrom(installed, List.of(), LockMode.WRITERS, session -> {
+            session.commit("SET LOCAL lock_timeout = " + attempt.patience().toMillis() + ";" + fences() + then);
+        });
+    }
+
+    private String fences() {
+        MigrationOrders migration = dataset.migration();
+        boolean close = migration != null
+                && (migration.closeNewTables() || migration.stage() == MigrationOrders.Stage.DISCARDING);
+        return scope.with(
+                        "epochs",
+                        Sql.list(orders.routes(), route -> route.epoch().toString()))
+                .with(
+                        "authorities",
+                        Sql.list(orders.routes(), route -> route.authority().toString()))
+                .with("boot", orders.boot() == null ? "NULL" : Sql.literal(orders.boot()))
+                .with("close", close)
+                .fill("\nSELECT ${code}.raise_fences(ARRAY[${epochs}], ARRAY[${authorities}], ${boot}, ${close});");
+    }
+
+    /** For a step that must change the tables before it can generate their functions. */
+    private String dropCode() {
+        return Shelf.dropSchemas(site.names().code()) + scope.fill("CREATE SCHEMA ${code};");
+    }
+
+    private String finish() {
+        return scope.with("epoch", orders.epoch()).fill("\nUPDATE ${state}.state SET epoch = ${epoch};");
+    }
+
+    private String forgetMirror(Layout remaining) {
+        return "\n" + scope.with("layout", remaining.id()).render("shard/shard#forget_mirror");
+    }
+}

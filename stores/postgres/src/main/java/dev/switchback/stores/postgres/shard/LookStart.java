@@ -1,0 +1,78 @@
+package dev.switchback.stores.postgres.shard;
+
+import dev.switchback.stores.postgres.catalog.Neighbours;
+import dev.switchback.stores.postgres.catalog.Shelf;
+import dev.switchback.stores.postgres.codegen.OwnZone;
+import dev.switchback.stores.postgres.codegen.Partitions;
+import dev.switchback.stores.postgres.jdbc.Session;
+import dev.switchback.stores.postgres.model.Installed;
+import dev.switchback.stores.postgres.model.Stamp;
+import dev.switchback.stores.postgres.sql.Names;
+import dev.switchback.stores.postgres.sql.Scope;
+import dev.switchback.stores.postgres.sql.Sql;
+import java.time.Duration;
+import java.util.Optional;
+
+/**
+ * What every look begins with. Each round trip of a look delays every step on a busy machine, so the questions go out
+ * together, and what nearly never has anything to do runs only when their answers call for it.
+ *
+ * @param number drawn before anything that the look reports is read
+ */
+public record LookStart(long number, Present present, OwnZone zone) {
+
+    /** Every step starts from a look, the readmit after a failover too, and TCP may take hours to miss a dead host. */
+    private static final Duration REPLY_LIMIT = Duration.ofSeconds(10);
+
+    /** As of just before the number was drawn. */
+    public record Present(boolean state, boolean facts, boolean move, boolean feed) {}
+
+    private record Due(long format, boolean neighbours, boolean partitions, boolean shelf, OwnZone zone) {}
+
+    /** Notices a restart, follows the catalog, and draws the look's number. Empty if the server holds nothing of ours. */
+    public static Optional<LookStart> of(Session session, Names names) {
+        session.awaitRepliesFor(REPLY_LIMIT);
+        Present present = session.records(
+                        names.scope().render("shard/looks#present"),
+                        Present.class,
+                        names.state(),
+                        names.code() + ".agreed",
+                        names.move(),
+                        names.feed())
+                .getFirst();
+        if (!present.state()) {
+            return Optional.empty();
+        }
+        Neighbours neighbours = new Neighbours(session, names);
+        Scope scope = names.scope()
+                .with("neighbours", neighbours.behind())
+                .with("partitions", names.scope().render("codegen/partitions#any"))
+                .with("zone", OwnZone.query(names))
+                .with("shelf", Shelf.due())
+                .with("looks", Sql.literal(names.state() + ".looks"));
+        Due due = session.records(scope.render("shard/looks#due"), Due.class).getFirst();
+        Installed.requireFormat("the schema " + names.state(), due.format(), Installed.FORMAT, Installed.FORMAT);
+        if (due.neighbours()) {
+            neighbours.follow();
+        }
+        if (due.shelf()) {
+            Shelf.clear(session);
+        }
+        if (due.partitions()) {
+            Partitions.follow(session, names);
+        }
+        String noting = present.facts() ? scope.fill(" FROM ${code}.note_facts()") : "";
+        return Optional.of(
+                new LookStart(session.number(scope.render("shard/shard#begin_look") + noting), present, due.zone()));
+    }
+
+    /** The query, which has a {@code shape_changed}, with the columns of {@link Stamp#parse} and {@code Changes.fault}. */
+    public static String withStampAndTriggers(Names names, String look, String mirroring) {
+        return names.scope()
+                .with("look", look)
+                .with("mirroring", mirroring)
+                .with("stamp", Stamp.query(names))
+                .with("disabledTriggers", names.scope().render("shard/changes#disabled_triggers"))
+                .render("shard/looks#with_stamp_and_triggers");
+    }
+}

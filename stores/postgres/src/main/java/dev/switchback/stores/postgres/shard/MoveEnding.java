@@ -1,0 +1,96 @@
+package dev.switchback.stores.postgres.shard;
+
+import dev.switchback.protocol.spec.Layout;
+import dev.switchback.stores.api.LockAttempt;
+import dev.switchback.stores.postgres.catalog.Shelf;
+import dev.switchback.stores.postgres.codegen.Blueprint;
+import dev.switchback.stores.postgres.codegen.CodeSwap;
+import dev.switchback.stores.postgres.codegen.Facts;
+import dev.switchback.stores.postgres.jdbc.Session;
+import dev.switchback.stores.postgres.model.FactKey;
+import dev.switchback.stores.postgres.model.Installed;
+import dev.switchback.stores.postgres.model.Moving;
+import dev.switchback.stores.postgres.model.Skips;
+import dev.switchback.stores.postgres.model.Transplant;
+import dev.switchback.stores.postgres.sql.Names;
+import dev.switchback.stores.postgres.sql.Scope;
+import dev.switchback.stores.postgres.sql.Sql;
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** Ends a move on one server. It brings the statements that the move's design holds for its end up to date, so that they undo nothing that came since. */
+public final class MoveEnding {
+    private static final Pattern TRIGGER_AS_PLANNED = Pattern.compile(
+            "DO \\$switchback\\$ BEGIN\\s+IF EXISTS \\(SELECT FROM pg_trigger .*?END \\$switchback\\$;",
+            Pattern.DOTALL);
+    private static final String TO_ITS_END = " (?:[^;'\"]++|'[^']*+'|\"[^\"]*+\")*+;";
+
+    private MoveEnding() {}
+
+    /** Makes it an ordinary shard of that layout, unless its state has changed since it was read. */
+    public static void leave(Site site, Installed installed, Moving moving, Layout layout, LockAttempt attempt) {
+        Transplant transplant = Transplant.of(moving.structures());
+        String restore = !moving.isOld() ? transplant.atContract() : new Skips(site.names()).atRemoval(transplant);
+        CodeSwap code = new CodeSwap(site.names());
+        site.stepFrom(installed, installed.tables(), Site.LockMode.WRITERS, session -> {
+            String ending = of(session, site.names(), installed.tables(), restore);
+            Blueprint blueprint = site.blueprint(session, installed, layout, List.of());
+            code.prepare(session, blueprint);
+            session.commit(site.lock(installed.tables(), Site.LockMode.WRITERS, attempt)
+                    + ending
+                    + code.activate(blueprint)
+                    + code.dropOld()
+                    + Shelf.dropSchemas(site.names().move())
+                    + code.seal());
+        });
+    }
+
+    /** For a transaction that goes on to lock the tables, while the move's functions are still in place. */
+    static String of(Session session, Names names, List<String> tables, String planned) {
+        if (!Facts.areKept(session, names)) {
+            return planned;
+        }
+        // It keeps out a change of the triggers, and no writer.
+        tables.stream()
+                .filter(session::hasRelation)
+                .forEach(table -> session.execute("LOCK TABLE " + table + " IN SHARE UPDATE EXCLUSIVE MODE"));
+        String statements = withoutTriggers(planned);
+        for (FactKey dropped : session.records(names.scope().render("shard/changes#dropped_rules"), FactKey.class)) {
+            statements = statementsAbout(dropped)
+                    .matcher(statements)
+                    .replaceAll(about ->
+                            about.group("adds") != null ? "" : Matcher.quoteReplacement(ifItStillFits(about.group())));
+        }
+        return statements + "\n"
+                + Sql.lines(
+                        session.texts(names.scope().render("shard/changes#late_settings")), MoveEnding::ifItStillFits)
+                + "\n"
+                + Sql.lines(
+                        session.texts(names.scope().render("shard/changes#at_the_end")), MoveEnding::unlessItMustDrop)
+                + "\n";
+    }
+
+    /** For a statement about an index or a constraint that may have been dropped since, or made anew. */
+    private static String ifItStillFits(String statement) {
+        return "DO " + Sql.literal(new Scope().with("statement", statement).render("shard/changes#if_it_still_fits"))
+                + ";";
+    }
+
+    /** A constraint trigger is replaced by dropping it. One that keeps its guard fires as it always did. */
+    private static String unlessItMustDrop(String statements) {
+        return statements.startsWith("DROP") ? Shelf.ifAllowed(statements) : statements;
+    }
+
+    public static String withoutTriggers(String planned) {
+        return TRIGGER_AS_PLANNED.matcher(planned).replaceAll("");
+    }
+
+    private static Pattern statementsAbout(FactKey rule) {
+        String name = "\"?" + Pattern.quote(rule.name().replace("\"", "\"\"")) + "\"?";
+        String table = Pattern.quote(rule.holder());
+        return Pattern.compile(
+                "(?m)^(?:(?:(?<adds>ALTER TABLE %1$s ADD CONSTRAINT %2$s)|COMMENT ON CONSTRAINT %2$s on %1$s|(?:COMMENT ON|ALTER) INDEX \\S+\\.%2$s)%3$s|ALTER TABLE %1$s (?:CLUSTER ON|REPLICA IDENTITY USING INDEX) %2$s;)"
+                        .formatted(table, name, TO_ITS_END));
+    }
+}

@@ -1,0 +1,67 @@
+package dev.switchback.stores.postgres.shard;
+
+import dev.switchback.protocol.orders.DatasetOrders;
+import dev.switchback.stores.postgres.codegen.Blueprint;
+import dev.switchback.stores.postgres.codegen.CodeSwap;
+import dev.switchback.stores.postgres.jdbc.Session;
+import dev.switchback.stores.postgres.model.Stamp;
+import dev.switchback.stores.postgres.sql.Names;
+import dev.switchback.stores.postgres.sql.Scope;
+import dev.switchback.stores.postgres.sql.Sql;
+
+/** Carries the values that an amendment's swap left for later, in short transactions that hold up only their own records' writers. */
+public record OwedValues(Site site) {
+    static final int RECORDS_AT_ONCE = 200;
+
+    /** The statements that hand the owed keys to the next functions, or nothing. They run under the swap's lock, after its own carrying. */
+    static String takeOver(Session session, Blueprint blueprint, CodeSwap code) {
+        if (!session.hasRelation(code.oldCode() + ".owed")) {
+            return "";
+        }
+        Scope scope = blueprint
+                .scope()
+                .with("oldCode", code.oldCode())
+                .with("codeName", Sql.literal(code.names().code()));
+        return "\n" + scope.render("shard/owed#take_over") + "\n"
+                + scope.render(blueprint.move() == null ? "shard/owed#in_one_database" : "shard/owed#in_a_move");
+    }
+
+    /** Within one database: whether any are left, apart from those that do not fit. */
+    static boolean areDue(Session session, Names names) {
+        return session.isTrue(names.scope().render("shard/owed#any_due"));
+    }
+
+    /** One chunk, within one database. False if none are left, or if they must wait. */
+    public boolean carrySome() {
+        return carrySome(new long[0]);
+    }
+
+    /** The same in one of a move's stores. */
+    public boolean carrySome(DatasetOrders orders, boolean isOld) {
+        return carrySome(orders.shards().stream()
+                .flatMap(link -> link.routes().stream())
+                .mapToLong(route -> route.authority().equals(orders.layout().id()) == isOld
+                        ? 0
+                        : route.epoch().value())
+                .toArray());
+    }
+
+    private boolean carrySome(long[] mirrorAt) {
+        try (Session session = site.server().background()) {
+            Stamp stamp = Stamp.read(session, site.names());
+            if (!stamp.valuesOwed()) {
+                return false;
+            }
+            int carried = session.query(
+                            site.names().scope().render("shard/owed#carry_owed"),
+                            row -> row.getInt(1),
+                            RECORDS_AT_ONCE,
+                            mirrorAt)
+                    .getFirst();
+            if (carried < 0) {
+                session.execute(stamp.settle(site.names()));
+            }
+            return carried > 0;
+        }
+    }
+}

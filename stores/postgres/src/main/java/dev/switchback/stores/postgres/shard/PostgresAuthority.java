@@ -1,0 +1,260 @@
+package dev.switchback.stores.postgres.shard;
+
+import dev.switchback.protocol.Epoch;
+import dev.switchback.protocol.Route;
+import dev.switchback.protocol.Version;
+import dev.switchback.protocol.data.DataReply;
+import dev.switchback.protocol.data.ListRequest;
+import dev.switchback.protocol.data.Operation;
+import dev.switchback.protocol.data.RecordResult;
+import dev.switchback.stores.api.Answers;
+import dev.switchback.stores.api.Authority;
+import dev.switchback.stores.api.StoreException;
+import dev.switchback.stores.postgres.jdbc.Errors;
+import dev.switchback.stores.postgres.jdbc.Parcels;
+import dev.switchback.stores.postgres.jdbc.ReplyLimit;
+import dev.switchback.stores.postgres.jdbc.Session;
+import dev.switchback.stores.postgres.jdbc.Standstill;
+import dev.switchback.stores.postgres.jdbc.Unconfirmed;
+import dev.switchback.stores.postgres.sql.Scope;
+import dev.switchback.stores.postgres.sql.Sql;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.SQLWarning;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Calls the functions of routed.sql. */
+final class PostgresAuthority implements Authority {
+    /** A router's page ends there too. */
+    private static final int LIST_BYTES = 1 << 20;
+
+    private static final String MIRRORED = "MIRRORED";
+    private static final String UNSETTLED = "UNSETTLED";
+
+    private final Site site;
+    private final Standstill standstill;
+    private final String read;
+    private final String list;
+    private final String write;
+
+    PostgresAuthority(Site site) {
+        this.site = site;
+        standstill = site.server().standstill(site.names());
+        Scope scope = site.names().scope();
+        read = ReplyLimit.query(scope.fill("${code}.read(?::text[], ?)"));
+        list = ReplyLimit.query(scope.fill("${code}.list(?::text[], ?, ?, ?)"));
+        write = ReplyLimit.query(
+                scope.fill("${code}.write(?::text[], ?::text[], ?, ?::text[], ?::text[], ?::text[], ?, ?)"));
+    }
+
+    /** {@code number} counts the operations from 1. */
+    private record Row(
+            int number,
+            String outcome,
+            Version version,
+            @Nullable String record,
+            @Nullable List<String> key) {
+        static Row read(ResultSet row) throws SQLException {
+
+            return new Row(
+                    row.getInt(1),
+                    row.getString(2),
+                    new Version(new Epoch(row.getLong(3)), row.getLong(4)),
+                    row.getString(5),
+                    Parcels.texts(row, 6));
+        }
+
+        boolean isResult() {
+            return !outcome.equals(MIRRORED) && !outcome.equals(UNSETTLED);
+        }
+
+        RecordResult result() {
+            return new RecordResult(RecordResult.Outcome.valueOf(outcome), key, version, record);
+        }
+    }
+
+    @Override
+    public Answers read(List<Operation> gets) {
+        return separately(ReplyLimit.within(
+                site.server(),
+                ReplyLimit.USUAL_BYTES,
+                gets.size() == 1,
+                allowed -> call(() -> site.server().reading(gets), read, allowed, keyParts(gets), epochs(gets))));
+    }
+
+    @Override
+    public Answers list(ListRequest request) {
+        String[] after =
+                request.after() == null ? new String[0] : request.after().toArray(String[]::new);
+        long[] epochs = request.epochs().stream().mapToLong(Epoch::value).toArray();
+        return together(() -> ReplyLimit.within(
+                site.server(),
+                LIST_BYTES + ReplyLimit.USUAL_BYTES,
+                true,
+                allowed -> call(site.server()::foreground, list, allowed, after, request.limit(), epochs, LIST_BYTES)));
+    }
+
+    @Override
+    public Answers write(List<Operation> writes, Duration rowWait) {
+        return separately(callWrite(writes, false, rowWait));
+    }
+
+    @Override
+    public Answers writeAtomically(List<Operation> writes, Duration rowWait) {
+        return together(() -> callWrite(writes, true, rowWait));
+    }
+
+    private List<Row> callWrite(List<Operation> writes, boolean atomic, Duration rowWait) {
+        long sentBytes = writes.stream()
+                .mapToLong(each -> each.body() == null ? 0 : each.body().length())
+                .sum();
+        try {
+            return ReplyLimit.within(
+                    site.server(),
+                    ReplyLimit.USUAL_BYTES + sentBytes,
+                    atomic || writes.size() == 1,
+                    allowed -> call(
+                            site.server()::foreground,
+                            write,
+                            allowed,
+                            texts(writes, each -> each.kind().name()),
+                            keyParts(writes),
+                            epochs(writes),
+                            texts(writes, Operation::body),
+                            texts(writes, each -> tags(each.ifMatch())),
+                            texts(writes, each -> tags(each.ifNoneMatch())),
+                            atomic,
+                            (int) rowWait.toMillis()));
+        } catch (StoreException e) {
+            if (e.kind() == StoreException.Kind.LOST) {
+                doubt(writes, e.getCause() instanceof SQLWarning);
+            }
+            throw Errors.ofWrite(e);
+        }
+    }
+
+    private void doubt(List<Operation> writes, boolean committed) {
+        site.server().standbys().doubt(writes.stream().map(Operation::key).toList());
+        Runnable note = () -> Unconfirmed.note(site.server(), site.names(), keyParts(writes), committed);
+        if (committed) {
+            note.run();
+        } else {
+            // The server may be gone, and the reply need not wait to find that out.
+            Thread.startVirtualThread(note);
+        }
+    }
+
+    private List<Row> call(Supplier<Session> sessions, String sql, @Nullable Object... parameters) {
+        try {
+            return callOnce(sessions, sql, parameters);
+        } catch (StoreException e) {
+            if (e.code().equals(Unconfirmed.CODE)) {
+                site.server().standbys().notesOf(site.names()).await(site.server(), site.names());
+                return callOnce(sessions, sql, parameters);
+            }
+            // A call that waited while the functions were replaced fails, having done nothing. The next one finds the
+            // new ones.
+            if (e.kind() == StoreException.Kind.FAILED || e.code().equals(Errors.CODE_REPLACED)) {
+                return callOnce(sessions, sql, parameters);
+            }
+            throw e;
+        }
+    }
+
+    private List<Row> callOnce(Supplier<Session> sessions, String sql, @Nullable Object... parameters) {
+        try (Session session = sessions.get()) {
+            List<Row> rows = standstill.call(() -> session.query(sql, Row::read, parameters));
+            rows.sort(Comparator.comparingInt(Row::number));
+            return rows;
+        }
+    }
+
+    private Answers separately(List<Row> rows) {
+        DataReply stale = rows.stream().anyMatch(row -> row.outcome().equals("STALE")) ? stale() : null;
+        return new Answers(
+                rows.stream()
+                        .filter(Row::isResult)
+                        .map(row -> switch (row.outcome()) {
+                            case "STALE" -> Objects.requireNonNull(stale);
+                            case "NOT_FOUND", "PRECONDITION_FAILED" -> refusal(row.outcome(), "");
+                            default -> new DataReply.Served(List.of(row.result()));
+                        })
+                        .toList(),
+                mirrored(rows));
+    }
+
+    private Answers together(Supplier<List<Row>> call) {
+        try {
+            List<Row> rows = call.get();
+            return new Answers(
+                    List.of(new DataReply.Served(
+                            rows.stream().filter(Row::isResult).map(Row::result).toList())),
+                    mirrored(rows));
+        } catch (StoreException e) {
+            if (!e.code().equals(Errors.OPERATION_REFUSED)) {
+                throw e;
+            }
+            List<String> words = List.of(e.getMessage().split(" ", -1));
+            return new Answers(
+                    List.of(
+                            words.get(0).equals("STALE")
+                                    ? stale()
+                                    : refusal(
+                                            words.get(0), " (operation " + words.get(1) + "), so nothing was applied")),
+                    words.size() < 3 ? null : new Answers.Mirrored(Long.parseLong(words.get(2)), Set.of()));
+        }
+    }
+
+    /** The row that says so has the number 0, and the mark in the place of a counter. */
+    private static Answers.@Nullable Mirrored mirrored(List<Row> rows) {
+        return rows.isEmpty() || !rows.getFirst().outcome().equals(MIRRORED)
+                ? null
+                : new Answers.Mirrored(
+                        rows.getFirst().version().counter(),
+                        rows.stream()
+                                .filter(row -> row.outcome().equals(UNSETTLED))
+                                .map(row -> row.number() - 1)
+                                .collect(Collectors.toSet()));
+    }
+
+    private static DataReply refusal(String outcome, String which) {
+        return outcome.equals("NOT_FOUND")
+                ? DataReply.failed(404, "not_found", "there is no record with this key" + which)
+                : DataReply.failed(
+                        412, "precondition_failed", "the record's version does not meet the condition" + which);
+    }
+
+    /** Never throws: the other writes of the group have committed, and their replies must say so. */
+    private DataReply stale() {
+        try (Session session = site.server().foreground()) {
+            return new DataReply.Stale(session.records(site.names().scope().render("shard/shard#routes"), Route.class));
+        } catch (StoreException e) {
+            return DataReply.failed(503, "stale_epoch", "the epoch is stale, and the shard's routes could not be read");
+        }
+    }
+
+    private static String[] keyParts(List<Operation> operations) {
+        return operations.stream().flatMap(each -> each.key().stream()).toArray(String[]::new);
+    }
+
+    private static long[] epochs(List<Operation> operations) {
+        return operations.stream().mapToLong(each -> each.epoch().value()).toArray();
+    }
+
+    private static @Nullable String[] texts(List<Operation> operations, Function<Operation, @Nullable String> text) {
+        return operations.stream().map(text).toArray(String[]::new);
+    }
+
+    /** A tag with a comma is no version of ours, and must not turn into two that are. */
+    private static @Nullable String tags(@Nullable List<String> tags) {
+        return tags == null ? null : Sql.join(",", tags, tag -> tag.replace(',', ' '));
+    }
+}

@@ -1,0 +1,208 @@
+package dev.switchback.stores.postgres.shard;
+
+import dev.switchback.protocol.orders.DatasetOrders;
+import dev.switchback.protocol.orders.MigrationOrders;
+import dev.switchback.stores.api.LockAttempt;
+import dev.switchback.stores.api.Mirror;
+import dev.switchback.stores.api.StoreException;
+import dev.switchback.stores.postgres.catalog.Keys;
+import dev.switchback.stores.postgres.catalog.Table.ForeignKey;
+import dev.switchback.stores.postgres.codegen.Blueprint;
+import dev.switchback.stores.postgres.codegen.Facts;
+import dev.switchback.stores.postgres.codegen.TriggerCode;
+import dev.switchback.stores.postgres.jdbc.Parcels;
+import dev.switchback.stores.postgres.jdbc.Session;
+import dev.switchback.stores.postgres.model.Expansion;
+import dev.switchback.stores.postgres.model.Installed;
+import dev.switchback.stores.postgres.shard.Site.LockMode;
+import dev.switchback.stores.postgres.sql.Scope;
+import dev.switchback.stores.postgres.sql.Sql;
+import java.time.Duration;
+import java.time.temporal.ChronoUnit;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** Calls the functions of backfill.sql, verify.sql and shadow_read.sql, and builds the new tables' constraints. */
+public final class PostgresMirror implements Mirror {
+    private final Site site;
+    private final Scope scope;
+
+    private enum Arming {
+        /** The new tables get their own triggers, and their foreign keys. */
+        TO_ATTACH,
+        /** Someone has turned one off. */
+        AS_BEFORE
+    }
+
+    PostgresMirror(Site site) {
+        this.site = site;
+        this.scope = site.names().scope();
+    }
+
+    @Override
+    public void divide() {
+        call("SELECT ${code}.divide()");
+    }
+
+    @Override
+    public int copy(int size) {
+        // Writers would wait for its claims through the flush. A crash that loses its rows loses its progress too.
+        return Integer.parseInt(
+                call("SELECT ${code}.copy_chunk(?), set_config('synchronous_commit', 'off', true)", size));
+    }
+
+    @Override
+    public void attach(DatasetOrders orders, LockAttempt attempt) {
+        Installed installed = site.installed().orElseThrow();
+        if (!installed.attached()) {
+            armTriggers(installed, orders, attempt, Arming.TO_ATTACH);
+        }
+    }
+
+    @Override
+    public void build() {
+        Installed installed = site.installed().orElseThrow();
+        Expansion expansion = installed.expansion();
+        if (expansion == null || !installed.attached()) {
+            return;
+        }
+        try (Session session = site.server().background()) {
+            List<String> newTables = expansion.newTables();
+            session.execute("ANALYZE " + String.join(", ", newTables));
+            expansion.heldBack().forEach(key -> validateOrRefit(session, expansion, key));
+            session.execute(Sql.lines(
+                            expansion.unvacuumed(),
+                            table -> "ALTER TABLE IF EXISTS " + table + " RESET (autovacuum_enabled);")
+                    + scope.with("layout", expansion.layout())
+                            .fill("UPDATE ${state}.mirror SET built = true WHERE layout = ${layout}"));
+        }
+    }
+
+    private void validateOrRefit(Session session, Expansion expansion, ForeignKey key) {
+        try {
+            session.execute(validate(key));
+        } catch (StoreException e) {
+            if (e.kind() != StoreException.Kind.REJECTED) {
+                throw e;
+            }
+            String refit = scope.with("table", key.table())
+                    .with(
+                            "key",
+                            "ROW("
+                                    + Sql.columns(
+                                            "t.",
+                                            Objects.requireNonNull(
+                                                    expansion.recordKeys().get(key.table()))) + ")::"
+                                    + site.names().code() + ".key")
+                    .with("columns", Sql.columns("t.", key.columns()))
+                    .with("parent", key.parent())
+                    .with("parentColumns", Sql.columns("p.", key.parentColumns()))
+                    .render("codegen/backfill#refit_violators");
+            // Each pass turns some of the records that break the key into misfits.
+            for (int found = 1; found > 0; session.commit("")) {
+                Keys.useOwnOperators(session.begin(""), site.names(), List.of(key.parent()));
+                found = session.query(refit, row -> row.getInt(2)).getFirst();
+            }
+            session.execute(validate(key));
+        }
+    }
+
+    @Override
+    public void beginRound(DatasetOrders orders, LockAttempt attempt) {
+        MigrationOrders migration = Objects.requireNonNull(orders.migration());
+        // Writes that slip past a disabled trigger would undo the round's work behind it.
+        if (call(scope.render("shard/shard#disarmed")).equals("t")) {
+            armTriggers(site.installed().orElseThrow(), orders, attempt, Arming.AS_BEFORE);
+        }
+        call(
+                "SELECT ${code}.begin_round(?, ?, ?)",
+                migration.layout().id().value(),
+                migration.verifyRound(),
+                migration.repair() == null ? null : migration.repair().name());
+    }
+
+    @Override
+    public int verify(int size) {
+        return Integer.parseInt(call("SELECT ${code}.verify_chunk(?)", size));
+    }
+
+    @Override
+    public void finishRound() {
+        call("SELECT ${code}.finish_round()");
+    }
+
+    @Override
+    public Optional<ShadowRead> shadowRead(List<String> key) {
+        try (Session session = site.server().brief()) {
+            Optional<ShadowRead> read = session
+                    .query(
+                            scope.fill("SELECT * FROM ${code}.shadow_read(?::text[])"),
+                            row -> new ShadowRead(
+                                    row.getBoolean(1),
+                                    Duration.of(row.getLong(2), ChronoUnit.MICROS),
+                                    Duration.of(row.getLong(3), ChronoUnit.MICROS)),
+                            Parcels.parameters(key))
+                    .stream()
+                    .findFirst();
+            if (read.filter(ShadowRead::differs).isPresent()) {
+                session.execute(scope.render("codegen/shadow_read#void_verdict"));
+            }
+            return read;
+        }
+    }
+
+    /** While the new tables are {@code empty}, their keys are valid at no cost. */
+    static String attachKeys(Scope scope, Expansion expansion, boolean empty) {
+        return Sql.lines(expansion.heldBack(), key -> empty ? add(key) + ";" : addNotValid(key))
+                + scope.fill("UPDATE ${state}.mirror SET attached = true;");
+    }
+
+    public static String addNotValid(ForeignKey key) {
+        return add(key) + " NOT VALID;";
+    }
+
+    private static String add(ForeignKey key) {
+        return "ALTER TABLE %s ADD CONSTRAINT %s %s"
+                .formatted(
+                        key.table(),
+                        Sql.identifier(key.name()),
+                        key.definition().replaceFirst(" NOT VALID$", ""));
+    }
+
+    public static String validate(ForeignKey key) {
+        return "ALTER TABLE " + key.table() + " VALIDATE CONSTRAINT " + Sql.identifier(key.name()) + ";";
+    }
+
+    private void armTriggers(Installed installed, DatasetOrders orders, LockAttempt attempt, Arming why) {
+        MigrationOrders migration = Objects.requireNonNull(orders.migration());
+        Expansion expansion = installed.expansion();
+        if (expansion == null || !migration.layout().id().equals(installed.mirror())) {
+            return;
+        }
+        site.stepFrom(installed, installed.tables(), LockMode.WRITERS, session -> {
+            Blueprint blueprint = site.blueprint(session, installed, orders.layout(), List.of())
+                    .beside(session, migration.layout(), expansion, why == Arming.TO_ATTACH || installed.attached());
+            String triggers = new TriggerCode(blueprint).triggers();
+            String arming = why == Arming.TO_ATTACH ? attaching(session, expansion, triggers) : triggers;
+            session.commit(site.lock(installed.tables(), LockMode.WRITERS, attempt)
+                    + arming
+                    + scope.fill("UPDATE ${state}.state SET triggers = (SELECT count(*) FROM ${code}.triggers);"));
+        });
+    }
+
+    private String attaching(Session session, Expansion expansion, String triggers) {
+        String fingerprint = Facts.fingerprintOnceRearmed(session, site.names());
+        return scope.render("codegen/verify#keep_round")
+                + triggers
+                + attachKeys(scope, expansion, false)
+                + scope.with("fingerprint", fingerprint).render("codegen/verify#resume_round");
+    }
+
+    private String call(String sql, @Nullable Object... parameters) {
+        try (Session session = site.server().background()) {
+            return session.texts(scope.fill(sql), parameters).getFirst();
+        }
+    }
+}

@@ -1,0 +1,116 @@
+package dev.switchback.stores.postgres.shard;
+
+import dev.switchback.protocol.orders.DatasetOrders;
+import dev.switchback.protocol.orders.MigrationOrders;
+import dev.switchback.stores.api.Authority;
+import dev.switchback.stores.api.Holder;
+import dev.switchback.stores.api.LockAttempt;
+import dev.switchback.stores.api.Look;
+import dev.switchback.stores.api.Mirror;
+import dev.switchback.stores.api.Shard;
+import dev.switchback.stores.api.Side;
+import dev.switchback.stores.postgres.jdbc.Parcels;
+import dev.switchback.stores.postgres.jdbc.Session;
+import dev.switchback.stores.postgres.model.Skips;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** One dataset on one PostgreSQL server. */
+public record PostgresShard(Site site) implements Shard {
+    private static final int VERSIONS_AT_ONCE = 2_000;
+
+    @Override
+    public Authority authority() {
+        return new PostgresAuthority(site);
+    }
+
+    @Override
+    public Mirror mirror() {
+        return new PostgresMirror(site);
+    }
+
+    @Override
+    public Optional<Look> look(DatasetOrders orders) {
+        site.server().standbys().notesOf(site.names()).clearIfDue(site.server(), site.names());
+        Optional<Look> look = new Looker(site).look(orders);
+        if (look.isEmpty() && orders.stage() == DatasetOrders.Stage.RELEASING) {
+            Adoptions.requireNone(site);
+        }
+        if (look.isPresent()) {
+            new Skips(site.names()).stepOverIfDue(site.server());
+        }
+        return look;
+    }
+
+    @Override
+    public void apply(DatasetOrders orders, LockAttempt attempt) {
+        new Installer(site, orders, attempt).apply();
+    }
+
+    @Override
+    public void refit(DatasetOrders orders, LockAttempt attempt) {
+        MigrationOrders migration = Objects.requireNonNull(orders.migration());
+        new Refit(site, orders.layout(), migration.layout(), null, migration.amendment()).run(attempt);
+        OwedValues values = new OwedValues(site);
+        for (int chunk = 0; chunk < Side.CHUNKS_AT_A_TURN && values.carrySome(); chunk++) {
+            // The shard looks outdated until all are carried, so it gets another turn.
+        }
+    }
+
+    @Override
+    public Optional<List<String>> collectTombstones(List<String> after) {
+        // The schema outlasts its last index, and then no look at a feed brings it up to date.
+        FeedFormat.upgradeIfThere(site);
+        try (Session session = site.server().brief()) {
+            return session.query(
+                            site.names().scope().fill("SELECT ${code}.collect_tombstones(?::text[], ?)"),
+                            row -> Optional.ofNullable(Parcels.texts(row, 1)),
+                            Parcels.parameters(after, VERSIONS_AT_ONCE))
+                    .getFirst();
+        }
+    }
+
+    @Override
+    public List<Holder> stillRunning(List<Holder> holders) {
+        try (Session session = site.server().brief()) {
+            List<String> running = session.texts("SELECT DISTINCT virtualtransaction FROM pg_locks");
+            return holders.stream()
+                    .filter(holder -> running.contains(holder.transaction()))
+                    .toList();
+        }
+    }
+
+    @Override
+    public void cancel(Holder holder) {
+        try (Session session = site.server().brief()) {
+            session.texts(
+                    "SELECT pg_terminate_backend(pid) FROM pg_locks WHERE locktype = 'virtualxid' AND granted AND virtualxid = ? AND pid = ?",
+                    holder.transaction(),
+                    holder.pid());
+        }
+    }
+
+    @Override
+    public List<List<String>> misfitsAfter(@Nullable List<String> key, int most) {
+        return MisfitList.keysAfter(site, site.names().state() + ".misfits", "true", key, most);
+    }
+
+    @Override
+    public void retryMisfit(List<String> key) {
+        MisfitList.retry(site, key);
+    }
+
+    @Override
+    public void ping() {
+        site.server().ping();
+    }
+
+    @Override
+    public void probe() {
+        try (Session session = site.server().foreground()) {
+            session.texts("UPDATE " + site.names().state() + ".probe SET at = now() RETURNING at");
+        }
+    }
+}

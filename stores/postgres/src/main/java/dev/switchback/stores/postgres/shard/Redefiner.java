@@ -1,0 +1,213 @@
+package dev.switchback.stores.postgres.shard;
+
+import dev.switchback.protocol.ProblemException;
+import dev.switchback.stores.api.LockAttempt;
+import dev.switchback.stores.api.StoreException;
+import dev.switchback.stores.postgres.codegen.Facts;
+import dev.switchback.stores.postgres.jdbc.Session;
+import dev.switchback.stores.postgres.model.Alteration;
+import dev.switchback.stores.postgres.model.FactKey;
+import dev.switchback.stores.postgres.model.Installed;
+import dev.switchback.stores.postgres.model.Redefinition;
+import dev.switchback.stores.postgres.shard.Site.LockMode;
+import dev.switchback.stores.postgres.sql.Names;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Gives one shard its store's {@link Redefinition}s. What stands alone comes first, since an added column may use it. */
+public record Redefiner(Names names, List<Redefinition> wanted) {
+    private static final List<String> NEED_NO_LOCK = List.of("rights for", "comment on");
+
+    /** An enum's value cannot be used in the transaction that adds it, which only a rehearsal tries. */
+    private static final String NOT_YET_COMMITTED = "55P04";
+
+    /** The new layout gets its indexes late, and a setting that names one is given again at contract. */
+    private static final String NO_SUCH_INDEX = "42704";
+
+    private record Held(
+            String holder,
+            String kind,
+            String name,
+            @Nullable String definition,
+            boolean altered,
+            int amendment) {
+        FactKey key() {
+            return new FactKey(holder, kind, name);
+        }
+    }
+
+    public static Redefiner of(Names names, Alteration alteration, boolean oldStore) {
+        return new Redefiner(
+                names,
+                alteration.redefinitions().stream()
+                        .filter(each -> each.inOldStore() == oldStore)
+                        .sorted(Redefinition.IN_ORDER)
+                        .toList());
+    }
+
+    void giveObjects(Site site, Installed installed) {
+        if (wanted.stream().anyMatch(Redefiner::comesFirst)) {
+            site.stepFrom(installed, List.of(), LockMode.WRITERS, session -> {
+                giveObjects(session);
+                session.commit("");
+            });
+        }
+    }
+
+    void giveTheRest(Site site, Installed installed, LockAttempt attempt) {
+        if (!wanted.stream().allMatch(Redefiner::comesFirst)) {
+            site.stepFrom(installed, installed.tables(), LockMode.EVERYONE, session -> {
+                give(session, each -> !comesFirst(each), site.lock(installed.tables(), LockMode.EVERYONE, attempt));
+                session.commit("");
+            });
+        }
+    }
+
+    /** In the session's transaction, as is the next. */
+    public void giveObjects(Session session) {
+        give(session, Redefiner::comesFirst, "");
+    }
+
+    public void giveTheRest(Session session) {
+        give(session, each -> !comesFirst(each), "");
+    }
+
+    /** What cannot be made is looked for last, when whatever uses it is there. */
+    private static boolean comesFirst(Redefinition each) {
+        return each.root() == null && each.make() != null;
+    }
+
+    private void give(Session session, Predicate<Redefinition> now, String lock) {
+        if (wanted.stream().noneMatch(now)) {
+            return;
+        }
+        if (!Facts.areKept(session, names)) {
+            throw StoreException.notReady("the functions of an earlier release have yet to be replaced");
+        }
+        Map<FactKey, Held> before = held(session);
+        List<Redefinition> due = wanted.stream()
+                .filter(now)
+                .filter(each -> !before.containsKey(each.key())
+                        || before.get(each.key()).amendment() < each.amendment())
+                .toList();
+        List<Redefinition> toMake = due.stream()
+                .filter(each -> mustMake(each, before.get(each.key())))
+                .toList();
+        if (toMake.stream().anyMatch(each -> !NEED_NO_LOCK.contains(each.key().kind()))) {
+            session.execute(lock);
+        }
+        session.execute("SET LOCAL check_function_bodies = off");
+        List<Redefinition> toCompare =
+                new ArrayList<>(due.stream().filter(each -> each.make() == null).toList());
+        for (Redefinition each : toMake) {
+            if (each.isNew() && hasNamesake(session, each.key())) {
+                requireSameFunction(session, each);
+            } else {
+                make(session, each);
+            }
+        }
+        session.execute("SET LOCAL check_function_bodies = on");
+        if (!toCompare.isEmpty()) {
+            Map<FactKey, Held> after = held(session);
+            toCompare.forEach(each -> requireEqual(each, after.get(each.key())));
+        }
+        Facts.agree(
+                session,
+                names,
+                Stream.concat(due.stream().map(Redefinition::key), sideEffects(session, before, toMake))
+                        .toList());
+        due.forEach(each -> session.texts(
+                names.scope().render("shard/changes#note_carried"),
+                each.key().holder(),
+                each.key().kind(),
+                each.key().name(),
+                each.amendment(),
+                each.make()));
+    }
+
+    /** Such as the comment that goes with a dropped index. */
+    private Stream<FactKey> sideEffects(Session session, Map<FactKey, Held> before, List<Redefinition> made) {
+        Set<String> holders = made.stream().map(each -> each.key().holder()).collect(Collectors.toSet());
+        return holders.isEmpty()
+                ? Stream.empty()
+                : held(session).values().stream()
+                        .filter(now -> now.altered() && now.definition() == null && holders.contains(now.holder()))
+                        .map(Held::key)
+                        .filter(key ->
+                                before.containsKey(key) && !before.get(key).altered());
+    }
+
+    private static boolean mustMake(Redefinition each, @Nullable Held held) {
+        if (each.make() == null || each.make().isEmpty()) {
+            return false;
+        }
+        if (Objects.equals(held == null ? null : held.definition(), each.definition())) {
+            // The shard where a trigger was made has it without its guard.
+            return each.key().kind().equals("trigger");
+        }
+        if (held != null && held.altered()) {
+            throw ProblemException.refused(
+                    "schema_changed",
+                    each.key().label() + " has been altered again since amend looked at it",
+                    "run amend again");
+        }
+        return true;
+    }
+
+    /** The other store may use a function of that name for something else, which must not be written over. */
+    private static boolean hasNamesake(Session session, FactKey key) {
+        return key.kind().equals("function") && session.isTrue("SELECT to_regprocedure(?) IS NOT NULL", key.holder());
+    }
+
+    private static void requireSameFunction(Session session, Redefinition each) {
+        String body = session.texts(
+                        "SELECT prosrc FROM pg_proc WHERE oid = ?::regprocedure",
+                        each.key().holder())
+                .getFirst();
+        if (!Objects.toString(each.definition()).contains("$" + body + "$")) {
+            throw cannotCarry(each, "another function has its name here");
+        }
+    }
+
+    private static void make(Session session, Redefinition each) {
+        try {
+            session.execute("SAVEPOINT redefining;" + each.make() + "\nRELEASE redefining");
+        } catch (StoreException e) {
+            if (e.getCause() instanceof SQLException cause
+                    && (NOT_YET_COMMITTED.equals(cause.getSQLState())
+                            || (each.key().kind().equals("setting") && NO_SUCH_INDEX.equals(cause.getSQLState())))) {
+                session.execute("ROLLBACK TO redefining");
+            } else if (e.kind() == StoreException.Kind.FAILED || e.kind() == StoreException.Kind.REJECTED) {
+                throw cannotCarry(each, Objects.toString(e.getMessage()));
+            } else {
+                throw e;
+            }
+        }
+    }
+
+    private static void requireEqual(Redefinition each, @Nullable Held held) {
+        if (!Objects.equals(held == null ? null : held.definition(), each.definition())) {
+            throw cannotCarry(each, "amend does not make such a change by itself");
+        }
+    }
+
+    private static ProblemException cannotCarry(Redefinition each, String because) {
+        return ProblemException.refused(
+                "cannot_amend",
+                each.key().label() + " cannot be carried here: " + because,
+                "make the same change on every shard of both layouts and run amend again, or undo it");
+    }
+
+    private Map<FactKey, Held> held(Session session) {
+        return session.records(names.scope().render("shard/changes#held"), Held.class).stream()
+                .collect(Collectors.toMap(Held::key, each -> each, (first, _) -> first));
+    }
+}

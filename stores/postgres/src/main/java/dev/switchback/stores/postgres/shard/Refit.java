@@ -1,0 +1,187 @@
+package dev.switchback.stores.postgres.shard;
+
+import dev.switchback.protocol.ProblemException;
+import dev.switchback.protocol.spec.Amendment;
+import dev.switchback.protocol.spec.Layout;
+import dev.switchback.stores.api.LockAttempt;
+import dev.switchback.stores.postgres.catalog.Keys;
+import dev.switchback.stores.postgres.catalog.Table;
+import dev.switchback.stores.postgres.catalog.Table.Column;
+import dev.switchback.stores.postgres.codegen.Blueprint;
+import dev.switchback.stores.postgres.codegen.Carry;
+import dev.switchback.stores.postgres.codegen.Changes;
+import dev.switchback.stores.postgres.codegen.CodeSwap;
+import dev.switchback.stores.postgres.codegen.Facts;
+import dev.switchback.stores.postgres.jdbc.Session;
+import dev.switchback.stores.postgres.model.Alteration;
+import dev.switchback.stores.postgres.model.Alteration.AddedColumn;
+import dev.switchback.stores.postgres.model.Installed;
+import dev.switchback.stores.postgres.model.Move;
+import dev.switchback.stores.postgres.model.Moving;
+import dev.switchback.stores.postgres.model.Stamp;
+import dev.switchback.stores.postgres.shard.Site.LockMode;
+import dev.switchback.stores.postgres.sql.Sql;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Makes a server's functions again in the middle of a migration: for an amendment, or because an earlier release made them.
+ *
+ * @param move present if the other layout is in another store
+ */
+public record Refit(
+        Site site,
+        Layout old,
+        Layout next,
+        @Nullable Move move,
+        @Nullable Amendment amendment) {
+
+    public void run(LockAttempt attempt) {
+        Installed installed = site.installed().orElseThrow();
+        prepare(installed, attempt)
+                .ifPresent(stamp -> site.stepFrom(
+                        installed,
+                        installed.tables(),
+                        LockMode.WRITERS,
+                        session -> swap(session, installed, stamp.lacks(amendment), attempt)));
+    }
+
+    /** The part of {@link #run} that takes long, and that changes nothing for traffic. */
+    public void prepare(LockAttempt attempt) {
+        prepare(site.installed().orElseThrow(), attempt);
+    }
+
+    /** Gives the present functions' stamp, if they are to be replaced. */
+    private Optional<Stamp> prepare(Installed installed, LockAttempt attempt) {
+        Stamp stamp;
+        List<AddedColumn> missing;
+        try (Session session = site.server().brief()) {
+            stamp = Stamp.read(session, site.names());
+            if (!takesPart(session, installed)
+                    // In one database the next swap's own carrying would write over them.
+                    || (move == null && stamp.valuesOwed() && OwedValues.areDue(session, site.names()))
+                    || stamp.amendment() > Stamp.numberOf(amendment)
+                    || !(stamp.lacks(amendment) || stamp.isOfEarlierRelease())) {
+                return Optional.empty();
+            }
+            missing = missingColumns(session);
+        }
+        Redefiner redefiner = Redefiner.of(site.names(), Alteration.of(amendment), isInOldStore());
+        if (stamp.lacks(amendment)) {
+            redefiner.giveObjects(site, installed);
+        }
+        if (!missing.isEmpty()) {
+            // By itself, because it locks readers out too. The present functions go on as if the columns were not
+            // there.
+            List<String> tables =
+                    missing.stream().map(AddedColumn::table).distinct().toList();
+            site.stepFrom(installed, tables, LockMode.EVERYONE, session -> {
+                session.commit(
+                        site.lock(tables, LockMode.EVERYONE, attempt) + Sql.lines(missing, AddedColumn::statement));
+            });
+        }
+        if (stamp.lacks(amendment)) {
+            redefiner.giveTheRest(site, installed, attempt);
+            Carry carry;
+            try (Session session = site.server().background()) {
+                if (!site.beginFrom(installed, session)) {
+                    return Optional.empty();
+                }
+                carry = new Carry(blueprint(session, installed), new Changes(session, site.names()).found());
+            }
+            new AddedValues(site, installed, carry).find(attempt);
+        }
+        return Optional.of(stamp);
+    }
+
+    private void swap(Session session, Installed installed, boolean amending, LockAttempt attempt) {
+        // It keeps out every ALTER and no writer, so the seal covers no change that was not looked at.
+        session.execute("LOCK TABLE " + String.join(", ", installed.tables()) + " IN SHARE UPDATE EXCLUSIVE MODE");
+        if (!amending && session.isTrue(site.names().scope().render("codegen/amend#shape_changed"))) {
+            return;
+        }
+        Blueprint blueprint = blueprint(session, installed);
+        Changes.Found changes = amending ? covered(new Changes(session, site.names()).found(), blueprint) : null;
+        if (changes != null && !new AddedValues(site, installed, new Carry(blueprint, changes)).areFound(session)) {
+            // The shard still looks outdated, so the next turn scans again.
+            return;
+        }
+        CodeSwap code = new CodeSwap(site.names());
+        code.prepare(session, blueprint);
+        Facts.inherit(session, code);
+        if (changes != null) {
+            Facts.agree(
+                    session,
+                    site.names(),
+                    changes.rules().stream().map(Alteration.Rule::key).toList());
+        }
+        String carry = changes == null ? "" : new Carry(blueprint, changes).statements(session, code);
+        String owed = OwedValues.takeOver(session, blueprint, code);
+        List<String> locked = Stream.concat(
+                        installed.tables().stream(), Stream.of(site.names().state() + ".versions"))
+                .toList();
+        session.commit(site.lock(locked, LockMode.WRITERS, attempt)
+                + code.activate(blueprint)
+                + carry
+                + owed
+                + Stamp.of(amendment, !isInOldStore())
+                        .owingValues(!owed.isEmpty())
+                        .statements(site.names())
+                + code.dropOld()
+                + code.seal());
+    }
+
+    public Blueprint blueprint(Session session, Installed installed) {
+        return move != null
+                ? Blueprint.ofMove(session, move, Keys.installed(session, site.names(), site.slicing()), installed, old)
+                : site.blueprint(session, installed, old, List.of())
+                        .beside(session, next, Objects.requireNonNull(installed.expansion()), installed.attached());
+    }
+
+    public List<AddedColumn> missingColumns(Session session) {
+        return Alteration.of(amendment)
+                .columnsIn(isInOldStore())
+                .filter(each -> Table.require(session, each.table())
+                        .exactColumn(each.column().name())
+                        .isEmpty())
+                .toList();
+    }
+
+    private Changes.Found covered(Changes.Found changes, Blueprint blueprint) {
+        Alteration alteration = Alteration.of(amendment);
+        Stream<Boolean> known = changes.columns().stream()
+                .map(changed -> changed.was() == null
+                        && alteration
+                                .columnsIn(isInOldStore())
+                                .anyMatch(each -> each.table().equals(changed.relation())
+                                        && each.column().name().equals(changed.now())));
+        boolean sameRecord = move == null
+                || Sql.list(blueprint.old().fields(), Column::definition)
+                        .equals(Sql.list(alteration.record(), Column::definition));
+        if (!known.allMatch(Boolean::booleanValue) || !alteration.rules().containsAll(changes.rules()) || !sameRecord) {
+            throw ProblemException.refused(
+                    "schema_changed", "a table has been altered again since amend looked at it", "run amend again");
+        }
+        return changes;
+    }
+
+    /** Late orders may be about a migration that has ended. */
+    private boolean takesPart(Session session, Installed installed) {
+        return move == null
+                ? next.id().equals(installed.mirror())
+                : Moving.read(session, site.names())
+                        .filter(moving -> moving.structures()
+                                        .equals(move.design().structures())
+                                && (move.isOld()
+                                        ? moving.layout().value() <= next.id().value()
+                                        : moving.layout().equals(next.id())))
+                        .isPresent();
+    }
+
+    private boolean isInOldStore() {
+        return move == null || move.isOld();
+    }
+}

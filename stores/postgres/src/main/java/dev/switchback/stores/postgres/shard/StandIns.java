@@ -1,0 +1,90 @@
+package dev.switchback.stores.postgres.shard;
+
+import dev.switchback.protocol.LayoutId;
+import dev.switchback.protocol.ProblemException;
+import dev.switchback.protocol.spec.Layout;
+import dev.switchback.protocol.spec.Plan;
+import dev.switchback.stores.api.StoreException;
+import dev.switchback.stores.postgres.catalog.Shadows;
+import dev.switchback.stores.postgres.catalog.SqlText;
+import dev.switchback.stores.postgres.catalog.Table;
+import dev.switchback.stores.postgres.catalog.Table.ForeignKey;
+import dev.switchback.stores.postgres.jdbc.Session;
+import dev.switchback.stores.postgres.model.Expansion;
+import dev.switchback.stores.postgres.sql.Scope;
+import dev.switchback.stores.postgres.sql.Sql;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/**
+ * Runs a plan's SQL with no lock on the old tables. Only its foreign keys need one, and those are set aside at once, so
+ * until then they refer to empty copies. Under a lock, writers would wait while each new index's file is flushed.
+ */
+final class StandIns {
+    private final Session session;
+    private final String schema = Shadows.freshSchema();
+    private final List<String> tables;
+    private final Map<String, String> originals = new HashMap<>();
+
+    private StandIns(Session session, Layout old, Plan plan) {
+        this.session = session;
+        this.tables = old.tables().stream()
+                .filter(spec -> !plan.replaces(spec))
+                .map(spec -> Table.require(session, spec.name()).name())
+                .toList();
+    }
+
+    /** Does nothing, and is empty, if the SQL needs the real tables after all or has a fault. The locked way then tells. */
+    static Optional<Expansion> expand(Session session, Layout old, Plan plan, LayoutId layout) {
+        String create = plan.create();
+        if (create == null || plan.addToOld() != null) {
+            return Optional.empty();
+        }
+        session.execute("SAVEPOINT stand_ins");
+        try {
+            return Optional.of(new StandIns(session, old, plan).run(old, plan, create, layout));
+        } catch (StoreException | ProblemException notThisWay) {
+            session.execute("ROLLBACK TO stand_ins; RELEASE stand_ins");
+            return Optional.empty();
+        }
+    }
+
+    private Expansion run(Layout old, Plan plan, String create, LayoutId layout) {
+        Scope scope = new Scope().with("schema", schema).with("tables", Sql.textArray(tables));
+        session.execute(scope.render("shard/stand_ins#begin"));
+        String sql =
+                SqlText.withParents(create, this::standInFor) + "\n;" + scope.render("shard/stand_ins#require_no_lock");
+        Expansion made = Expansion.run(session, old, plan.creating(sql), layout, "");
+        session.execute(Sql.lines(originals.keySet(), standIn -> "DROP TABLE " + standIn + ";")
+                + scope.render("shard/stand_ins#end"));
+        return made.holdingBack(made.heldBack().stream().map(this::onOriginal).toList());
+    }
+
+    /** The name to write in the place of a foreign key's parent. */
+    private String standInFor(String written) {
+        String table = Table.find(session, written).map(Table::name).orElse("");
+        if (!tables.contains(table)) {
+            return written;
+        }
+        String standIn = schema + ".t" + tables.indexOf(table);
+        if (originals.put(standIn, table) == null) {
+            session.execute("CREATE TABLE " + standIn + " (LIKE " + table + " INCLUDING INDEXES)");
+        }
+        return standIn;
+    }
+
+    private ForeignKey onOriginal(ForeignKey key) {
+        String original = originals.get(key.parent());
+        return original == null
+                ? key
+                : new ForeignKey(
+                        key.table(),
+                        key.name(),
+                        key.definition().replace(key.parent() + "(", original + "("),
+                        key.columns(),
+                        original,
+                        key.parentColumns());
+    }
+}

@@ -1,0 +1,66 @@
+package dev.switchback.stores.postgres.sql;
+
+/**
+ * Where a dataset's things are on a shard.
+ *
+ * @param state the schema of our tables, which lasts from adoption to release
+ * @param code the schema of our generated functions, which is replaced whenever the layouts change
+ */
+public record Names(String dataset, String state, String code) {
+    public static final int SHELF_LOCK = 0x53574210;
+
+    private static final int FENCE_LOCKS = 0x53574200;
+    private static final int STRUCTURE_LOCKS = 0x53574201;
+    private static final int HOLD_LOCKS = 0x53574202;
+    private static final int BUILD_LOCKS = 0x53574203;
+    private static final int FIRST_LINK_LOCK = 0x53580000;
+
+    public static Names of(String dataset) {
+        return new Names(dataset, Sql.identifier("switchback_" + dataset), Sql.identifier("switchbackfn_" + dataset));
+    }
+
+    /** Where the generated functions are while a step replaces them. */
+    String oldCode() {
+        return Sql.identifier("switchbackold_" + dataset);
+    }
+
+    /** The schema of a move's tables. */
+    public String move() {
+        return Sql.identifier("switchbackmv_" + dataset);
+    }
+
+    /** The schema of the function that wrapped SQL calls. */
+    public String sql() {
+        return Sql.identifier("switchbacksql_" + dataset);
+    }
+
+    /** The schema of what feeds search indexes. */
+    public String feed() {
+        return Sql.identifier("switchbackix_" + dataset);
+    }
+
+    public Scope scope() {
+        int lock = dataset.hashCode() & Integer.MAX_VALUE;
+        return new Scope()
+                .with("state", state)
+                .with("stateName", Sql.literal(state))
+                .with("code", code)
+                .with("codeName", Sql.literal(code))
+                .with("oldCode", oldCode())
+                .with("oldCodeName", Sql.literal(oldCode()))
+                .with("move", move())
+                .with("feed", feed())
+                .with("feedName", Sql.literal(feed()))
+                .with("moveName", Sql.literal(move()))
+                .with("sql", sql())
+                .with("sqlName", Sql.literal(sql()))
+                .with("buildLock", BUILD_LOCKS + ", " + lock)
+                .with("linkLocks", ((long) lock << 32) + FIRST_LINK_LOCK)
+                .with("wrapped", Sql.literal("switchback.wrapped_" + lock))
+                .with("fenceLock", FENCE_LOCKS + ", " + lock)
+                .with("structureLock", STRUCTURE_LOCKS + ", " + lock)
+                .with("holdLock", HOLD_LOCKS + ", " + lock)
+                .with("newWrittenDepth", Sql.literal("switchback.new_written_depth_" + lock))
+                .with("newWritten", Sql.literal("switchback.new_written_" + lock));
+    }
+}
