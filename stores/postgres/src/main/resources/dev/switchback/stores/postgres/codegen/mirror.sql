@@ -56,6 +56,13 @@ EXCEPTION WHEN ${dataErrors} THEN
   END IF;
 END $switchback$;
 
+CREATE FUNCTION ${code}.mirror_one(k ${code}.key, _before ${code}.record, _after ${code}.record, _refused boolean)
+RETURNS void LANGUAGE plpgsql AS $switchback$
+DECLARE
+  _ignored text := ${code}.mirror_forward(ARRAY[k], ARRAY[_after]);
+BEGIN
+END $switchback$;
+
 -- Never runs on a misfit or an uncopied record: the new tables open only once there are none.
 CREATE FUNCTION ${code}.mirror_back(_keys ${code}.key[]) RETURNS void LANGUAGE plpgsql AS $switchback$
 DECLARE
