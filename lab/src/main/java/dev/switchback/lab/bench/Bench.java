@@ -12,6 +12,7 @@ import picocli.CommandLine;
             MoveScenario.class,
             ReindexScenario.class,
             CostScenario.class,
+            OverloadScenario.class,
             WindowScenario.class,
             PeakScenario.class,
             WideScenario.class,

@@ -3,6 +3,7 @@ package dev.switchback.lab.bench;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -17,28 +18,39 @@ final class Cores {
         if (Runtime.getRuntime().availableProcessors() <= cores) {
             return;
         }
-        String self = Long.toString(ProcessHandle.current().pid());
+        pin(ProcessHandle.current().pid(), allowed().subList(0, cores));
+    }
+
+    /** Children that it has already keep their cores. */
+    static void pin(long pid, List<Integer> cores) throws InterruptedException {
+        String list = cores.stream().map(String::valueOf).collect(Collectors.joining(","));
         try {
-            new ProcessBuilder("taskset", "--all-tasks", "--cpu-list", "--pid", firstAllowed(cores), self)
+            new ProcessBuilder("taskset", "--all-tasks", "--cpu-list", "--pid", list, Long.toString(pid))
                     .redirectOutput(ProcessBuilder.Redirect.DISCARD)
                     .redirectError(ProcessBuilder.Redirect.INHERIT)
                     .start()
                     .waitFor();
         } catch (IOException noTaskset) {
-            Bench.progress("using every core, not " + cores + ": " + noTaskset.getMessage());
+            Bench.progress("using every core, not " + cores.size() + ": " + noTaskset.getMessage());
         }
     }
 
-    private static String firstAllowed(int cores) throws IOException {
-        return Files.readAllLines(Path.of("/proc/self/status")).stream()
-                .filter(line -> line.startsWith(ALLOWED))
-                .flatMap(line ->
-                        Stream.of(line.substring(ALLOWED.length()).strip().split(",", -1)))
-                .map(range -> range.split("-", -1))
-                .flatMapToInt(ends ->
-                        IntStream.rangeClosed(Integer.parseInt(ends[0]), Integer.parseInt(ends[ends.length - 1])))
-                .limit(cores)
-                .mapToObj(Integer::toString)
-                .collect(Collectors.joining(","));
+    /** Those that this process may use. Without Linux's list, all. */
+    static List<Integer> allowed() {
+        try {
+            return Files.readAllLines(Path.of("/proc/self/status")).stream()
+                    .filter(line -> line.startsWith(ALLOWED))
+                    .flatMap(line ->
+                            Stream.of(line.substring(ALLOWED.length()).strip().split(",", -1)))
+                    .map(range -> range.split("-", -1))
+                    .flatMapToInt(ends ->
+                            IntStream.rangeClosed(Integer.parseInt(ends[0]), Integer.parseInt(ends[ends.length - 1])))
+                    .boxed()
+                    .toList();
+        } catch (IOException notLinux) {
+            return IntStream.range(0, Runtime.getRuntime().availableProcessors())
+                    .boxed()
+                    .toList();
+        }
     }
 }

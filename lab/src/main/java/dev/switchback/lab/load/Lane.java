@@ -6,6 +6,8 @@ import dev.switchback.lab.history.Versions;
 import dev.switchback.protocol.Json;
 import dev.switchback.protocol.data.Operation;
 import io.vertx.core.Context;
+import io.vertx.core.Future;
+import io.vertx.core.Promise;
 import io.vertx.core.Vertx;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpClientAgent;
@@ -25,6 +27,7 @@ import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.ObjLongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** One event loop with its own connections. It sends each request once, and turns whatever happens into an exchange. */
 final class Lane {
@@ -39,6 +42,7 @@ final class Lane {
     private final Consumer<Exchange> sink;
     private final ObjLongConsumer<String> failures;
     private final Map<String, String> layoutNames = new HashMap<>();
+    private @Nullable Crowd crowd;
 
     Lane(
             Vertx vertx,
@@ -71,6 +75,20 @@ final class Lane {
         context.runOnContext(ignored -> new Call(request, scheduled).start(routers));
     }
 
+    /** From now on it sends only on the connections that it was given this way. */
+    Future<Void> connect(URI router, int more) {
+        Promise<Void> done = Promise.promise();
+        context.runOnContext(_ -> {
+            crowd = crowd == null ? new Crowd(client) : crowd;
+            crowd.grow(router, more, done);
+        });
+        return done.future();
+    }
+
+    private Future<HttpClientRequest> open(RequestOptions options) {
+        return crowd == null ? client.request(options) : crowd.request(options);
+    }
+
     private final class Call {
         private final Workload.Request request;
         private final long scheduled;
@@ -85,7 +103,7 @@ final class Lane {
         void start(List<URI> routers) {
             URI router = routers.getFirst();
             sent = System.nanoTime();
-            client.request(new RequestOptions()
+            open(new RequestOptions()
                             .setMethod(HttpMethod.valueOf(request.kind().name()))
                             .setSsl("https".equals(router.getScheme()))
                             .setHost(router.getHost())
@@ -152,6 +170,7 @@ final class Lane {
         }
 
         private void unanswered(int status, Throwable cause) {
+            long done = System.nanoTime();
             failures.accept(
                     (status == 503 ? "not sent, " : "no reply, ")
                             + cause.getClass().getSimpleName(),
@@ -162,8 +181,8 @@ final class Lane {
                     request.condition(),
                     written,
                     scheduled,
-                    sent,
-                    System.nanoTime(),
+                    status == 503 ? done : sent,
+                    done,
                     status,
                     Versions.NONE,
                     Content.ABSENT,

@@ -68,13 +68,23 @@ public final class Load extends Traffic {
     private volatile boolean balanced;
 
     private Load(FleetInfo fleet, Employees employees, Stores stores, String recordsPath, HttpVersion protocol) {
+        this(fleet, employees, stores, recordsPath, protocol, CORES_PER_LANE);
+    }
+
+    private Load(
+            FleetInfo fleet,
+            Employees employees,
+            Stores stores,
+            String recordsPath,
+            HttpVersion protocol,
+            int coresPerLane) {
         String token = Tokens.of(fleet);
         this.employees = employees;
         this.stores = stores;
         routers = fleet.routers().stream().map(URI::create).toList();
         workload = new Workload(employees);
         random = new SplittableRandom(~employees.seed());
-        int loops = Math.max(1, Runtime.getRuntime().availableProcessors() / CORES_PER_LANE);
+        int loops = Math.max(1, Runtime.getRuntime().availableProcessors() / coresPerLane);
         vertx = Vertx.vertx(new VertxOptions().setEventLoopPoolSize(loops).setUseDaemonThread(true));
         Supplier<Deployable> lane = () -> context -> Future.succeededFuture(
                 lanes.add(new Lane(vertx, context, protocol, recordsPath, token, this::record, this::noteFailure)));
@@ -110,6 +120,21 @@ public final class Load extends Traffic {
         load.balance();
         load.startSending(0);
         return load;
+    }
+
+    /** Paused, and with an event loop for each core, to offer far more than the fleet can take. */
+    public static Load flood(FleetInfo fleet, Employees employees) {
+        Load load = new Load(fleet, employees, Stores.one(fleet), Employees.RECORDS_PATH, HttpVersion.HTTP_1_1, 1);
+        load.startSending(0);
+        return load;
+    }
+
+    /** Opens that many more connections to the first router. From then on it uses only those, each in its turn. */
+    public void connect(int more) {
+        Future.all(lanes.stream()
+                        .map(lane -> lane.connect(routers.getFirst(), more / lanes.size()))
+                        .toList())
+                .await();
     }
 
     /** From now on a request that cannot connect to its router tries one other, as a load balancer would. */
