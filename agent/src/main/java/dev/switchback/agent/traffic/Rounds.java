@@ -1,5 +1,6 @@
 package dev.switchback.agent.traffic;
 
+import dev.switchback.stores.api.OwnParcel;
 import dev.switchback.stores.api.StoreException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -10,6 +11,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -36,7 +38,11 @@ public final class Rounds<T> {
     private volatile Outage outage;
 
     /** A {@code thorough} one waits for the round's end, and is told of a failure rather than kept through it. */
-    private record Waiter<T>(CompletableFuture<T> done, List<List<String>> keys, boolean thorough) {}
+    private record Waiter<T>(
+            CompletableFuture<T> done,
+            List<List<String>> keys,
+            boolean thorough,
+            AtomicReference<@Nullable OwnParcel> own) {}
 
     /** Those whom the trip under way may answer. */
     public final class Round {
@@ -69,6 +75,18 @@ public final class Rounds<T> {
             return members.stream().flatMap(waiter -> waiter.keys().stream()).toList();
         }
 
+        /** The members' own parcels, if each has brought one. None is given out twice. */
+        public List<OwnParcel> takeOwnParcels() {
+            List<OwnParcel> parcels = new ArrayList<>();
+            for (Waiter<T> waiter : members) {
+                OwnParcel own = waiter.own().getAndSet(null);
+                if (own != null) {
+                    parcels.add(own);
+                }
+            }
+            return parcels.size() == members.size() ? parcels : List.of();
+        }
+
         /** For a trip that has covered {@link #keys}, though not everything. */
         public void answerForKeys(T result) {
             members.stream()
@@ -96,13 +114,18 @@ public final class Rounds<T> {
 
     /** For a waiter that cares only for these records. */
     public CompletableFuture<T> next(List<List<String>> keys, Duration patience) {
-        return enqueue(keys, false).orTimeout(patience.toMillis(), TimeUnit.MILLISECONDS);
+        return next(keys, null, patience);
+    }
+
+    /** For one that may have brought all that it waits for. */
+    public CompletableFuture<T> next(List<List<String>> keys, @Nullable OwnParcel own, Duration patience) {
+        return enqueue(keys, false, own).orTimeout(patience.toMillis(), TimeUnit.MILLISECONDS);
     }
 
     /** Waits for the end of a round, and fails if that does. */
     public T awaitWhole() throws InterruptedException {
         try {
-            return enqueue(List.of(), true).get();
+            return enqueue(List.of(), true, null).get();
         } catch (ExecutionException e) {
             throw e.getCause() instanceof StoreException failed ? failed : new IllegalStateException(e);
         }
@@ -132,8 +155,9 @@ public final class Rounds<T> {
         retired = true;
     }
 
-    private synchronized CompletableFuture<T> enqueue(List<List<String>> keys, boolean thorough) {
-        Waiter<T> waiter = new Waiter<>(new CompletableFuture<>(), keys, thorough);
+    private synchronized CompletableFuture<T> enqueue(
+            List<List<String>> keys, boolean thorough, @Nullable OwnParcel own) {
+        Waiter<T> waiter = new Waiter<>(new CompletableFuture<>(), keys, thorough, new AtomicReference<>(own));
         waiters.add(waiter);
         if (current == null) {
             start();
