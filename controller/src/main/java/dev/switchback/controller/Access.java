@@ -37,7 +37,7 @@ final class Access implements Handler<RoutingContext> {
 
     @Override
     public void handle(RoutingContext context) {
-        String secret = Door.secretOf(context);
+        String secret = Door.secretOf(context.request());
         if (server.door().isClusterToken(secret)) {
             context.put(CALLER, new Caller(null)).next();
             return;

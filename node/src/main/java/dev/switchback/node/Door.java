@@ -4,6 +4,7 @@ import dev.switchback.protocol.ProblemException;
 import dev.switchback.protocol.access.Role;
 import dev.switchback.protocol.access.Token;
 import io.vertx.core.http.HttpHeaders;
+import io.vertx.core.http.HttpServerRequest;
 import io.vertx.ext.web.RoutingContext;
 import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
@@ -28,8 +29,8 @@ public final class Door {
     }
 
     /** Empty if the request has none. */
-    public static String secretOf(RoutingContext context) {
-        String header = Objects.requireNonNullElse(context.request().getHeader(HttpHeaders.AUTHORIZATION), "");
+    public static String secretOf(HttpServerRequest request) {
+        String header = Objects.requireNonNullElse(request.getHeader(HttpHeaders.AUTHORIZATION), "");
         return header.regionMatches(true, 0, SCHEME, 0, SCHEME.length())
                 ? header.substring(SCHEME.length()).strip()
                 : "";
@@ -47,7 +48,7 @@ public final class Door {
 
     /** A handler that lets in only other nodes: the cluster's token and, with TLS, a certificate of its authority. */
     public void nodesOnly(RoutingContext context) {
-        if (!isClusterToken(secretOf(context))) {
+        if (!isClusterToken(secretOf(context.request()))) {
             throw unauthorized();
         }
         if (asksForCertificates) {

@@ -29,7 +29,9 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tools.jackson.core.JacksonException;
@@ -41,6 +43,7 @@ public final class NodeServer implements AutoCloseable {
     private static final int HTTP2_WINDOW_BYTES = 8 << 20;
     // Room for the longest key that PostgreSQL can index, with every byte percent-encoded.
     private static final int MAX_REQUEST_LINE_BYTES = 16 << 10;
+    private static final String API_PREFIX = "/v1/";
     private static final Pattern BAD_ESCAPE = Pattern.compile("%(?!\\p{XDigit}{2})");
 
     private final NodeConfig config;
@@ -91,6 +94,34 @@ public final class NodeServer implements AutoCloseable {
     /** Like {@link #listen}, for routes that read each body themselves and fail with 413 past the limit. */
     public void listenStreaming(
             long maxBodyBytes, BooleanSupplier ready, Handler<RoutingContext> guard, Consumer<Router> routes) {
+        listen(ready, () -> router(maxBodyBytes, ready, guard, routes));
+    }
+
+    /**
+     * For a node that reads its own paths, and has too many requests to pay for routing them. {@code handlers} runs once on
+     * each event loop. A handler gets all but health and metrics, is its own guard, and may throw a problem.
+     */
+    public void listenWithoutRoutes(
+            long maxBodyBytes, BooleanSupplier ready, Supplier<Handler<HttpServerRequest>> handlers) {
+        listen(ready, () -> {
+            Handler<HttpServerRequest> own = handlers.get();
+            Router routed = router(maxBodyBytes, ready, context -> own.handle(context.request()), _ -> {});
+            return request -> {
+                // The routes also refuse an HTTP/1.1 request that names no host.
+                if (!request.uri().startsWith(API_PREFIX) || request.authority() == null) {
+                    routed.handle(request);
+                    return;
+                }
+                try {
+                    own.handle(request);
+                } catch (RuntimeException failure) {
+                    send(request.response(), problemOf(failure));
+                }
+            };
+        });
+    }
+
+    private void listen(BooleanSupplier ready, Supplier<Handler<HttpServerRequest>> handlers) {
         Gauge.builder("switchback.node.ready", () -> ready.getAsBoolean() ? 1 : 0)
                 .description("1 while /readyz answers ok")
                 .tag("node", config.name())
@@ -99,6 +130,9 @@ public final class NodeServer implements AutoCloseable {
                 .setHost(config.listen().getHost())
                 .setPort(config.listen().getPort())
                 .setMaxInitialLineLength(MAX_REQUEST_LINE_BYTES)
+                // No node has WebSockets, and their compression would look at every request and reply.
+                .setPerFrameWebSocketCompressionSupported(false)
+                .setPerMessageWebSocketCompressionSupported(false)
                 .setHandle100ContinueAutomatically(true)
                 .setHttp2ConnectionWindowSize(HTTP2_WINDOW_BYTES)
                 .setInitialSettings(new Http2Settings()
@@ -109,7 +143,7 @@ public final class NodeServer implements AutoCloseable {
         }
         vertx.deployVerticle(
                         () -> context -> vertx.createHttpServer(options)
-                                .requestHandler(refusingBadEscapes(router(maxBodyBytes, ready, guard, routes)))
+                                .requestHandler(refusingBadEscapes(handlers.get()))
                                 .invalidRequestHandler(NodeServer::refuseMalformed)
                                 .listen(),
                         new DeploymentOptions().setInstances(eventLoops))
@@ -191,13 +225,13 @@ public final class NodeServer implements AutoCloseable {
     }
 
     /** Vert.x takes a stray percent sign for a fault of the server. */
-    private static Handler<HttpServerRequest> refusingBadEscapes(Router router) {
+    private static Handler<HttpServerRequest> refusingBadEscapes(Handler<HttpServerRequest> next) {
         return request -> {
             if (request.uri().indexOf('%') >= 0
                     && BAD_ESCAPE.matcher(request.uri()).find()) {
                 send(request.response(), Problem.of(400, "bad_request", "a % in a path or query must be sent as %25"));
             } else {
-                router.handle(request);
+                next.handle(request);
             }
         };
     }
@@ -223,14 +257,6 @@ public final class NodeServer implements AutoCloseable {
     }
 
     private static Problem problemOf(RoutingContext context, long maxBodyBytes) {
-        Throwable failure =
-                context.failure() instanceof CompletionException wrapped ? wrapped.getCause() : context.failure();
-        if (failure instanceof ProblemException known) {
-            return known.problem();
-        }
-        if (failure instanceof RejectedExecutionException) {
-            return Problem.of(503, "stopping", "this node is shutting down");
-        }
         return switch (context.statusCode()) {
             case 400 -> Problem.of(400, "bad_request", "the request's path, query or body is malformed");
             case 404 -> Problem.of(404, "no_such_path", "nothing is served at this path");
@@ -240,7 +266,17 @@ public final class NodeServer implements AutoCloseable {
                         "method_not_allowed",
                         "this path does not take " + context.request().method());
             case 413 -> Problem.of(413, "too_large", "the body is over the limit of " + maxBodyBytes + " bytes");
-            default -> {
+            default -> problemOf(context.failure());
+        };
+    }
+
+    /** What a caller is told of a failure. One that nobody foresaw is logged. */
+    public static Problem problemOf(@Nullable Throwable failure) {
+        return switch (failure) {
+            case CompletionException wrapped -> problemOf(wrapped.getCause());
+            case ProblemException known -> known.problem();
+            case RejectedExecutionException _ -> Problem.of(503, "stopping", "this node is shutting down");
+            case null, default -> {
                 LOG.error("request failed", failure);
                 yield Problem.of(500, "internal_error", "see the node's log");
             }

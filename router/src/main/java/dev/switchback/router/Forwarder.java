@@ -18,15 +18,8 @@ import io.micrometer.core.instrument.Counter;
 import io.vertx.core.Future;
 import io.vertx.core.Promise;
 import io.vertx.core.Vertx;
-import io.vertx.core.http.Http2Settings;
-import io.vertx.core.http.HttpClient;
-import io.vertx.core.http.HttpClientOptions;
-import io.vertx.core.http.HttpVersion;
-import java.net.URI;
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -35,16 +28,13 @@ final class Forwarder {
     // An agent that says "not now" for this long may be the only one that is cut off from the shard.
     private static final Duration REFUSING_BEFORE_NEXT_AGENT = Duration.ofMillis(200);
     private static final String OVERLOADED = "overloaded";
-    private static final int HTTP2_WINDOW_BYTES = 1 << 20;
 
     private final Vertx vertx;
-    private final HttpClient http;
-    private final String token;
     private final Routes routes;
     private final Limits limits;
     private final Counter staleRejections;
     private final Counter retries;
-    private final Map<String, AgentLink> links = new HashMap<>();
+    private final AgentLinks links;
     private final Allowance<ShardKey> allowance;
     private final Allowance<String> searchAllowance;
     private final Retries paced;
@@ -91,7 +81,6 @@ final class Forwarder {
 
     Forwarder(NodeServer server, NodeConfig config, Routes routes, Limits limits) {
         this.vertx = server.vertx();
-        this.token = config.token();
         this.routes = routes;
         this.limits = limits;
         this.allowance = new Allowance<>(limits.requestsPerShard());
@@ -99,17 +88,7 @@ final class Forwarder {
         this.paced = new Retries(vertx);
         this.staleRejections = server.metrics().counter("switchback.router.stale.rejections");
         this.retries = server.metrics().counter("switchback.router.retries");
-        HttpClientOptions options = new HttpClientOptions()
-                .setProtocolVersion(HttpVersion.HTTP_2)
-                .setHttp2ClearTextUpgrade(false)
-                .setHttp2KeepAliveTimeout(0)
-                .setConnectTimeout(Math.toIntExact(limits.readTimeout().toMillis()))
-                .setHttp2ConnectionWindowSize(HTTP2_WINDOW_BYTES)
-                .setInitialSettings(new Http2Settings().setInitialWindowSize(HTTP2_WINDOW_BYTES));
-        if (config.tls() != null) {
-            config.tls().secure(options);
-        }
-        this.http = vertx.createHttpClient(options);
+        this.links = new AgentLinks(server, config, limits);
     }
 
     /** Fails with {@link Refused}, or with a {@link ProblemException}: 503 if not applied, 504 if it may have been. */
@@ -125,22 +104,6 @@ final class Forwarder {
     Future<SearchReply> search(SearchRequest request, Budget.Share share) {
         SearchAttempts attempts = new SearchAttempts(request, share);
         return searchAllowance.run(request.index(), share, () -> attempts.start(attempts::next));
-    }
-
-    /** The agent that is {@code skip} places down the list of those believed up, or of all if none is. */
-    private AgentLink choose(List<String> agents, int skip) {
-        AgentLink best = link(agents.getFirst());
-        if (skip == 0 && best.isBelievedUp()) {
-            return best;
-        }
-        List<AgentLink> all = agents.stream().map(this::link).toList();
-        List<AgentLink> up = all.stream().filter(AgentLink::isBelievedUp).toList();
-        List<AgentLink> candidates = up.isEmpty() ? all : up;
-        return candidates.get(skip % candidates.size());
-    }
-
-    private AgentLink link(String url) {
-        return links.computeIfAbsent(url, _ -> new AgentLink(vertx, http, URI.create(url), token, limits));
     }
 
     /** The choice of an agent, and of whether to try again, which is the same for every kind of call. */
@@ -190,7 +153,7 @@ final class Forwarder {
                 retryLater("no agent serves it");
                 return;
             }
-            AgentLink agent = choose(agents, agentsSkipped);
+            AgentLink agent = links.choose(agents, agentsSkipped);
             boolean believedUp = agent.isBelievedUp();
             agent.call(path, message, safety, timeout(), !lostOnce, share)
                     // An agent that has just gone down has left the list, and the next one has its place.

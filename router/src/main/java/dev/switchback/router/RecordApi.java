@@ -10,18 +10,19 @@ import io.vertx.core.Future;
 import io.vertx.core.Handler;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpHeaders;
+import io.vertx.core.http.HttpServerRequest;
 import io.vertx.core.http.HttpServerResponse;
-import io.vertx.ext.web.RoutingContext;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Admits requests, hands each to an {@link Exchange}, a {@link SearchExchange} or the {@link ServiceProxy}, and sends its reply or problem. One for each event loop. */
-final class RecordApi implements Handler<RoutingContext> {
+final class RecordApi implements Handler<HttpServerRequest> {
     private static final Logger LOG = LoggerFactory.getLogger(RecordApi.class);
 
     private final Roll roll;
@@ -29,7 +30,7 @@ final class RecordApi implements Handler<RoutingContext> {
     private final Budget budget;
     private final Forwarder forwarder;
     private final ServiceProxy services;
-    private final Limits limits;
+    private final Deadlines slowClients;
     private final MeterRegistry metrics;
     private final Map<Integer, Timer> timersByStatus = new HashMap<>();
 
@@ -39,66 +40,72 @@ final class RecordApi implements Handler<RoutingContext> {
             Budget budget,
             Forwarder forwarder,
             ServiceProxy services,
-            Limits limits,
+            Deadlines slowClients,
             MeterRegistry metrics) {
         this.roll = roll;
         this.routes = routes;
         this.budget = budget;
         this.forwarder = forwarder;
         this.services = services;
-        this.limits = limits;
+        this.slowClients = slowClients;
         this.metrics = metrics;
     }
 
     @Override
-    public void handle(RoutingContext context) {
+    public void handle(HttpServerRequest request) {
         long startNanos = System.nanoTime();
         Budget.Share share;
         try {
             share = budget.admit();
         } catch (ProblemException overloaded) {
-            var _ = send(context, problem(context.response(), overloaded), startNanos);
+            var _ = send(request, problem(request.response(), overloaded), startNanos);
             return;
         }
-        Future.succeededFuture()
-                .compose(_ -> serve(context, share))
-                .otherwise(failure -> problem(context.response(), failure))
-                .compose(body -> send(context, body, startNanos))
-                .onComplete(_ -> share.release());
+        Future<Buffer> reply;
+        try {
+            reply = serve(request, share);
+        } catch (RuntimeException refused) {
+            reply = Future.failedFuture(refused);
+        }
+        reply.transform((body, failure) ->
+                        send(request, failure == null ? body : problem(request.response(), failure), startNanos))
+                .onComplete((_, _) -> share.release());
     }
 
-    private Future<Buffer> serve(RoutingContext context, Budget.Share share) {
+    private Future<Buffer> serve(HttpServerRequest request, Budget.Share share) {
         // After admission, so that a shutdown which sees an empty budget has seen the last request.
         roll.requireServing();
-        String path = Objects.requireNonNullElse(context.request().path(), "");
-        return Target.parse(path)
-                .map(target -> serveRecords(context, target, share))
-                .or(() -> SearchExchange.indexIn(path).map(index -> search(context, index, share)))
-                .orElseGet(() -> proxy(context, path, share));
+        String path = Objects.requireNonNullElse(request.path(), "");
+        Optional<Target> target = Target.parse(path);
+        if (target.isPresent()) {
+            return serveRecords(request, target.get(), share);
+        }
+        return SearchExchange.indexIn(path)
+                .map(index -> search(request, index, share))
+                .orElseGet(() -> proxy(request, path, share));
     }
 
-    private Future<Buffer> proxy(RoutingContext context, String path, Budget.Share share) {
-        ServiceTarget target = ServiceTarget.match(
-                        routes.services(), path, context.request().query())
+    private Future<Buffer> proxy(HttpServerRequest request, String path, Budget.Share share) {
+        ServiceTarget target = ServiceTarget.match(routes.services(), path, request.query())
                 .orElseThrow(() -> new ProblemException(
                         404,
                         "no_such_path",
                         "no service has this path, and records are at /v1/datasets/{dataset}/records/{key}"));
-        return body(context, share).compose(body -> services.forward(context.request(), target, body, share));
+        return body(request, share).compose(body -> services.forward(request, target, body, share));
     }
 
-    private Future<Buffer> serveRecords(RoutingContext context, Target target, Budget.Share share) {
-        String method = allowedMethod(context, target.resource().methods);
-        Exchange exchange = new Exchange(context.request(), target, routes, forwarder, share);
+    private Future<Buffer> serveRecords(HttpServerRequest request, Target target, Budget.Share share) {
+        String method = allowedMethod(request, target.resource().methods);
+        Exchange exchange = new Exchange(request, target, routes, forwarder, share);
         return switch (target.resource()) {
             case LIST -> exchange.list();
             case ROUTES -> exchange.routes();
-            case BATCH -> body(context, share).compose(exchange::batch);
-            case SETTLE -> body(context, share).compose(exchange::settle);
+            case BATCH -> body(request, share).compose(exchange::batch);
+            case SETTLE -> body(request, share).compose(exchange::settle);
             case RECORD ->
                 switch (method) {
                     case "PUT", "PATCH" ->
-                        body(context, share)
+                        body(request, share)
                                 .compose(body -> exchange.write(Kind.valueOf(method), JsonBody.record(body)));
                     case "DELETE" -> exchange.write(Kind.DELETE, null);
                     default -> exchange.get();
@@ -106,25 +113,25 @@ final class RecordApi implements Handler<RoutingContext> {
         };
     }
 
-    private Future<Buffer> search(RoutingContext context, String index, Budget.Share share) {
-        allowedMethod(context, SearchExchange.METHODS);
+    private Future<Buffer> search(HttpServerRequest request, String index, Budget.Share share) {
+        allowedMethod(request, SearchExchange.METHODS);
         var _ = routes.index(index);
-        return body(context, share)
-                .compose(body -> forwarder.search(SearchExchange.request(index, context.request(), body), share))
-                .map(reply -> SearchExchange.reply(reply, context.response()));
+        return body(request, share)
+                .compose(body -> forwarder.search(SearchExchange.request(index, request, body), share))
+                .map(reply -> SearchExchange.reply(reply, request.response()));
     }
 
-    private static String allowedMethod(RoutingContext context, List<String> allowed) {
-        String method = context.request().method().name();
+    private static String allowedMethod(HttpServerRequest request, List<String> allowed) {
+        String method = request.method().name();
         if (!allowed.contains(method)) {
-            context.response().putHeader(HttpHeaders.ALLOW, String.join(", ", allowed));
+            request.response().putHeader(HttpHeaders.ALLOW, String.join(", ", allowed));
             throw new ProblemException(405, "method_not_allowed", "this path does not take " + method);
         }
         return method;
     }
 
-    private Future<byte[]> body(RoutingContext context, Budget.Share share) {
-        return Upload.read(context.vertx(), context.request(), share, limits.clientTimeout());
+    private Future<byte[]> body(HttpServerRequest request, Budget.Share share) {
+        return Upload.read(request, share, slowClients);
     }
 
     private static Buffer problem(HttpServerResponse response, Throwable failure) {
@@ -144,16 +151,16 @@ final class RecordApi implements Handler<RoutingContext> {
     }
 
     /** Ends once the reply has left the router's memory. */
-    private Future<Void> send(RoutingContext context, Buffer body, long startNanos) {
+    private Future<Void> send(HttpServerRequest request, Buffer body, long startNanos) {
         timersByStatus
                 .computeIfAbsent(
-                        context.response().getStatusCode(),
+                        request.response().getStatusCode(),
                         status -> metrics.timer("switchback.router.requests", "status", status.toString()))
                 .record(System.nanoTime() - startNanos, TimeUnit.NANOSECONDS);
-        Future<Void> written = context.response().end(body);
+        Future<Void> written = request.response().end(body);
         return written.isComplete()
                 ? written
-                : written.timeout(limits.clientTimeout())
-                        .onFailure(_ -> context.request().connection().close());
+                : written.timeout(slowClients.length())
+                        .onFailure(_ -> request.connection().close());
     }
 }

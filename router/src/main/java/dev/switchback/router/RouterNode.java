@@ -7,8 +7,7 @@ import dev.switchback.protocol.access.Role;
 import dev.switchback.protocol.access.Token;
 import dev.switchback.protocol.data.DataReply;
 import io.micrometer.core.instrument.Gauge;
-import io.vertx.core.Handler;
-import io.vertx.ext.web.RoutingContext;
+import io.vertx.core.http.HttpServerRequest;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicBoolean;
 
@@ -41,14 +40,17 @@ public final class RouterNode implements AutoCloseable {
         NodeServer server = new NodeServer(config, EVENT_LOOPS);
         Gauge.builder("switchback.router.in.flight.bytes", budget::usedBytes).register(server.metrics());
         Gauge.builder("switchback.router.revision", routes::revision).register(server.metrics());
-        Handler<RoutingContext> guard = context -> admit(context, server.door(), routes, roll);
         boolean listening = false;
         try {
-            server.listenStreaming(Limits.BODY_BYTES, roll::isServing, guard, router -> {
+            server.listenWithoutRoutes(Limits.BODY_BYTES, roll::isServing, () -> {
                 Forwarder forwarder = new Forwarder(server, config, routes, limits);
                 ServiceProxy services = new ServiceProxy(server, routes, limits);
-                router.route()
-                        .handler(new RecordApi(roll, routes, budget, forwarder, services, limits, server.metrics()));
+                Deadlines slowClients = new Deadlines(server.vertx(), limits.clientTimeout());
+                RecordApi api = new RecordApi(roll, routes, budget, forwarder, services, slowClients, server.metrics());
+                return request -> {
+                    admit(request, server.door(), routes, roll);
+                    api.handle(request);
+                };
             });
             listening = true;
         } finally {
@@ -62,8 +64,8 @@ public final class RouterNode implements AutoCloseable {
     }
 
     /** By the table that the router holds, so no controller has to be up. */
-    private static void admit(RoutingContext context, Door door, Routes routes, Roll roll) {
-        String secret = Door.secretOf(context);
+    private static void admit(HttpServerRequest request, Door door, Routes routes, Roll roll) {
+        String secret = Door.secretOf(request);
         if (!door.isClusterToken(secret)) {
             Token token = routes.keyring().find(secret);
             if (token == null && secret.startsWith(Token.SECRET_PREFIX)) {
@@ -72,7 +74,6 @@ public final class RouterNode implements AutoCloseable {
             }
             Door.require(token, Role.APPLICATION);
         }
-        context.next();
     }
 
     /** Refuses new requests, lets those in flight end, stops listening, and only then leaves the roll. */

@@ -68,8 +68,21 @@ record Target(String dataset, Resource resource, List<String> key) {
         return part;
     }
 
+    private static boolean isPlain(String segment) {
+        for (int i = 0; i < segment.length(); i++) {
+            char c = segment.charAt(i);
+            if (c == 0 || c == '%' || c > 127) {
+                return false;
+            }
+        }
+        return true;
+    }
+
     /** The server hands over one character for each byte of the path. A plus sign is a space only in a query. */
     private static String decode(String segment) {
+        if (isPlain(segment)) {
+            return segment;
+        }
         try {
             byte[] bytes = URLDecoder.decode(segment.replace("+", "%2B"), StandardCharsets.ISO_8859_1)
                     .getBytes(StandardCharsets.ISO_8859_1);

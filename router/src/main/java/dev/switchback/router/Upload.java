@@ -3,10 +3,8 @@ package dev.switchback.router;
 import dev.switchback.protocol.ProblemException;
 import io.vertx.core.Future;
 import io.vertx.core.Promise;
-import io.vertx.core.Vertx;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpServerRequest;
-import java.time.Duration;
 
 /**
  * Reads a request's body within the budget, whatever its Content-Type says. After a refusal the rest is read and
@@ -15,22 +13,23 @@ import java.time.Duration;
 final class Upload {
     private final Promise<byte[]> result = Promise.promise();
     private final Budget.Share share;
+    private final Deadlines.Deadline deadline;
     private Buffer received = Buffer.buffer(0);
 
-    private Upload(Budget.Share share) {
+    private Upload(Budget.Share share, Deadlines slowClients) {
         this.share = share;
+        this.deadline = slowClients.set(() -> fail(new ProblemException(
+                408,
+                "body_timeout",
+                "the body did not arrive within " + slowClients.length().toSeconds() + " s")));
     }
 
-    static Future<byte[]> read(Vertx vertx, HttpServerRequest request, Budget.Share share, Duration timeout) {
-        Upload upload = new Upload(share);
-        long timer = vertx.setTimer(
-                timeout.toMillis(),
-                _ -> upload.fail(new ProblemException(
-                        408, "body_timeout", "the body did not arrive within " + timeout.toSeconds() + " s")));
+    static Future<byte[]> read(HttpServerRequest request, Budget.Share share, Deadlines slowClients) {
+        Upload upload = new Upload(share, slowClients);
         request.exceptionHandler(_ -> upload.fail(JsonBody.bad("the body was cut short")))
                 .handler(upload::append)
                 .endHandler(_ -> upload.end());
-        return upload.result.future().andThen(_ -> vertx.cancelTimer(timer));
+        return upload.result.future();
     }
 
     private void append(Buffer chunk) {
@@ -50,11 +49,13 @@ final class Upload {
     private void end() {
         byte[] body = received.getBytes();
         received = Buffer.buffer(0);
+        deadline.cancel();
         result.tryComplete(body);
     }
 
     private void fail(ProblemException why) {
         received = Buffer.buffer(0);
+        deadline.cancel();
         result.tryFail(why);
     }
 }
