@@ -9,6 +9,7 @@ import dev.switchback.protocol.data.ListRequest;
 import dev.switchback.protocol.data.SettleRequest;
 import dev.switchback.stores.api.Answers;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -44,6 +45,7 @@ public record IndexConfirmer(Supplier<List<IndexCourier>> couriers) implements C
         CompletableFuture<Void> settled = IndexCourier.settleAll(
                 attached.stream(),
                 group.stream().flatMap(pending -> pending.keys().stream()).toList(),
+                answers.documents(),
                 Pending.PATIENCE);
         return replies.stream()
                 .map(reply -> reply.thenCompose(given -> once(settled, given)))
@@ -64,7 +66,7 @@ public record IndexConfirmer(Supplier<List<IndexCourier>> couriers) implements C
         if (request.probe()) {
             return CompletableFuture.completedFuture(refusalOfWrites().orElse(done));
         }
-        return IndexCourier.settleAll(couriers.get().stream(), List.of(), Pending.PATIENCE)
+        return IndexCourier.settleAll(couriers.get().stream(), List.of(), Map.of(), Pending.PATIENCE)
                 .handle((_, late) ->
                         late == null ? done : DataReply.failed(503, Blocker.MIRROR_UNAVAILABLE, unconfirmed()));
     }

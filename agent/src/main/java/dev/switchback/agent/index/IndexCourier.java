@@ -7,6 +7,7 @@ import dev.switchback.agent.traffic.Pending;
 import dev.switchback.agent.traffic.Rounds;
 import dev.switchback.agent.traffic.Thinning;
 import dev.switchback.protocol.Done;
+import dev.switchback.protocol.LayoutId;
 import dev.switchback.protocol.Version;
 import dev.switchback.protocol.search.IndexLayout;
 import dev.switchback.protocol.spec.WhenDown;
@@ -48,10 +49,12 @@ public final class IndexCourier {
     private final IndexExcuses excuses;
     private final Outage outage;
     private final Compaction compaction;
+    private final Satchel satchel = new Satchel(System::nanoTime);
     private final Thinning thinning = new Thinning();
     private final Leeway leeway = new Leeway(System::nanoTime);
     private volatile boolean detached;
     private volatile boolean backlog;
+    private volatile long lastTakenNanos = System.nanoTime();
     private volatile @Nullable Long drainedAsOfNanos;
 
     IndexCourier(Index index, int shard, IndexLayout layout, Executor threads) {
@@ -67,13 +70,21 @@ public final class IndexCourier {
 
     /**
      * Completes once each layout has all that is in its outbox now, or is suspended. If keys are given it may be for those alone, which
-     * then go ahead of a backlog. It fails only by timing out.
+     * then go ahead of a backlog. For a layout whose document the writer was {@code handed}, it is for that alone. It fails only by timing out.
      */
     static CompletableFuture<Void> settleAll(
-            Stream<IndexCourier> couriers, List<List<String>> keys, Duration patience) {
+            Stream<IndexCourier> couriers,
+            List<List<String>> keys,
+            Map<LayoutId, Feed.Entry> handed,
+            Duration patience) {
         return CompletableFuture.allOf(
-                couriers.map(courier -> courier.excuses.cover(courier.rounds.next(keys, patience)))
+                couriers.map(courier -> courier.settle(keys, handed.get(courier.layout.id()), patience))
                         .toArray(CompletableFuture<?>[]::new));
+    }
+
+    private CompletableFuture<Done> settle(List<List<String>> keys, Feed.@Nullable Entry handed, Duration patience) {
+        return excuses.cover(
+                handed == null ? rounds.next(keys, patience) : satchel.add(handed, () -> rounds.next(keys, patience)));
     }
 
     /** The same, with no exception for a layout that is suspended. */
@@ -113,6 +124,11 @@ public final class IndexCourier {
     boolean isCurrent(Duration moment) {
         Long asOf = drainedAsOfNanos;
         return asOf != null && System.nanoTime() - asOf < moment.toNanos() && !outage.hasFailed();
+    }
+
+    /** For how long the outbox has held nothing but what writers handed over. */
+    Duration quiet() {
+        return Duration.ofNanos(System.nanoTime() - lastTakenNanos);
     }
 
     void takeSuspension() {
@@ -201,29 +217,61 @@ public final class IndexCourier {
         if (outage.hasFailed() && index.orders().suspends(layout.id())) {
             LockSupport.parkNanos(REST_WHILE_SUSPENDED.toNanos());
         }
+        Satchel.Load load = satchel.unload();
+        if (detached) {
+            outage.end();
+            round.answer(new Done());
+        } else if (load.isEmpty() || outage.hasFailed() || round.hasOthersThan(load.writers())) {
+            carryOutbox(round, load);
+        } else {
+            land(round, load, List.of(), System.nanoTime());
+            if (satchel.isDueToClear()) {
+                clear();
+            }
+        }
+    }
+
+    private void carryOutbox(Rounds<Done>.Round round, Satchel.Load load) {
         long began = System.nanoTime();
-        List<List<String>> first =
-                backlog && !detached ? round.keys().stream().distinct().toList() : List.of();
+        List<List<String>> first = backlog ? round.keys().stream().distinct().toList() : List.of();
         if (!first.isEmpty()) {
             List<Feed.Entry> documents = read(() -> feed.documents(layout.id(), first));
             if (deliver(round, documents)) {
                 round.answerForKeys(new Done());
             }
         }
-        List<Feed.Entry> taken = detached ? List.of() : read(() -> feed.take(layout.id(), DOCUMENTS_AT_ONCE));
+        List<Feed.Entry> taken = read(() -> feed.take(layout.id(), DOCUMENTS_AT_ONCE, load.held()));
         backlog = taken.size() >= DOCUMENTS_AT_ONCE;
-        boolean landed = taken.isEmpty() || deliver(round, taken);
-        outage.end();
         if (!taken.isEmpty()) {
-            leeway.noteCall(began);
+            lastTakenNanos = began;
         }
-        if (landed && !backlog) {
+        if (land(round, load, taken, began) && !backlog) {
             drainedAsOfNanos = began;
             round.answer(new Done());
         }
-        if (!taken.isEmpty()) {
-            feed.clear(layout.id(), taken);
-            compaction.noteCleared(taken.size());
+        clear();
+    }
+
+    /** Sends both in one bulk, and answers the writers of the load. False as for {@link #send}. */
+    private boolean land(Rounds<Done>.Round round, Satchel.Load load, List<Feed.Entry> taken, long beganNanos) {
+        List<Feed.Entry> documents = load.with(taken);
+        boolean landed = documents.isEmpty() || deliver(round, documents);
+        outage.end();
+        if (!documents.isEmpty()) {
+            leeway.noteCall(beganNanos);
+        }
+        satchel.noteSent(load, taken);
+        if (landed) {
+            load.writers().forEach(writer -> writer.complete(new Done()));
+        }
+        return landed;
+    }
+
+    private void clear() {
+        List<Feed.Stamp> sent = satchel.takeSent();
+        if (!sent.isEmpty()) {
+            feed.clear(layout.id(), sent);
+            compaction.noteCleared(sent.size());
         }
     }
 

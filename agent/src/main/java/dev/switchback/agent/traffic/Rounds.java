@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
@@ -85,6 +86,10 @@ public final class Rounds<T> {
                 }
             }
             return parcels.size() == members.size() ? parcels : List.of();
+        }
+
+        public boolean hasOthersThan(Set<CompletableFuture<T>> these) {
+            return members.stream().anyMatch(waiter -> !these.contains(waiter.done()));
         }
 
         /** For a trip that has covered {@link #keys}, though not everything. */

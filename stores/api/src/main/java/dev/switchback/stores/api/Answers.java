@@ -1,7 +1,9 @@
 package dev.switchback.stores.api;
 
+import dev.switchback.protocol.LayoutId;
 import dev.switchback.protocol.data.DataReply;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -9,8 +11,13 @@ import org.jspecify.annotations.Nullable;
  * What a store answered, before the other store has had its say.
  *
  * @param mirrored present if the records are also kept in another store; no reply may then be given until it is settled
+ * @param documents of a lone write, for those layouts of indexes that need nothing else of its transaction
  */
-public record Answers(List<DataReply> replies, @Nullable Mirrored mirrored) {
+public record Answers(List<DataReply> replies, @Nullable Mirrored mirrored, Map<LayoutId, Feed.Entry> documents) {
+
+    public Answers(List<DataReply> replies, @Nullable Mirrored mirrored) {
+        this(replies, mirrored, Map.of());
+    }
 
     /**
      * What stands between the replies and their clients.

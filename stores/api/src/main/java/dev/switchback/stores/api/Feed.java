@@ -16,6 +16,13 @@ import org.jspecify.annotations.Nullable;
 /** One shard's part of a search index: its documents, outbox and progress. Every call may fail with a {@link StoreException}. */
 public interface Feed {
 
+    /** Names one version of one record. */
+    sealed interface Versioned {
+        List<String> key();
+
+        Version version();
+    }
+
     /**
      * A record's document at its version.
      *
@@ -28,10 +35,15 @@ public interface Feed {
             Version version,
             @Nullable String source,
             @Nullable String failure,
-            long door) {}
+            long door) implements Versioned {
+
+        public Stamp stamp() {
+            return new Stamp(key, version);
+        }
+    }
 
     /** A record's version, without its document. */
-    record Stamp(List<String> key, Version version) {}
+    record Stamp(List<String> key, Version version) implements Versioned {}
 
     /** How far one layout has come. */
     record Progress(MirrorFacts facts, long round, long totalRecords, long copiedRecords, long verifiedRecords) {}
@@ -90,10 +102,15 @@ public interface Feed {
     boolean predates(LayoutId layout);
 
     /** The documents of up to {@code limit} of the keys in the layout's outbox. None if it is not attached here. */
-    List<Entry> take(LayoutId layout, int limit);
+    default List<Entry> take(LayoutId layout, int limit) {
+        return take(layout, limit, List.of());
+    }
+
+    /** The same, as if the entries of exactly these versions had been cleared. */
+    List<Entry> take(LayoutId layout, int limit, List<Stamp> held);
 
     /** Removes the outbox's entries up to these versions. */
-    void clear(LayoutId layout, List<Entry> landed);
+    void clear(LayoutId layout, List<? extends Versioned> landed);
 
     /** Removes all but each record's last entry. */
     void thin(LayoutId layout);

@@ -83,7 +83,8 @@ final class Indexed {
                 ALTER TABLE ${feed}.layouts DROP suspension_epoch, DROP suspended, DROP overflows, DROP overflows_mended;
                 ALTER TABLE ${feed}.indexes DROP barred;
                 ALTER TABLE ${feed}.layouts DROP source, DROP source_fields, DROP source_mark;
-                DROP FUNCTION ${feed}.source, ${feed}.source_changes;
+                DROP FUNCTION ${feed}.source, ${feed}.source_changes, ${feed}.follow_layouts, ${feed}.made_from;
+                DROP FUNCTION IF EXISTS ${feed}.made_for_1;
                 UPDATE ${feed}.format SET format = 3"""));
         if (format <= 2) {
             rig.database.alter(names.fill("""

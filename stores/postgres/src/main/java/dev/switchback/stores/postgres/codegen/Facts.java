@@ -79,7 +79,14 @@ public record Facts(Blueprint blueprint) {
                 .with("tables", Sql.textArray(blueprint.tableNames()))
                 .with("oldTables", Sql.textArray(blueprint.old().tableNames()))
                 .with("guard", Sql.literal(GUARD))
-                .with("documents", blueprint.keys().names().scope().render("codegen/reach#documents"));
+                .with(
+                        "documents",
+                        blueprint
+                                .keys()
+                                .names()
+                                .scope()
+                                .with("queryOfP", new Scope().render("codegen/reach#query_of_p"))
+                                .render("codegen/reach#documents"));
         Scope scope = base.with("matters", matters(base)).with("digest", base.render("codegen/facts#digest"));
         for (String part : List.of("objects", "attachments", "settings", "belongings", "storage", "hidden")) {
             scope = scope.with(part, base.render("codegen/fact_kinds#" + part));

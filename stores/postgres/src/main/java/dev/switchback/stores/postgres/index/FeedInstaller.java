@@ -80,6 +80,7 @@ public record FeedInstaller(Site site) {
                     + Sql.lines(
                             added, layout -> scope.with("layout", layout.id()).render("index/feed#attach"))
                     + Sql.lines(removed, id -> detach(scope.with("layout", id)))
+                    + scope.fill("SELECT ${feed}.follow_layouts();\n")
                     + (feeding
                             ? Sql.lines(
                                     open, table -> scope.with("table", table).render("index/feed#guard_table"))
@@ -100,6 +101,7 @@ public record FeedInstaller(Site site) {
                         List.of("inserted_${layout}", "updated_${layout}"),
                         trigger -> Shelf.dropTrigger(layout.fill(trigger), layout.fill("${state}.versions")))
                 + Shelf.dropFunction(layout.fill("${feed}.documents_${layout}"))
+                + Shelf.dropFunction(layout.fill("${feed}.made_for_${layout}"))
                 + layout.render("index/feed#detach");
     }
 
@@ -144,9 +146,7 @@ public record FeedInstaller(Site site) {
                 .with("dataErrors", Errors.DATA_ERRORS)
                 .with("reasonOfError", new Scope().render("codegen/layout#reason_of_error"));
         if (!FeedFormat.exists(session, site.names())) {
-            session.execute(scope.with("format", FeedFormat.FIRST)
-                    .with("keyOfNew", Sql.columns("NEW.", keys.parts()))
-                    .render("index/feed#schema"));
+            session.execute(scope.with("format", FeedFormat.FIRST).render("index/feed#schema"));
         }
         FeedFormat.upgrade(session, site);
         new Neighbours(session, site.names()).afterCreatingOurs();
@@ -163,7 +163,11 @@ public record FeedInstaller(Site site) {
                 : named.with("keysGiven", named.render("codegen/keys#with_other_spellings"))
                         .with("isItsId", named.render("codegen/keys#is_its_id"));
         session.execute(scope.with("pinned", Blueprint.pinnedFor(plan.document()))
-                .with("document", plan.document())
+                .with(
+                        "document",
+                        scope.with("record", "_w._record")
+                                .with("query", plan.document())
+                                .render("index/feed#document"))
                 .with("keysAsked", scope.render("index/feed#keys_asked"))
                 .render("index/feed#documents"));
     }

@@ -28,6 +28,7 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Calls the functions of feed.sql. */
@@ -81,13 +82,25 @@ public final class PostgresFeed implements Feed {
     }
 
     @Override
-    public List<Entry> take(LayoutId layout, int limit) {
-        return calls.ifInstalled(session ->
-                session.query(scope.fill(withDoor(layout) + "take(?, ?)"), PostgresFeed::entry, layout.value(), limit));
+    public List<Entry> take(LayoutId layout, int limit, List<Stamp> held) {
+        String[] flat = held.stream()
+                .flatMap(stamp -> Stream.concat(
+                        stamp.key().stream(),
+                        Stream.of(
+                                        stamp.version().epoch().value(),
+                                        stamp.version().counter())
+                                .map(String::valueOf)))
+                .toArray(String[]::new);
+        return calls.ifInstalled(session -> session.query(
+                scope.fill(withDoor(layout) + "take(?, ?, ?::text[])"),
+                PostgresFeed::entry,
+                layout.value(),
+                limit,
+                flat));
     }
 
     @Override
-    public void clear(LayoutId layout, List<Entry> landed) {
+    public void clear(LayoutId layout, List<? extends Versioned> landed) {
         calls.promptly(
                 "SELECT ${feed}.clear(?, ?::text[], ?, ?)",
                 _ -> true,
@@ -285,17 +298,17 @@ public final class PostgresFeed implements Feed {
         return scope.with("progress", pass == Ranges.Pass.COPY ? "copied" : "verified");
     }
 
-    private static List<String> parts(List<Entry> entries) {
-        return Parcels.parts(entries.stream().map(Entry::key).toList());
+    private static List<String> parts(List<? extends Versioned> entries) {
+        return Parcels.parts(entries.stream().map(Versioned::key).toList());
     }
 
-    private static long[] epochs(List<Entry> entries) {
+    private static long[] epochs(List<? extends Versioned> entries) {
         return entries.stream()
                 .mapToLong(entry -> entry.version().epoch().value())
                 .toArray();
     }
 
-    private static long[] counters(List<Entry> entries) {
+    private static long[] counters(List<? extends Versioned> entries) {
         return entries.stream().mapToLong(entry -> entry.version().counter()).toArray();
     }
 }

@@ -45,9 +45,20 @@ public final class FeedFormat {
             session.execute(scope.render("index/feed_rounds#to_format_2"));
             session.execute(scope.render("index/feed_checkpoints#to_format_3"));
             session.execute(scope.with("sources", Partitions.installed(scope).render("index/feed_sources#to_format_4"))
+                    .with("writes", writes(scope, keys))
                     .render("index/feed_suspensions#to_format_4"));
         }
         Installed.requireFormat(session, names.feed(), "format", CURRENT);
+    }
+
+    private static String writes(Scope scope, Keys keys) {
+        return scope.with("keyOfNew", Sql.columns("NEW.", keys.parts()))
+                .with("postedMore", HandedDocuments.POSTED_MORE)
+                .with("queryOfP", scope.render("codegen/reach#query_of_p"))
+                .with(
+                        "document",
+                        scope.with("record", "_record").with("query", "%1$s").render("index/feed#document"))
+                .render("index/feed_writes#to_format_4");
     }
 
     public static boolean exists(Session session, Names names) {

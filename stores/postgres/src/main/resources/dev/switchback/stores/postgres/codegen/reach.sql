@@ -7,9 +7,12 @@
 -- name: name
 (?:"[^"]+")+|[[:alpha:]_][[:alnum:]_$]*
 
+-- name: query_of_p
+-- An index's query, from where feed.sql has put it in the function p.
+substring(p.prosrc FROM '\(_d\.\*\)::text FROM \((.*)\) _d\)')
+
 -- name: documents
--- An index's query, from where feed.sql has put it.
-SELECT substring(p.proname FROM 'documents_(\d+)'), 'to_json(' || substring(p.prosrc FROM '\(_d\.\*\)::text FROM \((.*)\) _d\)')
+SELECT substring(p.proname FROM 'documents_(\d+)'), 'to_json(' || ${queryOfP}
 FROM pg_depend d JOIN pg_proc p ON (p.tableoid, p.oid) = (d.classid, d.objid)
 WHERE (d.refclassid, d.refobjid) = ('pg_namespace'::regclass, to_regnamespace(${feedName})) AND p.proname ~ 'documents_\d+'
 

@@ -57,13 +57,6 @@ CREATE TABLE ${feed}.ranges (
 
 CREATE TYPE ${feed}.entry AS (key text[], epoch bigint, counter bigint, source text, failure text);
 
--- The layout is the trigger's argument and not a row, which a writer with an old snapshot would miss.
-CREATE FUNCTION ${feed}.post() RETURNS trigger LANGUAGE plpgsql AS $switchback$
-BEGIN
-  INSERT INTO ${feed}.outbox VALUES (TG_ARGV[0]::bigint, ${keyOfNew}, NEW.epoch, NEW.counter);
-  RETURN NULL;
-END $switchback$;
-
 CREATE FUNCTION ${feed}.refuse_truncate() RETURNS trigger LANGUAGE plpgsql AS $switchback$
 BEGIN
   RAISE feature_not_supported USING MESSAGE = format('switchback: %I cannot be truncated while it has a search index', TG_TABLE_NAME), HINT = 'Use DELETE.';
@@ -73,17 +66,6 @@ CREATE VIEW ${feed}.truncatable AS
   SELECT t.name FROM ${state}.state s, unnest(s.tables) t(name)
   WHERE to_regclass(t.name) IS NOT NULL
     AND NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = to_regclass(t.name) AND tgname = 'switchbackix_truncate');
-
-CREATE FUNCTION ${feed}.take(_layout bigint, _limit integer) RETURNS SETOF ${feed}.entry LANGUAGE plpgsql STABLE ${pinned} SET lock_timeout = '2s' AS $switchback$
-DECLARE
-  _ignored text := pg_advisory_xact_lock_shared(${structureLock});
-  _parts text[] := ARRAY(SELECT unnest(ARRAY[${keyAsParts}])
-                         FROM (SELECT DISTINCT ${keyNames} FROM ${feed}.outbox WHERE layout = _layout ORDER BY ${keyNames} LIMIT _limit) k);
-BEGIN
-  IF _parts <> '{}' THEN
-    RETURN QUERY EXECUTE format('SELECT * FROM %s.documents_%s($1, NULL, NULL, 0)', ${feedName}, _layout) USING _parts;
-  END IF;
-END $switchback$;
 
 -- Losing this in a crash only has the documents sent again, so it does not wait for the disk.
 CREATE FUNCTION ${feed}.clear(_layout bigint, _parts text[], _epochs bigint[], _counters bigint[]) RETURNS void LANGUAGE plpgsql ${pinned} SET lock_timeout = '2s' AS $switchback$
@@ -176,9 +158,7 @@ BEGIN
   -- Gathered first, because rows that have been returned stay returned when a later one fails.
   _entries := ARRAY(
     SELECT ROW(ARRAY[${keyAsParts}], coalesce(_v.epoch, 0), coalesce(_v.counter, 0),
-               CASE WHEN (_w._record).${firstKeyField} IS NOT NULL AND ${isItsId} THEN (WITH record AS (SELECT (_w._record).*) SELECT to_json(_d.*)::text FROM (
-${document}
-) _d) END, NULL)::${feed}.entry
+               CASE WHEN (_w._record).${firstKeyField} IS NOT NULL AND ${isItsId} THEN ${document} END, NULL)::${feed}.entry
     FROM (SELECT unnest(_keys) AS _key, unnest(${code}.load_shown(_keys)) AS _record FROM (SELECT ${keysAsked} AS _keys OFFSET 0) asked OFFSET 0) _w
     CROSS JOIN LATERAL (SELECT (_w._key).*) k
     LEFT JOIN LATERAL (SELECT epoch, counter FROM ${state}.versions t WHERE ${versionMatches} OFFSET 0) _v ON true);
@@ -194,6 +174,11 @@ EXCEPTION WHEN ${dataErrors} THEN
     RETURN QUERY SELECT * FROM ${feed}.documents_${layout}(_parts[_half + 1:], NULL, NULL, -1);
   END IF;
 END $switchback$;
+
+-- name: document
+(WITH record AS (SELECT (${record}).*) SELECT to_json(_d.*)::text FROM (
+${query}
+) _d)
 
 -- name: keys_asked
 CASE WHEN _parts IS NULL THEN ${code}.keys_between((${code}.keys_of(_from))[1], (${code}.keys_of(_upto))[1], _size) ELSE ${keysGiven} END

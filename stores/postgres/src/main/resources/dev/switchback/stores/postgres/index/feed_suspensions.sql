@@ -20,6 +20,8 @@ ALTER TABLE ${feed}.layouts
 ALTER TABLE ${feed}.indexes ADD barred bigint[] NOT NULL DEFAULT '{}', ADD CHECK (NOT (open AND serving = ANY (barred)));
 
 ${sources}
+
+${writes}
 END $upgrade$
 
 -- name: standing
