@@ -8,8 +8,8 @@
 - name: write-fence
   rule: A routed write needs the fence at its epoch
   file: postgres/codegen/routed.sql
-  text: 'k.epoch IS DISTINCT FROM ${epochOfK}'
-  replacement: '${epochOfK} IS NULL'
+  text: '${writersEpoch} IS DISTINCT FROM ${fence}'
+  replacement: '${fence} IS NULL'
   model:
     file: MemoryAuthority.java
     text: 'return !operation.epoch().equals('
@@ -17,7 +17,7 @@
 - name: read-fence
   rule: So does a routed read
   file: postgres/codegen/routed.sql
-  text: 'k.asked IS DISTINCT FROM ${epochOfK}'
+  text: '${readersEpoch} IS DISTINCT FROM ${fence}'
   replacement: 'false'
   model:
     file: MemoryAuthority.java

@@ -17,24 +17,20 @@ record RoutedCode(Blueprint blueprint, LayoutCode layouts) {
     String functions() {
         Mapping old = blueprint.old();
         List<String> keyFields = blueprint.keys().slicing().keyColumns();
-        Scope scope = blueprint
-                .scope()
-                .with("loadOld", layouts.loadOne(blueprint.pins().records(old)));
         Blueprint.Migration migration = blueprint.migration();
         boolean moving = blueprint.move() != null;
-        return scope.with("firstEpoch", old.layout().firstEpoch())
-                        .with("fieldNames", Sql.textArray(Table.names(old.fields())))
+        Scope shared = shared();
+        Scope scope = deciding(shared, "k.", "s.", "k.epoch", "k.asked", shared.get("epochOfK"));
+        List<String> wholeFields =
+                layouts.form().whole().stream().map(MappedTable::field).toList();
+        return scope.with("fieldNames", Sql.textArray(Table.names(old.fields())))
                         .with(
                                 "keyAsJson",
                                 Sql.each(
                                         ", ", keyFields.size(), i -> Sql.literal(keyFields.get(i)) + ", k.k" + (i + 1)))
                         .with("recordHasKey", blueprint.keys().matches("_record.", keyFields))
                         .with("defaults", defaults(keyFields))
-                        .with(
-                                "wholeFields",
-                                Sql.textArray(layouts.form().whole().stream()
-                                        .map(MappedTable::field)
-                                        .toList()))
+                        .with("lessWholeFields", wholeFields.isEmpty() ? "" : " - " + Sql.textArray(wholeFields))
                         .with("requestedRows", Sql.lines(requestedRows(), RequestedRows::statements))
                         .with("patchTargets", patchTargets())
                         .with(
@@ -48,11 +44,6 @@ record RoutedCode(Blueprint blueprint, LayoutCode layouts) {
                                         : migration == null
                                                 ? ""
                                                 : scope.fill("_ignored := ${code}.mirror_forward(_keys, _records);"))
-                        .with(
-                                "epochOfK",
-                                moving
-                                        ? scope.render("move/move_outbox#epoch_of_key")
-                                        : scope.fill("_fences[${sliceOfK} + 1]"))
                         .with("beforeWrite", moving ? scope.render("move/move_outbox#before_write") : "")
                         .with("afterRead", moving ? scope.render("move/move_outbox#after_read") : "")
                         .with(
@@ -62,13 +53,44 @@ record RoutedCode(Blueprint blueprint, LayoutCode layouts) {
                                 "loadAuthority",
                                 migration == null
                                         ? scope.get("loadOld")
-                                        : scope.with(
-                                                        "loadNew",
-                                                        layouts.loadOne(
-                                                                blueprint.pins().records(migration.next())))
+                                        : scope.with("authority", scope.render("codegen/routed#authority_of_key"))
                                                 .render("codegen/routed#load_authority"))
                         .render("codegen/routed#functions")
+                + "\n" + new OneRecordCode(blueprint, layouts.form()).functions(shared)
                 + "\n" + scope.render("jdbc/unconfirmed#functions");
+    }
+
+    /** What the functions for a set and those for one record have in common. */
+    private Scope shared() {
+        Blueprint.Migration migration = blueprint.migration();
+        Scope scope =
+                blueprint.scope().with("firstEpoch", blueprint.old().layout().firstEpoch());
+        return scope.with("loadOld", layouts.loadOne(blueprint.pins().records(blueprint.old())))
+                .with(
+                        "loadNew",
+                        migration == null
+                                ? ""
+                                : layouts.loadOne(blueprint.pins().records(migration.next())))
+                .with("tags", scope.render("codegen/routed#tags"))
+                .with("leave", scope.render("codegen/routed#leave"))
+                .with(
+                        "epochOfK",
+                        blueprint.move() != null
+                                ? scope.render("move/move_outbox#epoch_of_key")
+                                : scope.fill("_fences[${sliceOfK} + 1]"));
+    }
+
+    /** Adds the rules that decide an operation. {@code asked} and {@code found} begin the names of what they look at. */
+    static Scope deciding(
+            Scope scope, String asked, String found, String writersEpoch, String readersEpoch, String fence) {
+        Scope named = scope.with("asked", asked)
+                .with("found", found)
+                .with("writersEpoch", writersEpoch)
+                .with("readersEpoch", readersEpoch)
+                .with("fence", fence);
+        return scope.with("outcome", named.render("codegen/routed#outcome"))
+                .with("writeIsStale", named.render("codegen/routed#write_is_stale"))
+                .with("readIsStale", named.render("codegen/routed#read_is_stale"));
     }
 
     private List<RequestedRows> requestedRows() {

@@ -35,6 +35,8 @@ public final class Errors {
     /** The classes in which a function says that it will not or cannot run, however often it is asked. */
     private static final Pattern LASTING = Pattern.compile("(0A|28|3F|42)...|55000");
 
+    private static final Pattern READS_KEYS = Pattern.compile("\\.(keys|one_key)_of\\(");
+
     private Errors() {}
 
     /**
@@ -106,7 +108,7 @@ public final class Errors {
         if ("switchback_misfit".equals(server.getConstraint())) {
             return "misfit";
         }
-        if (String.valueOf(server.getWhere()).contains(".keys_of(")) {
+        if (READS_KEYS.matcher(String.valueOf(server.getWhere())).find()) {
             return "bad_key";
         }
         return switch (state) {

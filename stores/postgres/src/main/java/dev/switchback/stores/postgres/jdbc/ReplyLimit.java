@@ -17,7 +17,7 @@ import org.postgresql.util.ServerErrorMessage;
 public final class ReplyLimit {
     public static final int USUAL_BYTES = 1 << 20;
     private static final int MOST_BYTES = 9 << 20;
-    private static final String MARKER = "switchback_reply_too_large";
+    public static final String MARKER = "switchback_reply_too_large";
     private static final FairShare LARGE_CALLS = new FairShare(4, 3);
 
     private static volatile BooleanSupplier room = () -> true;

@@ -25,8 +25,10 @@ import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.LongFunction;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -41,6 +43,7 @@ final class PostgresAuthority implements Authority {
 
     private final Site site;
     private final Standstill standstill;
+    private final LoneCalls lone;
     private final String read;
     private final String list;
     private final String write;
@@ -49,6 +52,7 @@ final class PostgresAuthority implements Authority {
         this.site = site;
         standstill = site.server().standstill(site.names());
         Scope scope = site.names().scope();
+        lone = new LoneCalls(scope);
         read = ReplyLimit.query(scope.fill("${code}.read(?::text[], ?)"));
         list = ReplyLimit.query(scope.fill("${code}.list(?::text[], ?, ?, ?)"));
         write = ReplyLimit.query(
@@ -83,6 +87,18 @@ final class PostgresAuthority implements Authority {
 
     @Override
     public Answers read(List<Operation> gets) {
+        if (gets.size() == 1 && lone.areInstalled()) {
+            Optional<LoneCalls.Answer> answer = ReplyLimit.within(
+                    site.server(),
+                    ReplyLimit.USUAL_BYTES,
+                    true,
+                    allowed -> call(
+                            () -> site.server().reading(gets),
+                            session -> lone.read(session, gets.getFirst(), allowed)));
+            if (answer.isPresent()) {
+                return alone(answer.get());
+            }
+        }
         return separately(ReplyLimit.within(
                 site.server(),
                 ReplyLimit.USUAL_BYTES,
@@ -104,6 +120,17 @@ final class PostgresAuthority implements Authority {
 
     @Override
     public Answers write(List<Operation> writes, Duration rowWait) {
+        if (writes.size() == 1 && lone.areInstalled()) {
+            Optional<LoneCalls.Answer> answer = writing(
+                    writes,
+                    false,
+                    allowed -> call(
+                            site.server()::foreground,
+                            session -> lone.write(session, writes.getFirst(), rowWait, allowed)));
+            if (answer.isPresent()) {
+                return alone(answer.get());
+            }
+        }
         return separately(callWrite(writes, false, rowWait));
     }
 
@@ -113,26 +140,31 @@ final class PostgresAuthority implements Authority {
     }
 
     private List<Row> callWrite(List<Operation> writes, boolean atomic, Duration rowWait) {
-        long sentBytes = writes.stream()
-                .mapToLong(each -> each.body() == null ? 0 : each.body().length())
-                .sum();
+        return writing(
+                writes,
+                atomic,
+                allowed -> call(
+                        site.server()::foreground,
+                        write,
+                        allowed,
+                        texts(writes, each -> each.kind().name()),
+                        keyParts(writes),
+                        epochs(writes),
+                        texts(writes, Operation::body),
+                        texts(writes, each -> tags(each.ifMatch())),
+                        texts(writes, each -> tags(each.ifNoneMatch())),
+                        atomic,
+                        (int) rowWait.toMillis()));
+    }
+
+    /** {@code call} takes the bytes that its reply is allowed. */
+    private <T> T writing(List<Operation> writes, boolean atomic, LongFunction<T> call) {
+        long expectedBytes = ReplyLimit.USUAL_BYTES;
+        for (Operation each : writes) {
+            expectedBytes += each.body() == null ? 0 : each.body().length();
+        }
         try {
-            return ReplyLimit.within(
-                    site.server(),
-                    ReplyLimit.USUAL_BYTES + sentBytes,
-                    atomic || writes.size() == 1,
-                    allowed -> call(
-                            site.server()::foreground,
-                            write,
-                            allowed,
-                            texts(writes, each -> each.kind().name()),
-                            keyParts(writes),
-                            epochs(writes),
-                            texts(writes, Operation::body),
-                            texts(writes, each -> tags(each.ifMatch())),
-                            texts(writes, each -> tags(each.ifNoneMatch())),
-                            atomic,
-                            (int) rowWait.toMillis()));
+            return ReplyLimit.within(site.server(), expectedBytes, atomic || writes.size() == 1, call);
         } catch (StoreException e) {
             if (e.kind() == StoreException.Kind.LOST) {
                 doubt(writes, e.getCause() instanceof SQLWarning);
@@ -153,28 +185,43 @@ final class PostgresAuthority implements Authority {
     }
 
     private List<Row> call(Supplier<Session> sessions, String sql, @Nullable Object... parameters) {
+        List<Row> rows = call(sessions, session -> session.query(sql, Row::read, parameters));
+        rows.sort(Comparator.comparingInt(Row::number));
+        return rows;
+    }
+
+    private <T> T call(Supplier<Session> sessions, Function<Session, T> work) {
         try {
-            return callOnce(sessions, sql, parameters);
+            return callOnce(sessions, work);
         } catch (StoreException e) {
             if (e.code().equals(Unconfirmed.CODE)) {
                 site.server().standbys().notesOf(site.names()).await(site.server(), site.names());
-                return callOnce(sessions, sql, parameters);
+                return callOnce(sessions, work);
             }
             // A call that waited while the functions were replaced fails, having done nothing. The next one finds the
             // new ones.
             if (e.kind() == StoreException.Kind.FAILED || e.code().equals(Errors.CODE_REPLACED)) {
-                return callOnce(sessions, sql, parameters);
+                return callOnce(sessions, work);
             }
             throw e;
         }
     }
 
-    private List<Row> callOnce(Supplier<Session> sessions, String sql, @Nullable Object... parameters) {
+    private <T> T callOnce(Supplier<Session> sessions, Function<Session, T> work) {
         try (Session session = sessions.get()) {
-            List<Row> rows = standstill.call(() -> session.query(sql, Row::read, parameters));
-            rows.sort(Comparator.comparingInt(Row::number));
-            return rows;
+            return standstill.call(() -> work.apply(session));
         }
+    }
+
+    private Answers alone(LoneCalls.Answer answer) {
+        DataReply reply = switch (answer.outcome()) {
+            case "STALE" -> stale();
+            case "NOT_FOUND", "PRECONDITION_FAILED" -> refusal(answer.outcome(), "");
+            default ->
+                new DataReply.Served(List.of(new RecordResult(
+                        RecordResult.Outcome.valueOf(answer.outcome()), null, answer.version(), answer.record())));
+        };
+        return new Answers(List.of(reply), answer.mirrored());
     }
 
     private Answers separately(List<Row> rows) {

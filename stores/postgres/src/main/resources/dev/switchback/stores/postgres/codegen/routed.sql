@@ -31,15 +31,17 @@ BEGIN
       (SELECT string_agg(to_json(name)::text, ', ') FROM jsonb_object_keys(_unknown) name));
   END IF;
   IF _current.${firstKeyField} IS NULL THEN
-    _implied := jsonb_build_object(${keyAsJson});
+    IF NOT _body ?& ${fieldNames} THEN
+      _implied := jsonb_build_object(${keyAsJson});
 ${defaults}
-    _body := _implied || _body;
+      _body := _implied || _body;
+    END IF;
   ELSIF jsonb_path_exists(_body, 'strict $.* ? (@.type() == "object")') THEN
     _body := (SELECT jsonb_object_agg(key, ${code}.merge_patch(CASE WHEN jsonb_typeof(value) <> 'object' THEN NULL::jsonb
 ${patchTargets}
                 END, value)) FROM jsonb_each(_body));
   END IF;
-  _record := jsonb_populate_record(_current, _body - ${wholeFields});
+  _record := jsonb_populate_record(_current, _body${lessWholeFields});
 ${requestedRows}
   IF (${recordHasKey}) IS NOT TRUE THEN
     RAISE invalid_parameter_value USING MESSAGE = 'the key in the body is not the key in the path';
@@ -92,7 +94,7 @@ BEGIN
   _ignored := set_config('lock_timeout', _row_wait_ms::text, true);
 ${beforeWrite}
 
-  SELECT array_agg(ROW(${keyOfK}, n, round, kind, epoch, k.epoch IS DISTINCT FROM ${epochOfK}, body::jsonb,
+  SELECT array_agg(ROW(${keyOfK}, n, round, kind, epoch, ${writeIsStale}, body::jsonb,
                        string_to_array(if_match, ','), string_to_array(if_none_match, ','))::${code}.operation), max(round)
   INTO _operations, _rounds
   FROM (SELECT *, row_number() OVER (PARTITION BY ${keyNames} ORDER BY n) AS round
@@ -111,17 +113,11 @@ ${beforeWrite}
     INTO _refused, _applied, _keys, _given
     FROM (SELECT *, outcome IN ('CREATED', 'UPDATED', 'DELETED') AS applies
           FROM (SELECT k.*, greatest(v.counter, ${floor}) AS counter,
-                       CASE WHEN k.stale THEN 'STALE'
-                            WHEN NOT s.present AND k.kind <> 'PUT' THEN 'NOT_FOUND'
-                            WHEN NOT (s.present AND k.if_match && s.tags) AND k.if_match IS NOT NULL THEN 'PRECONDITION_FAILED'
-                            WHEN s.present AND k.if_none_match && s.tags THEN 'PRECONDITION_FAILED'
-                            WHEN k.kind = 'DELETE' THEN 'DELETED'
-                            WHEN s.present THEN 'UPDATED'
-                            ELSE 'CREATED' END AS outcome
+                       CASE WHEN k.stale THEN 'STALE' ELSE ${outcome} END AS outcome
                 FROM unnest(_operations) k
                 LEFT JOIN LATERAL (SELECT epoch, counter FROM ${state}.versions t WHERE ${versionMatches} OFFSET 0) v ON true,
                 LATERAL (SELECT (SELECT true FROM ${root} t WHERE ${rootMatches}) IS NOT NULL AS present,
-                                ARRAY['*', concat(coalesce(nullif(v.epoch, 0), ${firstEpoch}), '.', coalesce(v.counter, 0))] AS tags OFFSET 0) s
+                                ${tags} AS tags OFFSET 0) s
                 WHERE k.round = _round OFFSET 0) decided) k;
 
     IF _refused IS NOT NULL THEN
@@ -161,11 +157,7 @@ ${keepSpelling}
       FROM (SELECT unnest(_applied) AS a, unnest(_keys) AS key, unnest(_records) AS r) w,
            LATERAL (SELECT (w.key).*) k, LATERAL (SELECT epoch, counter FROM ${state}.versions t WHERE ${versionMatches} OFFSET 0) v;
   END LOOP;
-  -- For the user's deferred triggers, which fire after this call.
-  IF ${state}.zone() IS NOT NULL THEN
-    _ignored := set_config('TimeZone', ${state}.zone(), false);
-  END IF;
-  _ignored := ${hearWarnings};
+${leave}
 END $switchback$;
 
 -- STABLE, so the fence, the version and the record come from one snapshot, without the fence lock.
@@ -183,7 +175,7 @@ BEGIN
   RETURN QUERY
     SELECT n::integer, CASE WHEN stale THEN 'STALE' WHEN record IS NULL THEN 'NOT_FOUND' ELSE 'FOUND' END,
            coalesce(nullif(epoch, 0), ${firstEpoch}), coalesce(counter, 0), record, NULL::text[]
-    FROM (SELECT k.n, k.asked IS DISTINCT FROM ${epochOfK} AS stale, v.epoch, v.counter, to_json(${loadAuthority})::text AS record
+    FROM (SELECT k.n, ${readIsStale} AS stale, v.epoch, v.counter, to_json(${loadAuthority})::text AS record
           FROM unnest(_keys, _epochs) WITH ORDINALITY k(${keyNames}, asked, n)
           LEFT JOIN LATERAL (SELECT epoch, counter FROM ${state}.versions t WHERE ${versionMatches} OFFSET 0) v ON true
           OFFSET 0) found;
@@ -213,6 +205,28 @@ ${beforeList}
   END LOOP;
 END $switchback$;
 
+-- name: write_is_stale
+${writersEpoch} IS DISTINCT FROM ${fence}
+
+-- name: read_is_stale
+${readersEpoch} IS DISTINCT FROM ${fence}
+
+-- name: tags
+ARRAY['*', concat(coalesce(nullif(v.epoch, 0), ${firstEpoch}), '.', coalesce(v.counter, 0))]
+
+-- name: outcome
+CASE WHEN NOT ${found}present AND ${asked}kind <> 'PUT' THEN 'NOT_FOUND'
+     WHEN NOT (${found}present AND ${asked}if_match && ${found}tags) AND ${asked}if_match IS NOT NULL THEN 'PRECONDITION_FAILED'
+     WHEN ${found}present AND ${asked}if_none_match && ${found}tags THEN 'PRECONDITION_FAILED'
+     WHEN ${asked}kind = 'DELETE' THEN 'DELETED'
+     WHEN ${found}present THEN 'UPDATED'
+     ELSE 'CREATED' END
+
+-- name: leave
+  -- The zone is for the user's deferred triggers, which fire after this call.
+  _ignored := concat(CASE WHEN ${state}.zone() IS NOT NULL THEN set_config('TimeZone', ${state}.zone(), false) END,
+${hearWarnings});
+
 -- name: default
     IF NOT _body ? ${name} THEN
       _implied := _implied || jsonb_build_object(${name}, ${value});
@@ -236,8 +250,11 @@ END $switchback$;
 -- name: mapped_kept
     PERFORM ${code}.require_same(_keys[_i:_i], ARRAY[ROW(${expected})::${code}.record], ARRAY[_r]);
 
+-- name: authority_of_key
+(SELECT authority FROM ${state}.fences WHERE slice = ${sliceOfK})
+
 -- name: load_authority
-CASE WHEN (SELECT authority FROM ${state}.fences WHERE slice = ${sliceOfK}) = ${mirror} AND NOT ${code}.owes() THEN ${loadNew} ELSE ${loadOld} END
+CASE WHEN ${authority} = ${mirror} AND NOT ${code}.owes() THEN ${loadNew} ELSE ${loadOld} END
 
 -- name: before_list
   IF _epochs <> ${code}.epochs() THEN

@@ -1,0 +1,99 @@
+package dev.switchback.stores.postgres.codegen;
+
+import dev.switchback.protocol.spec.TableSpec;
+import dev.switchback.stores.postgres.catalog.Keys;
+import dev.switchback.stores.postgres.catalog.MappedTable;
+import dev.switchback.stores.postgres.catalog.Mapping;
+import dev.switchback.stores.postgres.catalog.Table;
+import dev.switchback.stores.postgres.catalog.Table.Column;
+import dev.switchback.stores.postgres.jdbc.ReplyLimit;
+import dev.switchback.stores.postgres.sql.Scope;
+import dev.switchback.stores.postgres.sql.Sql;
+import java.util.List;
+
+/** Fills in one_record.sql. */
+record OneRecordCode(Blueprint blueprint, RecordForm form) {
+    private static final String TEMPLATES = "codegen/one_record#";
+
+    /** {@code shared} has what {@link RoutedCode} gives to both forms. */
+    String functions(Scope shared) {
+        Keys keys = blueprint.keys();
+        boolean moving = blueprint.move() != null;
+        boolean splitting = blueprint.migration() != null;
+        Scope scope = RoutedCode.deciding(shared, "_", "_", "_epoch", "_epoch", "_fence")
+                .with("marker", ReplyLimit.MARKER)
+                .with("decide", shared.render(TEMPLATES + "decide"));
+        return withOneRow(scope)
+                .with(
+                        "keyOfParts",
+                        Sql.each(
+                                ", ",
+                                keys.columns().size(),
+                                i -> "_parts[" + (i + 1) + "]::"
+                                        + Keys.typeOf(keys.columns().get(i))))
+                .with("respell", keys.haveOneSpelling() ? "" : scope.fill("k := ${storedKeyOfK};"))
+                .with("requireRoom", scope.render(TEMPLATES + "require_room"))
+                .with("fenceOfK", scope.render(TEMPLATES + (moving ? "fence_in_move" : "fence")))
+                .with("beforeWrite", moving ? scope.render(TEMPLATES + "before_write_in_move") : "")
+                .with(
+                        "afterWrite",
+                        moving
+                                ? scope.render(TEMPLATES + "after_write_in_move")
+                                : splitting ? scope.render(TEMPLATES + "after_write_in_split") : "")
+                .with("isUnsettled", moving ? scope.render(TEMPLATES + "is_unsettled_in_move") : "false")
+                .with(
+                        "loadAuthority",
+                        splitting
+                                ? scope.with("authority", "f.authority").render("codegen/routed#load_authority")
+                                : scope.get("loadOld"))
+                .render(TEMPLATES + "functions");
+    }
+
+    private Scope withOneRow(Scope scope) {
+        MappedTable root = blueprint.old().root();
+        List<String> assigned = Table.names(root.stored().stream()
+                .filter(column -> !column.alwaysIdentity() && !root.key().contains(column.name()))
+                .toList());
+        if (!isOneRow() || assigned.isEmpty()) {
+            return scope.with("isQuiet", "false").with("updateRow", "").with("insertOrDeleteRow", "");
+        }
+        List<String> fields = Table.names(blueprint.old().fields());
+        Scope row = scope.with("typesHold", blueprint.next() == null ? scope.fill("${code}.types_hold()") : "true")
+                .with("beginStoring", scope.render(TEMPLATES + "begin_storing"))
+                .with("endStoring", scope.render(TEMPLATES + "end_storing"))
+                .with("assignments", Sql.list(assigned, name -> "%s = _given.%1$s".formatted(Sql.identifier(name))))
+                .with("held", Sql.columns("t.", assigned))
+                .with("wanted", Sql.columns("_given.", assigned))
+                .with("names", Sql.columns("", root.storedNames()))
+                .with("values", Sql.columns("_given.", root.storedNames()))
+                .with(
+                        "returned",
+                        scope.with("fields", Sql.columns("t.", fields))
+                                .with("targets", Sql.columns("_after.", fields))
+                                .render(TEMPLATES + "returned"));
+        return scope.with("isQuiet", row.render(TEMPLATES + "is_quiet"))
+                .with("updateRow", row.render(TEMPLATES + "update_row"))
+                .with("insertOrDeleteRow", row.render(TEMPLATES + "insert_or_delete_row"));
+    }
+
+    /** Whether a record is just the columns of one row, in their own types. */
+    private boolean isOneRow() {
+        Mapping old = blueprint.old();
+        MappedTable root = old.root();
+        return old.adopted()
+                && old.tables().size() == 1
+                && root.source() == TableSpec.Source.COLUMNS
+                && !root.table().partitioned()
+                && blueprint.keys().haveOneSpelling()
+                && old.fields().stream().allMatch(field -> isColumnOf(root, field));
+    }
+
+    private boolean isColumnOf(MappedTable root, Column field) {
+        return form.asText(field).isEmpty()
+                && form.conversions().convert(root.name(), field, "").isEmpty()
+                && root.table()
+                        .exactColumn(field.name())
+                        .filter(column -> column.type().equals(field.type()))
+                        .isPresent();
+    }
+}

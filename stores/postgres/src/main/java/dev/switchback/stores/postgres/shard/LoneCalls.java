@@ -1,0 +1,83 @@
+package dev.switchback.stores.postgres.shard;
+
+import dev.switchback.protocol.Epoch;
+import dev.switchback.protocol.Version;
+import dev.switchback.protocol.data.Operation;
+import dev.switchback.stores.api.Answers;
+import dev.switchback.stores.api.StoreException;
+import dev.switchback.stores.postgres.jdbc.Session;
+import dev.switchback.stores.postgres.sql.Scope;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Calls the functions of one_record.sql. A call gives nothing, and has done nothing, where an earlier release's are still in place. */
+final class LoneCalls {
+    private static final String UNDEFINED_FUNCTION = "42883";
+
+    /** Each call that finds no function leaves an error in the server's log. */
+    private static final Duration BETWEEN_TRIES = Duration.ofSeconds(10);
+
+    private final String read;
+    private final String write;
+    private volatile long nextTryNanos = System.nanoTime();
+
+    LoneCalls(Scope scope) {
+        read = scope.fill("SELECT * FROM ${code}.read_one(?::text[], ?, ?)");
+        write = scope.fill("SELECT * FROM ${code}.write_one(?, ?::text[], ?, ?::text, ?::text[], ?::text[], ?, ?)");
+    }
+
+    record Answer(String outcome, Version version, @Nullable String record, Answers.@Nullable Mirrored mirrored) {
+        static Answer read(ResultSet row) throws SQLException {
+            long mark = row.getLong(5);
+            boolean isMirrored = !row.wasNull();
+            return new Answer(
+                    row.getString(1),
+                    new Version(new Epoch(row.getLong(2)), row.getLong(3)),
+                    row.getString(4),
+                    isMirrored ? new Answers.Mirrored(mark, row.getBoolean(6) ? Set.of(0) : Set.of()) : null);
+        }
+    }
+
+    boolean areInstalled() {
+        return System.nanoTime() - nextTryNanos >= 0;
+    }
+
+    Optional<Answer> read(Session session, Operation get, long allowedBytes) {
+        return call(session, read, array(get.key()), get.epoch().value(), allowedBytes);
+    }
+
+    Optional<Answer> write(Session session, Operation operation, Duration rowWait, long allowedBytes) {
+        return call(
+                session,
+                write,
+                operation.kind().name(),
+                array(operation.key()),
+                operation.epoch().value(),
+                operation.body(),
+                array(operation.ifMatch()),
+                array(operation.ifNoneMatch()),
+                (int) rowWait.toMillis(),
+                allowedBytes);
+    }
+
+    private Optional<Answer> call(Session session, String sql, @Nullable Object... parameters) {
+        try {
+            return Optional.of(session.query(sql, Answer::read, parameters).getFirst());
+        } catch (StoreException e) {
+            if (!e.code().equals(UNDEFINED_FUNCTION)) {
+                throw e;
+            }
+            nextTryNanos = System.nanoTime() + BETWEEN_TRIES.toNanos();
+            return Optional.empty();
+        }
+    }
+
+    private static String @Nullable [] array(@Nullable List<String> texts) {
+        return texts == null ? null : texts.toArray(String[]::new);
+    }
+}

@@ -1,0 +1,224 @@
+-- A routed read or write of one record, which is what nearly every call is. It does what routed.sql does for a set, in as few
+-- statements as can be: starting one costs more than running it, and an assignment or a condition needs none.
+
+-- name: functions
+-- The mark is null unless a move has something to settle.
+CREATE TYPE ${code}.answer AS (outcome text, epoch bigint, counter bigint, record text, mark bigint, unsettled boolean);
+
+CREATE FUNCTION ${code}.one_key_of(_parts text[]) RETURNS ${code}.key LANGUAGE plpgsql STABLE AS $switchback$
+BEGIN
+  RETURN ROW(${keyOfParts})::${code}.key;
+END $switchback$;
+
+-- Whether nothing of the user's runs when a row of this table is written, so that the row stays as its statement returns it.
+CREATE FUNCTION ${code}.is_quiet_now(_table regclass) RETURNS boolean LANGUAGE plpgsql AS $switchback$
+BEGIN
+  RETURN NOT EXISTS (SELECT FROM pg_trigger g JOIN pg_proc p ON p.oid = g.tgfoid
+                     WHERE tgrelid = _table AND NOT tgisinternal AND p.pronamespace IS DISTINCT FROM to_regnamespace(${codeName}))
+     AND NOT EXISTS (SELECT FROM pg_constraint WHERE contype = 'f' AND confrelid = _table AND confupdtype NOT IN ('a', 'r'))
+     AND NOT EXISTS (SELECT FROM pg_rewrite WHERE ev_class = _table)
+     AND NOT EXISTS (SELECT FROM pg_class WHERE oid = _table AND (relrowsecurity OR relhassubclass));
+END $switchback$;
+
+-- IMMUTABLE has this asked only when its caller is planned, and a new trigger or rule has that caller planned again.
+-- The function above is volatile for the sake of a new snapshot: the planner's may be from before that.
+CREATE FUNCTION ${code}.is_quiet(_table regclass) RETURNS boolean LANGUAGE plpgsql IMMUTABLE AS $switchback$
+BEGIN
+  RETURN ${code}.is_quiet_now(_table);
+END $switchback$;
+
+-- Locks the record, and gives the outcome that the operation will have, with the counter that it found.
+CREATE FUNCTION ${code}.decide(k ${code}.key, _kind text, _if_match text[], _if_none_match text[], OUT _outcome text, OUT _counter bigint)
+LANGUAGE plpgsql AS $switchback$
+#variable_conflict use_column
+DECLARE
+  _present boolean;
+  _tags text[];
+BEGIN
+  PERFORM FROM ${root} t WHERE ${rootMatches} FOR NO KEY UPDATE;
+  _present := FOUND;
+  -- A root row that was not there to lock may have come since, and must be seen together with its version.
+  SELECT _present OR (SELECT true FROM ${root} t WHERE ${rootMatches}) IS NOT NULL, ${tags}, greatest(v.counter, ${floor})
+  INTO _present, _tags, _counter
+  FROM (SELECT) one LEFT JOIN (SELECT epoch, counter FROM ${state}.versions t WHERE ${versionMatches}) v ON true;
+  _outcome := ${outcome};
+  IF _outcome = 'NOT_FOUND' THEN
+    -- A refusal may tell a retry that its first try went through. A row lock is logged, so the commit waits for the standbys.
+    PERFORM FROM ${state}.versions t WHERE ${versionMatches} FOR KEY SHARE;
+  ELSIF _outcome = 'PRECONDITION_FAILED' AND current_setting('synchronous_standby_names') <> '' THEN
+    PERFORM ${code}.require_confirmed(ARRAY[k]);
+  END IF;
+END $switchback$;
+
+CREATE FUNCTION ${code}.write_one(
+  _kind text, _parts text[], _epoch bigint, _body text, _if_match text[], _if_none_match text[], _row_wait_ms integer, _allowed_bytes bigint)
+RETURNS ${code}.answer LANGUAGE plpgsql ${pinned} SET lock_timeout = '2s' AS $switchback$
+#variable_conflict use_column
+DECLARE
+  k ${code}.key := ${code}.one_key_of(_parts);
+  _ignored text := pg_advisory_xact_lock_shared(${structureLock})::text || pg_advisory_xact_lock_shared(${fenceLock})::text;
+  _answer ${code}.answer;
+  _fence bigint;
+  _misfits_refused boolean;
+  _quiet boolean;
+  _seen bigint;
+  _given ${code}.record;
+  _after ${code}.record;
+  _stored boolean;
+  _outer text;
+BEGIN
+  SELECT f.epoch, f.mark, f.misfits_refused, ${isQuiet} INTO _fence, _answer.mark, _misfits_refused, _quiet FROM (${fenceOfK}) f;
+  IF ${writeIsStale} THEN
+    _ignored := ${code}.epochs();
+    _answer.outcome := 'STALE';
+    RETURN _answer;
+  END IF;
+  _ignored := set_config('lock_timeout', _row_wait_ms::text, true);
+${beforeWrite}
+
+  -- A PUT with no condition needs nothing of the old record. Its UPDATE takes the lock, and tells whether there was one.
+  IF NOT (_quiet AND _kind = 'PUT' AND _if_match IS NULL AND _if_none_match IS NULL) THEN
+${decide}
+    IF _answer.outcome IN ('NOT_FOUND', 'PRECONDITION_FAILED') THEN
+      RETURN _answer;
+    END IF;
+${respell}
+    IF _kind = 'PATCH' THEN
+      _given := ${loadOld};
+    END IF;
+  END IF;
+  _given := CASE WHEN _kind <> 'DELETE' THEN ${code}.requested(k, _given, _body::jsonb) END;
+${updateRow}
+
+  -- A record with no root row to lock, or one whose other tables plain SQL wrote, can have changed since it was looked at.
+  -- Every writer raises the counter, so this compare-and-set notices.
+  INSERT INTO ${state}.versions AS v VALUES (${keyOfK}, _fence, coalesce(_seen, ${floor}) + 1, ${mirror})
+  ON CONFLICT (${keyNames}) DO UPDATE SET epoch = _fence, counter = greatest(v.counter + 1, excluded.counter), mirrored = ${mirror}
+${keepSpelling}
+  WHERE _seen IS NULL OR greatest(v.counter, ${floor}) = _seen
+  RETURNING epoch, counter INTO _answer.epoch, _answer.counter;
+  IF NOT FOUND THEN
+    RAISE serialization_failure USING MESSAGE = 'another writer came first';
+  END IF;
+
+  IF _stored IS NOT TRUE THEN
+${insertOrDeleteRow}
+    IF _stored IS NOT TRUE THEN
+      IF _stored IS NULL THEN
+        _ignored := ${code}.store_old(ARRAY[k], ARRAY[_given]);
+      END IF;
+      -- The version is read again because a user's trigger that writes the record raises it too.
+      SELECT epoch, counter INTO _answer.epoch, _answer.counter FROM ${state}.versions t WHERE ${versionMatches};
+      _after := (${code}.load_old(ARRAY[k]))[1];
+      _ignored := ${code}.require_kept(ARRAY[k], ARRAY[_given], ARRAY[_after]);
+    END IF;
+  END IF;
+${afterWrite}
+
+  _answer.record := to_json(_after);
+${requireRoom}
+${leave}
+  RETURN _answer;
+END $switchback$;
+
+-- One statement, so the fence, the version and the record come from one snapshot, without the fence lock. The function is
+-- volatile, so that this snapshot is taken once the tables are locked, and no rewrite can overtake it.
+CREATE FUNCTION ${code}.read_one(_parts text[], _epoch bigint, _allowed_bytes bigint)
+RETURNS ${code}.answer LANGUAGE plpgsql ${pinned} SET lock_timeout = '2s' AS $switchback$
+#variable_conflict use_column
+DECLARE
+  k ${code}.key := ${code}.one_key_of(_parts);
+  _ignored text := pg_advisory_xact_lock_shared(${structureLock});
+  _answer ${code}.answer;
+  _fence bigint;
+BEGIN
+  SELECT f.epoch, coalesce(nullif(v.epoch, 0), ${firstEpoch}), coalesce(v.counter, 0),
+         to_json(${loadAuthority})::text, f.mark, ${isUnsettled}
+  INTO _fence, _answer.epoch, _answer.counter, _answer.record, _answer.mark, _answer.unsettled
+  FROM (${fenceOfK}) f LEFT JOIN (SELECT epoch, counter FROM ${state}.versions t WHERE ${versionMatches}) v ON true;
+  IF current_setting('synchronous_standby_names') <> '' THEN
+    _ignored := ${code}.require_confirmed(ARRAY[k]);
+  END IF;
+  IF ${readIsStale} THEN
+    _ignored := ${code}.epochs();
+    _answer.outcome := 'STALE';
+    _answer.record := NULL;
+  ELSE
+    _answer.outcome := CASE WHEN _answer.record IS NULL THEN 'NOT_FOUND' ELSE 'FOUND' END;
+  END IF;
+${requireRoom}
+  RETURN _answer;
+END $switchback$;
+
+-- name: fence
+-- No row for a call that epochs() turns away.
+SELECT f.epoch, NULL::bigint AS mark, f.open OR f.authority = ${mirror} AS misfits_refused, f.authority
+FROM ${state}.fences f, ${state}.boot, ${state}.state
+WHERE f.slice = ${sliceOfK} AND admitted AND started_at = pg_postmaster_start_time() AND generation = ${generation}
+
+-- name: fence_in_move
+SELECT ${epochOfK} AS epoch, ${code}.mark(k) AS mark, NULL::boolean AS misfits_refused FROM ${state}.state WHERE generation = ${generation}
+
+-- name: before_write_in_move
+  _ignored := set_config(${wrapped}, 'all', true);
+
+-- name: after_write_in_move
+  _ignored := ${code}.post(ARRAY[k], false);
+
+-- name: is_unsettled_in_move
+EXISTS (SELECT FROM ${move}.outbox t WHERE t.link = ${linkOfK} AND ${versionMatches} OFFSET 0)
+
+-- name: after_write_in_split
+  _ignored := ${code}.mirror_one(k, NULL, _after, _misfits_refused);
+
+-- name: decide
+    SELECT * INTO _answer.outcome, _seen FROM ${code}.decide(k, _kind, _if_match, _if_none_match);
+
+-- name: require_room
+  IF octet_length(_answer.record) > _allowed_bytes THEN
+    RAISE program_limit_exceeded USING MESSAGE = '${marker}';
+  END IF;
+
+-- name: is_quiet
+-- The scan is planned away, but its lock stays and keeps new rules out.
+${code}.is_quiet(${rootName}) AND ${typesHold} AND NOT EXISTS (SELECT FROM ${root} WHERE false)
+
+-- name: update_row
+-- Where the record is one row, these take the place of store_old. _stored is null until the row has been written, and false if it
+-- must be read back: a trigger has come since the fence was read, or a delete may have set off those of other tables.
+  IF _quiet AND _kind <> 'DELETE' AND _answer.outcome IS DISTINCT FROM 'CREATED' THEN
+${beginStoring}
+    UPDATE ${root} t SET ${assignments} WHERE ${rootMatches} AND record_image_ne(ROW(${held}), ROW(${wanted}))
+    RETURNING ${returned};
+${endStoring}
+    IF FOUND THEN
+      _answer.outcome := 'UPDATED';
+    ELSIF _seen IS NULL THEN
+${decide}
+    END IF;
+  END IF;
+
+-- name: insert_or_delete_row
+    IF _quiet AND _answer.outcome <> 'UPDATED' THEN
+${beginStoring}
+      IF _kind = 'DELETE' THEN
+        DELETE FROM ${root} t WHERE ${rootMatches};
+        _stored := false;
+      ELSE
+        INSERT INTO ${root} AS t (${names}) OVERRIDING SYSTEM VALUE VALUES (${values}) RETURNING ${returned};
+        _stored := FOUND AND _stored;
+      END IF;
+${endStoring}
+    END IF;
+
+-- name: returned
+${code}.is_quiet(${rootName}), ${fields} INTO _stored, ${targets}
+
+-- name: begin_storing
+    _outer := current_setting('switchback.storing', true);
+    _ignored := concat(set_config('switchback.storing', pg_trigger_depth()::text, true),
+                       CASE WHEN ${state}.zone() IS NOT NULL THEN set_config('TimeZone', ${state}.zone(), true) END);
+
+-- name: end_storing
+    _ignored := concat(set_config('switchback.storing', coalesce(_outer, ''), true),
+                       CASE WHEN ${state}.zone() IS NOT NULL THEN set_config('TimeZone', 'UTC', true) END);
