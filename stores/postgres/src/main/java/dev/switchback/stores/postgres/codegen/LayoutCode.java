@@ -12,10 +12,9 @@ import dev.switchback.stores.postgres.sql.Sql;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.BiFunction;
 import java.util.stream.Stream;
 
-/** Fills in records.sql and layout.sql: reading a record from a layout, and storing one in it. */
+/** Fills in records.sql and layout.sql: reading a record from a layout, and comparing one with its rows. */
 final class LayoutCode {
     private final Blueprint blueprint;
     private final Keys keys;
@@ -57,12 +56,14 @@ final class LayoutCode {
         parts.add(scope.render("codegen/backfill#cut_keys"));
         parts.add(load("old", old));
         parts.add(scope.with("shown", form.shown(false)).render("codegen/record_form#load_shown"));
-        parts.add(store("store_old", old.tables(), old.tables()));
+        StoreCode storeOld = StoreCode.ofOld(blueprint, this);
+        parts.add(storeOld.ofSet("store_old"));
+        parts.add(storeOld.ofOne("store_old_one"));
         Blueprint.Migration migration = blueprint.migration();
         if (migration != null) {
             parts.add(load("new", migration.next()));
-            parts.add(store("store_new", blueprint.newTables(), blueprint.newTables()));
-            parts.add(store("store_old_only", blueprint.oldOnlyTables(), blueprint.droppedTables()));
+            parts.add(StoreCode.ofNew(blueprint, this).ofSet("store_new"));
+            parts.add(StoreCode.ofOldOnly(blueprint, this).ofSet("store_old_only"));
         }
         return String.join("\n", parts);
     }
@@ -87,7 +88,12 @@ final class LayoutCode {
 
     /** A query: the table's rows for {@code _records}. */
     String wanted(MappedTable table) {
-        return scope.with("rows", form.holds(table) ? form.rows(table) : table.rows())
+        return wanted(table, "unnest(_records)");
+    }
+
+    private String wanted(MappedTable table, String records) {
+        return scope.with("records", records)
+                .with("rows", form.holds(table) ? form.rows(table) : table.rows())
                 .with("fields", form.holds(table) ? "*" : form.shown(true))
                 .with(
                         "casts",
@@ -100,14 +106,12 @@ final class LayoutCode {
 
     /** A query: the table's rows for {@code _keys}. */
     String heldForKeys(MappedTable table) {
-        return scope.with("table", pins.table(table))
-                .with("matches", keys.matches("t.", table.key()))
-                .render("codegen/layout#rows_of_keys");
+        return scopeOf(table).render("codegen/layout#rows_of_keys");
     }
 
     /** A FROM clause: where the rows of {@code held} are not those of {@code _records}. */
     String difference(MappedTable table, String held) {
-        return difference(table, held, table.source() == TableSpec.Source.ARRAY && !form.holds(table));
+        return difference(table, held, isHeldAsElements(table));
     }
 
     /** The same, but it also finds the values that an array cannot carry exactly. */
@@ -117,7 +121,7 @@ final class LayoutCode {
 
     /** Unlike {@code store_old}, it also rewrites a row that holds more than its array can tell. */
     String storeExactly() {
-        return store("store_exactly", blueprint.tables(), blueprint.tables(), this::exactDifference);
+        return StoreCode.exact(blueprint, this).ofSet("store_exactly");
     }
 
     /** Statements that insert the rows of {@code _records}, where the tables hold none of them. */
@@ -145,21 +149,54 @@ final class LayoutCode {
         return RecordForm.fitsJson(table) ? table.name() : "(SELECT " + columns + " FROM " + pins.table(table) + ")";
     }
 
+    /** FROM and WHERE: where the rows {@code h} of the key {@code k} are not the rows {@code w} of {@code _record}. */
+    String differingInOne(MappedTable table, boolean exactly) {
+        List<Column> compared = compared(table);
+        String orDiffers = isHeldAsElements(table) && !exactly || compared.isEmpty()
+                ? orDiffers(table, true)
+                : " OR\n"
+                        + scope.with("wantedColumns", Sql.columns("w.", Table.names(compared)))
+                                .with("heldColumns", Sql.columns("h.", Table.names(compared)))
+                                .render("codegen/layout#bytes_differ");
+        return differing(
+                table,
+                wanted(table, "(SELECT (_record).*)"),
+                scopeOf(table).render("codegen/layout#rows_of_key"),
+                orDiffers);
+    }
+
     private String difference(MappedTable table, String held, boolean asElements) {
-        List<Column> compared = table.stored().stream()
-                .filter(column -> !column.equalsExactly() || !table.identity().contains(column.name()))
-                .toList();
         return scope.with("rowType", rowType(table))
-                .with("columns", Sql.columns("t.", table.storedNames()))
                 .with("wantedColumns", Sql.columns("w.", table.storedNames()))
                 .with("heldColumns", Sql.columns("h.", table.storedNames()))
                 .with("wantedKey", keys.of("w.", table.key()))
                 .with("heldKey", keys.of("h.", table.key()))
-                .with("identity", Sql.columns("", table.identity()))
-                .with("wanted", wanted(table))
-                .with("held", held)
-                .with("orDiffers", Sql.join("", compared, column -> " OR " + differs(column, asElements)))
+                .with("differing", differing(table, wanted(table), held, orDiffers(table, asElements)))
                 .render("codegen/layout#difference");
+    }
+
+    private String differing(MappedTable table, String wanted, String held, String orDiffers) {
+        return scope.with("columns", Sql.columns("t.", table.storedNames()))
+                .with("identity", Sql.columns("", table.identity()))
+                .with("wanted", wanted)
+                .with("held", held)
+                .with("orDiffers", orDiffers)
+                .render("codegen/layout#differing");
+    }
+
+    private boolean isHeldAsElements(MappedTable table) {
+        return table.source() == TableSpec.Source.ARRAY && !form.holds(table);
+    }
+
+    /** The columns in which two rows with one identity can differ. A key can be spelled anew, as when 1.0 becomes 1.00. */
+    static List<Column> compared(MappedTable table) {
+        return table.stored().stream()
+                .filter(column -> !column.equalsExactly() || !table.identity().contains(column.name()))
+                .toList();
+    }
+
+    private String orDiffers(MappedTable table, boolean asElements) {
+        return Sql.join("", compared(table), column -> " OR " + differs(column, asElements));
     }
 
     private String differs(Column column, boolean asElement) {
@@ -189,68 +226,12 @@ final class LayoutCode {
                 .render("codegen/layout#load");
     }
 
-    private String store(String name, List<MappedTable> tables, List<MappedTable> mayLoseRows) {
-        return store(name, tables, mayLoseRows, this::difference);
-    }
-
-    private String store(
-            String name,
-            List<MappedTable> tables,
-            List<MappedTable> mayLoseRows,
-            BiFunction<MappedTable, String, String> difference) {
-        return scope.with("name", name)
-                .with("declarations", Sql.lines(tables, table -> scopeOf(table).render("codegen/layout#store_declare")))
-                .with(
-                        "comparisons",
-                        Sql.lines(
-                                tables,
-                                table -> scopeOf(table)
-                                        .with("difference", difference.apply(table, heldForKeys(table)))
-                                        .render("codegen/layout#store_compare")))
-                .with(
-                        "deletes",
-                        Sql.lines(
-                                tables.reversed(),
-                                table -> scopeOf(table)
-                                        .render(
-                                                mayLoseRows.contains(table)
-                                                        ? byPlace("codegen/layout#store_delete", table)
-                                                        : "codegen/layout#store_refuse_delete")))
-                .with(
-                        "updates",
-                        Sql.lines(
-                                tables,
-                                table -> update(table, !name.equals("store_old")) + "\n"
-                                        + scopeOf(table).render("codegen/layout#store_insert")))
-                .render("codegen/layout#store");
-    }
-
-    /** Unless it is mirroring, a further table's rows keep their own spelling of the record's key. */
-    private String update(MappedTable table, boolean mirroring) {
-        List<Column> assigned = table.stored().stream()
-                .filter(column -> !column.alwaysIdentity())
-                // A key can be spelled anew, as when 1.0 becomes 1.00.
-                .filter(column -> !column.equalsExactly() || !table.identity().contains(column.name()))
-                .filter(column -> mirroring
-                        || table.source() != TableSpec.Source.ARRAY
-                        || !table.key().contains(column.name()))
-                .toList();
-        return assigned.isEmpty()
-                ? ""
-                : scopeOf(table)
-                        .with("assignments", Sql.list(assigned, column -> column.quoted() + " = r." + column.quoted()))
-                        .render(byPlace("codegen/layout#store_update", table));
-    }
-
-    private static String byPlace(String template, MappedTable table) {
-        return table.table().partitioned() ? template + "_partitioned" : template;
-    }
-
-    private Scope scopeOf(MappedTable table) {
+    Scope scopeOf(MappedTable table) {
         return scope.with("n", blueprint.numberOf(table))
                 .with("table", pins.table(table))
                 .with("tableName", Sql.literal(table.name()))
                 .with("rowType", rowType(table))
+                .with("matches", keys.matches("t.", table.key()))
                 .with("names", Sql.columns("", table.storedNames()))
                 .with(
                         "sameRow",

@@ -13,7 +13,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Function;
 
-/** Fills in mirror.sql, backfill.sql, verify.sql and shadow_read.sql. */
+/** Fills in mirror.sql, mirror_one.sql, backfill.sql, verify.sql and shadow_read.sql. */
 record MirrorCode(Blueprint blueprint, LayoutCode layouts) {
     /** How many records of one statement are mirrored at a time, which bounds the memory that it needs. */
     private static final int BATCH_SIZE = 500;
@@ -29,7 +29,7 @@ record MirrorCode(Blueprint blueprint, LayoutCode layouts) {
 
     private String mirroring() {
         Scope scope = blueprint.scope();
-        return scope.with("batchSize", BATCH_SIZE)
+        Scope checks = scope.with("batchSize", BATCH_SIZE)
                 .with("batchesOfOld", batches(blueprint.old()))
                 .with(
                         "batchesOfNew",
@@ -50,8 +50,34 @@ record MirrorCode(Blueprint blueprint, LayoutCode layouts) {
                                 child -> scope.with("rows", layouts.heldForKeys(child))
                                         .with("holdsBlurred", holdsBlurred(child))
                                         .with("tableName", Sql.literal(child.name()))
-                                        .render("codegen/mirror#blur_check")))
-                .render("codegen/mirror#functions");
+                                        .render("codegen/mirror#blur_check")));
+        return checks.render("codegen/mirror#functions") + "\n" + formsForOne(checks);
+    }
+
+    private String formsForOne(Scope checks) {
+        Mapping next = Objects.requireNonNull(blueprint.migration()).next();
+        List<MappedTable> added = blueprint.newTables();
+        // Only a record that is gone can leave orphans.
+        String needed = withBlurrableColumns().isEmpty() ? checks.fill("_record.${firstKeyField} IS NULL") : "true";
+        return checks.with("storeNew", StoreCode.ofNew(blueprint, layouts).blockOfOne())
+                .with("storeOldOnly", StoreCode.ofOldOnly(blueprint, layouts).blockOfOne())
+                .with("loadNew", layouts.loadOne(blueprint.pins().records(next)))
+                .with("loadOld", layouts.loadOne(blueprint.pins().records(blueprint.old())))
+                .with("showsEveryColumn", blueprint.old().adopted())
+                .with(
+                        "oldRowChecks",
+                        oldChildren().isEmpty()
+                                ? ""
+                                : checks.with("needed", needed).render("codegen/mirror_one#old_row_checks"))
+                .with(
+                        "drifts",
+                        added.isEmpty()
+                                ? "false"
+                                : Sql.join(
+                                        " OR ",
+                                        added,
+                                        table -> "EXISTS (SELECT FROM " + layouts.differingInOne(table, false) + ")"))
+                .render("codegen/mirror_one#functions");
     }
 
     private String batches(Mapping written) {

@@ -14,7 +14,7 @@ import java.util.regex.Pattern;
 
 /**
  * Values for the placeholders of the .sql resources. A template is a whole file, {@code shard/state}, or the part after a
- * {@code -- name:} line, {@code codegen/layout#store}. Values are not searched for further placeholders.
+ * {@code -- name:} line, {@code codegen/layout#load}. Values are not searched for further placeholders.
  */
 public final class Scope {
     private static final String RESOURCES = "/dev/switchback/stores/postgres/";

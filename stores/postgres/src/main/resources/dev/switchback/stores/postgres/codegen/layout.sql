@@ -36,7 +36,7 @@ SELECT ${columns}
 FROM record r, jsonb_array_elements(r.${field}) e(element), jsonb_to_record(e.element) x(${definition})
 
 -- name: rows_of_records
-WITH record AS (SELECT ${fields} FROM unnest(_records) r WHERE r.${firstKeyField} IS NOT NULL)
+WITH record AS (SELECT ${fields} FROM ${records} r WHERE r.${firstKeyField} IS NOT NULL)
 SELECT ${casts} FROM (
 ${rows}
 ) q
@@ -44,15 +44,25 @@ ${rows}
 -- name: rows_of_keys
 SELECT t.* FROM unnest(_keys) k, LATERAL (SELECT * FROM ${table} t WHERE ${matches} OFFSET 0) t
 
--- name: difference
+-- name: rows_of_key
+SELECT * FROM ${table} t WHERE ${matches}
+
+-- name: differing
 -- The rows that a table should hold (w) against those it does (h), where they differ. A full join can never
 -- be a nested loop, whatever the planner guessed about the sizes.
+(SELECT ${columns}, true AS _present FROM (${wanted}) t) w
+FULL JOIN (SELECT ${columns}, true AS _present FROM (${held}) t) h USING (${identity})
+WHERE w._present IS NULL OR h._present IS NULL${orDiffers}
+
+-- name: difference
 (SELECT ROW(${wantedColumns})::${rowType} AS wanted, ROW(${heldColumns})::${rowType} AS held,
         CASE WHEN w._present THEN ${wantedKey} ELSE ${heldKey} END AS key,
         CASE WHEN h._present IS NULL THEN 'missing' WHEN w._present IS NULL THEN 'extra' ELSE 'changed' END AS kind
- FROM (SELECT ${columns}, true AS _present FROM (${wanted}) t) w
- FULL JOIN (SELECT ${columns}, true AS _present FROM (${held}) t) h USING (${identity})
- WHERE w._present IS NULL OR h._present IS NULL${orDiffers} OFFSET 0) d
+ FROM ${differing} OFFSET 0) d
+
+-- name: bytes_differ
+-- Stricter than the tests below, and far cheaper to start. At worst a row is written again with an equal value.
+NOT record_image_eq(ROW(${wantedColumns}), ROW(${heldColumns}))
 
 -- name: value_differs
 w.${column} IS DISTINCT FROM h.${column}
@@ -64,78 +74,6 @@ NOT record_image_eq(ROW(w.${column}), ROW(h.${column}))
 
 -- name: element_differs
 coalesce(to_jsonb(w.${column}), 'null')::text <> coalesce(to_jsonb(h.${column}), 'null')::text
-
--- name: store
--- Makes the tables hold exactly these records, and writes only the rows that differ.
-CREATE FUNCTION ${code}.${name}(_keys ${code}.key[], _records ${code}.record[]) RETURNS void LANGUAGE plpgsql AS $switchback$
-#variable_conflict use_column
-DECLARE
-  _outer text := coalesce(current_setting('switchback.storing', true), '');
-  _ignored text;
-${declarations}
-BEGIN
-${comparisons}
-  -- Our own triggers skip statements at this depth. What a user's trigger writes is deeper, and is not skipped.
-  _ignored := set_config('switchback.storing', pg_trigger_depth()::text, true);
-  IF ${state}.zone() IS NOT NULL THEN
-    _ignored := set_config('TimeZone', ${state}.zone(), true);
-  END IF;
-${deletes}
-${updates}
-  IF ${state}.zone() IS NOT NULL THEN
-    _ignored := set_config('TimeZone', 'UTC', true);
-  END IF;
-  _ignored := set_config('switchback.storing', _outer, true);
-END $switchback$;
-
--- name: store_declare
-  _gone${n} ${rowType}[]; _changed${n} ${rowType}[]; _added${n} ${rowType}[];
-
--- name: store_compare
-  SELECT array_agg(d.held) FILTER (WHERE d.kind = 'extra'),
-         array_agg(d.wanted) FILTER (WHERE d.kind = 'changed'),
-         array_agg(d.wanted) FILTER (WHERE d.kind = 'missing')
-  INTO _gone${n}, _changed${n}, _added${n}
-  FROM ${difference};
-
--- name: store_delete
-  -- Going by ctid leaves the planner one way in, so a plan made while the table was empty stays good.
-  IF _gone${n} IS NOT NULL THEN
-    DELETE FROM ${table} WHERE ctid = ANY (ARRAY(SELECT (SELECT t.ctid FROM ${table} t WHERE ${sameRow}) FROM unnest(_gone${n}) r));
-  END IF;
-
--- name: store_delete_partitioned
--- A ctid is unique only within one partition.
-IF _gone${n} IS NOT NULL THEN
-  DELETE FROM ${table} t
-  USING (SELECT p.* FROM unnest(_gone${n}) r, LATERAL (SELECT t.tableoid AS _partition, t.ctid AS _place FROM ${table} t WHERE ${sameRow} OFFSET 0) p OFFSET 0) r
-  WHERE t.ctid = r._place AND t.tableoid = r._partition;
-END IF;
-
--- name: store_update_partitioned
-IF _changed${n} IS NOT NULL THEN
-  UPDATE ${table} t SET ${assignments}
-  FROM (SELECT * FROM unnest(_changed${n}) r, LATERAL (SELECT t.tableoid AS _partition, t.ctid AS _place FROM ${table} t WHERE ${sameRow} OFFSET 0) p OFFSET 0) r
-  WHERE t.ctid = r._place AND t.tableoid = r._partition;
-END IF;
-
--- name: store_refuse_delete
-  -- The new layout shares this table, so its rows are not the mirror's to delete.
-  IF _gone${n} IS NOT NULL THEN
-    RAISE check_violation USING MESSAGE = format('it leaves a row of %s out of its record', ${tableName});
-  END IF;
-
--- name: store_update
-  IF _changed${n} IS NOT NULL THEN
-    UPDATE ${table} t SET ${assignments}
-    FROM (SELECT r.*, (SELECT t.ctid FROM ${table} t WHERE ${sameRow}) AS _place FROM unnest(_changed${n}) r OFFSET 0) r
-    WHERE t.ctid = r._place;
-  END IF;
-
--- name: store_insert
-  IF _added${n} IS NOT NULL THEN
-    INSERT INTO ${table} (${names}) OVERRIDING SYSTEM VALUE SELECT * FROM unnest(_added${n});
-  END IF;
 
 -- name: between
 -- One branch for each mix of finite and infinite bounds, because an OR would keep the index from being used.

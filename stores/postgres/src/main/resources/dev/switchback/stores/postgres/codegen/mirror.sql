@@ -56,13 +56,6 @@ EXCEPTION WHEN ${dataErrors} THEN
   END IF;
 END $switchback$;
 
-CREATE FUNCTION ${code}.mirror_one(k ${code}.key, _before ${code}.record, _after ${code}.record, _refused boolean)
-RETURNS void LANGUAGE plpgsql AS $switchback$
-DECLARE
-  _ignored text := ${code}.mirror_forward(ARRAY[k], ARRAY[_after]);
-BEGIN
-END $switchback$;
-
 -- Never runs on a misfit or an uncopied record: the new tables open only once there are none.
 CREATE FUNCTION ${code}.mirror_back(_keys ${code}.key[]) RETURNS void LANGUAGE plpgsql AS $switchback$
 DECLARE
@@ -85,13 +78,16 @@ END $switchback$;
 CREATE FUNCTION ${code}.new_layout_written(_keys ${code}.key[]) RETURNS void LANGUAGE plpgsql SET lock_timeout = '500ms' AS $switchback$
 DECLARE
   _some ${code}.key[];
+  _ignored text := ${code}.lock_tables();
 BEGIN
-  PERFORM ${code}.lock_tables(), ${code}.lock_roots(_keys);
-  PERFORM ${code}.bump(_keys, 1);
+  _ignored := ${code}.lock_roots(_keys);
+  _ignored := ${code}.bump(_keys, 1);
   IF ${code}.owes() THEN
     PERFORM ${code}.require_carried(_keys);
   END IF;
-  IF cardinality(_keys) <= ${batchSize} THEN
+  IF cardinality(_keys) = 1 THEN
+    _ignored := ${code}.mirror_back_one(_keys[1]);
+  ELSIF cardinality(_keys) <= ${batchSize} THEN
     PERFORM ${code}.mirror_back(_keys);
   ELSE
     FOR _some IN ${batchesOfNew} LOOP
@@ -109,7 +105,9 @@ DECLARE
   _ignored text := ${code}.lock_tables();
 BEGIN
   _ignored := ${code}.bump(_keys, 1);
-  IF cardinality(_keys) <= ${batchSize} THEN
+  IF cardinality(_keys) = 1 THEN
+    _ignored := ${code}.mirror_one(_keys[1], (${code}.load_old(_keys))[1]);
+  ELSIF cardinality(_keys) <= ${batchSize} THEN
     _ignored := ${code}.mirror_forward(_keys, ${code}.load_old(_keys));
   ELSE
     FOR _some IN ${batchesOfOld} LOOP
