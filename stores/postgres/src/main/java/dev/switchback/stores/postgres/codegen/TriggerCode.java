@@ -23,11 +23,13 @@ public final class TriggerCode {
     private final Blueprint blueprint;
     private final Blueprint.@Nullable Migration migration;
     private final Scope scope;
+    private final SoleLayoutCode sole;
 
     public TriggerCode(Blueprint blueprint) {
         this.blueprint = blueprint;
         this.migration = blueprint.migration();
         this.scope = blueprint.scope();
+        this.sole = new SoleLayoutCode(blueprint);
     }
 
     String functions(Session session, LayoutCode layouts) {
@@ -35,6 +37,9 @@ public final class TriggerCode {
         if (blueprint.move() == null) {
             parts.add(scope.render("codegen/unfenced#table"));
             parts.add(noting(scope, "codegen/unfenced#outside_a_move"));
+        }
+        if (sole.applies()) {
+            parts.add(sole.functions());
         }
         for (MappedTable table : blueprint.old().tables()) {
             String body = migration != null
@@ -134,42 +139,25 @@ public final class TriggerCode {
     }
 
     private String afterWrites(MappedTable table) {
-        String function = "written_" + blueprint.numberOf(table) + "()";
-        return trigger(
-                        table,
-                        "switchback_insert",
-                        "AFTER INSERT",
-                        "REFERENCING NEW TABLE AS new_rows " + STATEMENT,
-                        NOT_STORING,
-                        function)
-                + trigger(
-                        table,
-                        "switchback_update",
-                        "AFTER UPDATE",
-                        "REFERENCING OLD TABLE AS old_rows NEW TABLE AS new_rows " + STATEMENT,
-                        NOT_STORING,
-                        function)
-                + trigger(
-                        table,
-                        "switchback_delete",
-                        "AFTER DELETE",
-                        "REFERENCING OLD TABLE AS old_rows " + STATEMENT,
-                        NOT_STORING,
-                        function)
-                + byRow(table, "row_" + function);
+        String general = "written_" + blueprint.numberOf(table);
+        return Sql.join(
+                        "",
+                        List.of(Event.values()),
+                        event -> trigger(
+                                table,
+                                "switchback_" + event.word(),
+                                "AFTER " + event,
+                                event.referencing() + " " + STATEMENT,
+                                NOT_STORING,
+                                (sole.applies() ? sole.functionOf(table, event) : general) + "()"))
+                + byRow(table, "row_" + general + "()");
     }
 
     /** For the writes that fire none of the table's statement triggers. */
     private String byRow(MappedTable table, String function) {
         String unseen = scope.with("tableName", Sql.literal(table.name()))
-                .render("catalog/subscriptions#passes_statement_triggers");
-        return trigger(
-                        table,
-                        "switchback_unseen",
-                        "AFTER INSERT OR UPDATE OR DELETE",
-                        ROW,
-                        "(" + unseen + ") AND " + NOT_STORING,
-                        function)
+                .fill("${code}.passes_statement_triggers(${tableName})");
+        return trigger(table, "switchback_unseen", "AFTER INSERT OR UPDATE OR DELETE", ROW, unseen, function)
                 + inLaterPartitions(table, function);
     }
 
@@ -236,7 +224,7 @@ public final class TriggerCode {
                 .replace("FROM new_rows t", "FROM " + blueprint.pins().rows(table, "new_rows") + " t")
                 .replace("FROM old_rows t", "FROM " + blueprint.pins().rows(table, "old_rows") + " t");
         // A row trigger has no transition tables, so its one row stands in for them.
-        return forStatements + "\n"
+        return (sole.applies() ? "" : forStatements + "\n")
                 + filled.with("level", "row_")
                         .with("body", bodyForOneRow)
                         .render("codegen/triggers#written")

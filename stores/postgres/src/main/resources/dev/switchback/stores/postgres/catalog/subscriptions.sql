@@ -1,16 +1,16 @@
 -- A subscription's worker writes row by row, and fires no statement trigger. Nor does a statement that names a table's parent.
 
 -- name: functions
--- IMMUTABLE has this asked once for a statement, and not for each row. Every writer calls it.
-CREATE FUNCTION ${code}.has_parent(_table regclass) RETURNS boolean LANGUAGE plpgsql IMMUTABLE AS $switchback$
+-- The condition of the row trigger that captures those writes. IMMUTABLE has it asked once for a statement, and not for each row.
+-- Every writer calls it. Only a background worker runs no query.
+CREATE FUNCTION ${code}.passes_statement_triggers(_table regclass) RETURNS boolean LANGUAGE plpgsql IMMUTABLE AS $switchback$
 BEGIN
-  RETURN EXISTS (SELECT FROM pg_catalog.pg_inherits WHERE inhrelid OPERATOR(pg_catalog.=) _table);
+  IF pg_catalog.current_setting('switchback.storing', true) OPERATOR(pg_catalog.=) pg_catalog.pg_trigger_depth()::pg_catalog.text THEN
+    RETURN false;
+  END IF;
+  RETURN pg_catalog.current_query() IS NULL OR EXISTS (SELECT FROM pg_catalog.pg_inherits WHERE inhrelid OPERATOR(pg_catalog.=) _table);
 END $switchback$;
-GRANT EXECUTE ON FUNCTION ${code}.has_parent TO PUBLIC;
-
--- name: passes_statement_triggers
--- The condition of the row trigger that captures those writes. Only a background worker runs no query.
-current_query() IS NULL OR ${code}.has_parent(${tableName})
+GRANT EXECUTE ON FUNCTION ${code}.passes_statement_triggers TO PUBLIC;
 
 -- name: feeding
 SELECT DISTINCT name AS table, quote_ident(subname) AS subscription

@@ -32,7 +32,7 @@ DO $switchback$ BEGIN
 END $switchback$;
 
 -- name: outside_a_move
-CREATE FUNCTION ${code}.note_unfenced(_keys ${code}.key[], _existing ${code}.key[]) RETURNS void LANGUAGE plpgsql AS $switchback$
+CREATE FUNCTION ${code}.note_unfenced(_keys ${code}.key[], _existing ${code}.key[]) RETURNS void LANGUAGE plpgsql ${pinned} AS $switchback$
 #variable_conflict use_column
 BEGIN
   -- An admission clears the notes under this lock.
@@ -47,7 +47,7 @@ BEGIN
 END $switchback$;
 
 -- name: unadmitted
-NOT EXISTS (SELECT FROM ${state}.boot WHERE admitted AND started_at = pg_postmaster_start_time())
+NOT EXISTS (SELECT FROM ${state}.boot WHERE only_row AND admitted AND started_at OPERATOR(pg_catalog.=) pg_catalog.pg_postmaster_start_time())
 
 -- name: written
   IF ${unadmitted} THEN
