@@ -1,30 +1,66 @@
 package dev.switchback.router;
 
+import dev.switchback.protocol.Problem;
+import dev.switchback.protocol.ProblemException;
 import io.vertx.core.Future;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
-/** Keeps stalled shards, indexes or services from using up the budget of the others. One for each event loop. */
+/**
+ * What each shard, index or service may have waiting: a part of the budget, so that a stalled one leaves room for the
+ * others, and what its {@link Gate} lets in. One for each event loop.
+ */
 final class Allowance<K> {
-    private final int most;
-    private final Map<K, Integer> inFlight = new HashMap<>();
+    static final Problem SHED =
+            Problem.of(503, Budget.OVERLOADED, "more is being asked than the store can serve; nothing was applied");
 
-    Allowance(int most) {
-        this.most = most;
+    private final Map<Line<K>, Gate> gates = new HashMap<>();
+
+    /** Reads and writes wait in different queues, so that quick reads would hide a backlog of writes. */
+    private record Line<K>(K owner, boolean write) {}
+
+    /** For refusing a request before its body is read. It may still be refused by {@link #run}. */
+    void requireRoom(K owner, boolean write) {
+        Gate gate = gates.get(new Line<>(owner, write));
+        if (gate != null && gate.refuses(System.nanoTime())) {
+            throw new ProblemException(SHED);
+        }
     }
 
     /** {@code work} must not throw. */
-    <T> Future<T> run(K key, Budget.Share share, Supplier<Future<T>> work) {
-        Optional<Runnable> ended = inFlight.getOrDefault(key, 0) < most ? share.waitFor(key) : Optional.empty();
+    <T> Future<T> run(K owner, boolean write, Budget.Share share, Supplier<Future<T>> work) {
+        long entered = System.nanoTime();
+        Line<K> line = new Line<>(owner, write);
+        Gate gate = gates.computeIfAbsent(line, _ -> new Gate(entered));
+        if (gate.refuses(entered)) {
+            return Future.failedFuture(new ProblemException(SHED));
+        }
+        Optional<Runnable> ended = share.waitFor(owner);
         if (ended.isEmpty()) {
+            gate.noteNoRoom(entered);
             return Future.failedFuture(Budget.overloaded());
         }
-        inFlight.merge(key, 1, Integer::sum);
-        return work.get().andThen(_ -> {
-            inFlight.merge(key, -1, Integer::sum);
+        gate.enter();
+        return work.get().andThen(outcome -> {
             ended.get().run();
+            leave(gate, entered, outcome.cause());
+            if (gate.isIdle()) {
+                gates.remove(line);
+            }
         });
+    }
+
+    private static void leave(Gate gate, long entered, @Nullable Throwable failure) {
+        if (failure == null || failure instanceof Forwarder.Refused) {
+            gate.leaveServed(entered, System.nanoTime());
+            return;
+        }
+        gate.leaveUnserved();
+        if (failure instanceof ProblemException known && known.problem().code().equals(Budget.OVERLOADED)) {
+            gate.noteNoRoom(System.nanoTime());
+        }
     }
 }

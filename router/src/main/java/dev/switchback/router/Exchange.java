@@ -46,6 +46,11 @@ final class Exchange {
         this.share = share;
     }
 
+    /** Refuses a request for one record while its shard is shedding, before anything is spent on it. */
+    void requireRoom(boolean write) {
+        forwarder.requireRoom(target.dataset(), slicing.sliceOf(target.key()).shard(), write);
+    }
+
     Future<Buffer> get() {
         Conditions conditions = conditions();
         return perform(List.of(new Action(Kind.GET, target.key(), null, Conditions.NONE)))

@@ -27,7 +27,6 @@ import org.jspecify.annotations.Nullable;
 final class Forwarder {
     // An agent that says "not now" for this long may be the only one that is cut off from the shard.
     private static final Duration REFUSING_BEFORE_NEXT_AGENT = Duration.ofMillis(200);
-    private static final String OVERLOADED = "overloaded";
 
     private final Vertx vertx;
     private final Routes routes;
@@ -83,12 +82,16 @@ final class Forwarder {
         this.vertx = server.vertx();
         this.routes = routes;
         this.limits = limits;
-        this.allowance = new Allowance<>(limits.requestsPerShard());
-        this.searchAllowance = new Allowance<>(limits.requestsPerShard());
+        this.allowance = new Allowance<>();
+        this.searchAllowance = new Allowance<>();
         this.paced = new Retries(vertx);
         this.staleRejections = server.metrics().counter("switchback.router.stale.rejections");
         this.retries = server.metrics().counter("switchback.router.retries");
         this.links = new AgentLinks(server, config, limits);
+    }
+
+    void requireRoom(String dataset, int shard, boolean write) {
+        allowance.requireRoom(new ShardKey(dataset, shard), write);
     }
 
     /** Fails with {@link Refused}, or with a {@link ProblemException}: 503 if not applied, 504 if it may have been. */
@@ -96,6 +99,7 @@ final class Forwarder {
         ShardAttempts attempts = new ShardAttempts(call, share);
         return allowance.run(
                 new ShardKey(call.dataset(), attempts.stamped.shard()),
+                call.safety() == Safety.WRITE,
                 share,
                 () -> attempts.start(attempts::sendStamped));
     }
@@ -103,7 +107,7 @@ final class Forwarder {
     /** Fails with a {@link ProblemException}. */
     Future<SearchReply> search(SearchRequest request, Budget.Share share) {
         SearchAttempts attempts = new SearchAttempts(request, share);
-        return searchAllowance.run(request.index(), share, () -> attempts.start(attempts::next));
+        return searchAllowance.run(request.index(), false, share, () -> attempts.start(attempts::next));
     }
 
     /** The choice of an agent, and of whether to try again, which is the same for every kind of call. */
@@ -149,6 +153,7 @@ final class Forwarder {
         }
 
         void send(List<String> agents, Object message) {
+            share.requireClient();
             if (agents.isEmpty()) {
                 retryLater("no agent serves it");
                 return;
@@ -182,7 +187,7 @@ final class Forwarder {
         }
 
         private void failed(Problem problem) {
-            if (problem.code().equals(OVERLOADED) || problem.code().equals(WhenDown.SUSPENDED)) {
+            if (problem.code().equals(Budget.OVERLOADED) || problem.code().equals(WhenDown.SUSPENDED)) {
                 // Sending it again and again would multiply the load that the agent is shedding, or hold room through
                 // an outage.
                 result.fail(new ProblemException(problem));

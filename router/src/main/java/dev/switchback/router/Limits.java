@@ -12,26 +12,26 @@ import java.util.List;
  * @param suspectAfter how long a reply may take before the agent is probed, and then how long the probe may take
  * @param readTimeout for one attempt, with an agent that answers probes
  * @param writeTimeout longer than an agent keeps a write waiting, so that its "not applied" arrives first
+ * @param slowAfter a client that takes this long over its body or its reply has to share with the other slow ones
  * @param clientTimeout for sending a body, for a backend's answer, and for taking the reply
  * @param budgetBytes for the bodies and replies of all requests together
- * @param requestsPerShard keeps one stalled shard or service from using up the budget of the others
  */
 record Limits(
         Duration retryFor,
         Duration suspectAfter,
         Duration readTimeout,
         Duration writeTimeout,
+        Duration slowAfter,
         Duration clientTimeout,
-        long budgetBytes,
-        int requestsPerShard) {
+        long budgetBytes) {
     static final Limits DEFAULT = new Limits(
             Duration.ofSeconds(5),
             Duration.ofMillis(300),
             Duration.ofMillis(2500),
             Duration.ofSeconds(8),
+            Duration.ofSeconds(1),
             Duration.ofSeconds(30),
-            32 << 20,
-            2000);
+            32 << 20);
 
     static final int BODY_BYTES = 4 << 20;
     static final int REPLY_BYTES = 9 << 20;

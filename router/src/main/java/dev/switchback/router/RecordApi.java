@@ -8,8 +8,10 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
 import io.vertx.core.Future;
 import io.vertx.core.Handler;
+import io.vertx.core.Promise;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpHeaders;
+import io.vertx.core.http.HttpMethod;
 import io.vertx.core.http.HttpServerRequest;
 import io.vertx.core.http.HttpServerResponse;
 import java.util.HashMap;
@@ -25,12 +27,15 @@ import org.slf4j.LoggerFactory;
 final class RecordApi implements Handler<HttpServerRequest> {
     private static final Logger LOG = LoggerFactory.getLogger(RecordApi.class);
 
+    /** Under overload nearly every reply is this one. */
+    private static final byte[] SHED = Json.bytes(Allowance.SHED);
+
     private final Roll roll;
     private final Routes routes;
     private final Budget budget;
     private final Forwarder forwarder;
     private final ServiceProxy services;
-    private final Deadlines slowClients;
+    private final SlowClients slowClients;
     private final MeterRegistry metrics;
     private final Map<Integer, Timer> timersByStatus = new HashMap<>();
 
@@ -40,7 +45,7 @@ final class RecordApi implements Handler<HttpServerRequest> {
             Budget budget,
             Forwarder forwarder,
             ServiceProxy services,
-            Deadlines slowClients,
+            SlowClients slowClients,
             MeterRegistry metrics) {
         this.roll = roll;
         this.routes = routes;
@@ -56,9 +61,9 @@ final class RecordApi implements Handler<HttpServerRequest> {
         long startNanos = System.nanoTime();
         Budget.Share share;
         try {
-            share = budget.admit();
+            share = budget.admit(request.response()::closed);
         } catch (ProblemException overloaded) {
-            var _ = send(request, problem(request.response(), overloaded), startNanos);
+            var _ = send(request.response(), problem(request.response(), overloaded), startNanos);
             return;
         }
         Future<Buffer> reply;
@@ -67,8 +72,13 @@ final class RecordApi implements Handler<HttpServerRequest> {
         } catch (RuntimeException refused) {
             reply = Future.failedFuture(refused);
         }
-        reply.transform((body, failure) ->
-                        send(request, failure == null ? body : problem(request.response(), failure), startNanos))
+        reply.transform((body, failure) -> watched(
+                        request,
+                        share,
+                        send(
+                                request.response(),
+                                failure == null ? body : problem(request.response(), failure),
+                                startNanos)))
                 .onComplete((_, _) -> share.release());
     }
 
@@ -102,14 +112,16 @@ final class RecordApi implements Handler<HttpServerRequest> {
             case ROUTES -> exchange.routes();
             case BATCH -> body(request, share).compose(exchange::batch);
             case SETTLE -> body(request, share).compose(exchange::settle);
-            case RECORD ->
-                switch (method) {
+            case RECORD -> {
+                exchange.requireRoom(!isRead(request));
+                yield switch (method) {
                     case "PUT", "PATCH" ->
                         body(request, share)
                                 .compose(body -> exchange.write(Kind.valueOf(method), JsonBody.record(body)));
                     case "DELETE" -> exchange.write(Kind.DELETE, null);
                     default -> exchange.get();
                 };
+            }
         };
     }
 
@@ -147,20 +159,36 @@ final class RecordApi implements Handler<HttpServerRequest> {
             response.putHeader(HttpHeaders.RETRY_AFTER, "1");
         }
         response.setStatusCode(problem.status()).putHeader(HttpHeaders.CONTENT_TYPE, Problem.MEDIA_TYPE);
-        return Buffer.buffer(Json.bytes(problem));
+        return Buffer.buffer(problem.equals(Allowance.SHED) ? SHED : Json.bytes(problem));
     }
 
     /** Ends once the reply has left the router's memory. */
-    private Future<Void> send(HttpServerRequest request, Buffer body, long startNanos) {
+    private Future<Void> send(HttpServerResponse response, Buffer body, long startNanos) {
         timersByStatus
                 .computeIfAbsent(
-                        request.response().getStatusCode(),
+                        response.getStatusCode(),
                         status -> metrics.timer("switchback.router.requests", "status", status.toString()))
                 .record(System.nanoTime() - startNanos, TimeUnit.NANOSECONDS);
-        Future<Void> written = request.response().end(body);
-        return written.isComplete()
-                ? written
-                : written.timeout(slowClients.length())
-                        .onFailure(_ -> request.connection().close());
+        return response.end(body);
+    }
+
+    private Future<Void> watched(HttpServerRequest request, Budget.Share share, Future<Void> written) {
+        if (written.isComplete()) {
+            return written;
+        }
+        share.keepOnlyBytes();
+        Promise<Void> over = Promise.promise();
+        Runnable hangUp = () -> {
+            var _ = request.connection().close();
+            over.tryComplete();
+        };
+        // To drop a write's reply would leave its outcome unknown, so that one has all its time.
+        SlowClients.Transfer transfer = slowClients.watch(share, isRead(request) ? hangUp : () -> {}, hangUp);
+        written.onComplete((_, _) -> over.tryComplete());
+        return over.future().andThen(_ -> transfer.end());
+    }
+
+    private static boolean isRead(HttpServerRequest request) {
+        return request.method().equals(HttpMethod.GET) || request.method().equals(HttpMethod.HEAD);
     }
 }

@@ -39,13 +39,14 @@ public final class RouterNode implements AutoCloseable {
         Budget budget = new Budget(limits.budgetBytes());
         NodeServer server = new NodeServer(config, EVENT_LOOPS);
         Gauge.builder("switchback.router.in.flight.bytes", budget::usedBytes).register(server.metrics());
+        Gauge.builder("switchback.router.slow.client.bytes", budget::slowBytes).register(server.metrics());
         Gauge.builder("switchback.router.revision", routes::revision).register(server.metrics());
         boolean listening = false;
         try {
             server.listenWithoutRoutes(Limits.BODY_BYTES, roll::isServing, () -> {
                 Forwarder forwarder = new Forwarder(server, config, routes, limits);
                 ServiceProxy services = new ServiceProxy(server, routes, limits);
-                Deadlines slowClients = new Deadlines(server.vertx(), limits.clientTimeout());
+                SlowClients slowClients = new SlowClients(server.vertx(), limits);
                 RecordApi api = new RecordApi(roll, routes, budget, forwarder, services, slowClients, server.metrics());
                 return request -> {
                     admit(request, server.door(), routes, roll);

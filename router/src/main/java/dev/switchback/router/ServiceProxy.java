@@ -52,7 +52,7 @@ final class ServiceProxy {
         this.vertx = server.vertx();
         this.routes = routes;
         this.limits = limits;
-        this.allowance = new Allowance<>(limits.requestsPerShard());
+        this.allowance = new Allowance<>();
         this.retries = server.metrics().counter("switchback.router.retries");
         this.http = vertx.createHttpClient(
                 new HttpClientOptions().setKeepAliveTimeout(KEEP_ALIVE_SECONDS),
@@ -62,7 +62,7 @@ final class ServiceProxy {
     /** Sets the reply's status and headers, and gives its body. */
     Future<Buffer> forward(HttpServerRequest request, ServiceTarget target, byte[] body, Budget.Share share) {
         Attempts attempts = new Attempts(request, target, Buffer.buffer(body), share);
-        return allowance.run(target.service().name(), share, () -> {
+        return allowance.run(target.service().name(), attempts.write, share, () -> {
             Steps.guarded(attempts.result, attempts::next);
             return attempts.result.future();
         });
@@ -89,6 +89,7 @@ final class ServiceProxy {
         }
 
         void next() {
+            share.requireClient();
             ServiceSpec service = routes.service(target.service().name()).orElse(target.service());
             DatasetRoutes current = routes.of(service.dataset());
             Route route = routeIn(current);

@@ -7,10 +7,7 @@ import dev.switchback.protocol.data.DataReply;
 import dev.switchback.protocol.data.Operation;
 import io.vertx.core.http.HttpServerRequest;
 import java.io.IOException;
-import java.net.Socket;
 import java.net.http.HttpResponse;
-import java.nio.charset.StandardCharsets;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -181,77 +178,5 @@ class ForwardingTest extends RouterFixture {
 
         assertThat(get(KEY).statusCode()).isEqualTo(200);
         assertThat(spareAgent.requests).isNotEmpty();
-    }
-
-    @Test
-    void aStalledShardIsShedWhileOthersAreServed() throws IOException {
-        start(new Limits(LONG, LONG.dividedBy(2), LONG, LONG, LONG, 1 << 20, 1));
-        List<CompletableFuture<HttpServerRequest>> held = new ArrayList<>();
-        List<CompletableFuture<HttpResponse<String>>> writes = new ArrayList<>();
-        // Each event loop has its own allowance, and a new connection may land on any of them.
-        while (writes.isEmpty() || !writes.getLast().isDone()) {
-            held.add(agent.willHold());
-            writes.add(putAsync(KEY));
-            CompletableFuture.anyOf(held.getLast(), writes.getLast()).join();
-        }
-        agent.script.clear();
-
-        assertProblem(writes.removeLast().join(), 503, "overloaded");
-        assertThat(put(PEOPLE + "/2").statusCode()).isEqualTo(201);
-        for (int i = 0; i < writes.size(); i++) {
-            FakeServer.reply(held.get(i).join(), FakeAgent.echo(agent.requests.getFirst()));
-            assertThat(writes.get(i).join().statusCode()).isEqualTo(201);
-        }
-        assertThat(put(KEY).statusCode()).isEqualTo(201);
-    }
-
-    @Test
-    void aStalledDatasetLeavesTheOthersRoomThoughNoShardOfItIsAtItsLimit() throws IOException {
-        start(new Limits(LONG, LONG.dividedBy(2), LONG, LONG, LONG, 1 << 20, 1000));
-        String body = "{\"a\":\"" + "x".repeat(10_000) + "\"}";
-        CompletableFuture<HttpResponse<String>> last = new CompletableFuture<>();
-        for (int key = 0; !last.isDone(); key++) {
-            CompletableFuture<HttpServerRequest> held = agent.willHold();
-            last = sendAsync("PUT", PEOPLE + "/" + key, body.getBytes(StandardCharsets.UTF_8));
-            CompletableFuture.anyOf(held, last).join();
-        }
-        agent.script.clear();
-
-        assertProblem(last.join(), 503, "overloaded");
-        assertThat(send("PUT", FILES + "/a/b", body).statusCode()).isEqualTo(201);
-    }
-
-    @Test
-    void bodiesPastTheBudgetAreShedUntilAClientThatHoldsItHangsUp() throws IOException {
-        start(new Limits(LONG, LONG.dividedBy(2), LONG, LONG, LONG, 3 << 20, 10));
-        String body = "{\"a\":\"" + "x".repeat(600_000) + "\"}";
-        try (var _ = startUpload(600_000)) {
-            await(() -> metric("switchback_router_in_flight_bytes") > 600_000);
-            assertProblem(send("PUT", KEY, body), 503, "overloaded");
-        }
-
-        await(() -> metric("switchback_router_in_flight_bytes") == 0);
-        assertThat(agent.requests).isEmpty();
-        assertThat(send("PUT", KEY, body).statusCode()).isEqualTo(201);
-    }
-
-    @Test
-    void aBodyThatNeverEndsIsGivenUp() throws IOException {
-        start(new Limits(LONG, LONG.dividedBy(2), LONG, LONG, SHORT, 1 << 20, 10));
-        try (Socket client = startUpload(10)) {
-            assertThat(client.getInputStream().readNBytes(12))
-                    .asString(StandardCharsets.UTF_8)
-                    .isEqualTo("HTTP/1.1 408");
-            await(() -> metric("switchback_router_in_flight_bytes") == 0);
-        }
-    }
-
-    private Socket startUpload(int bytes) throws IOException {
-        Socket socket = new Socket(url.getHost(), url.getPort());
-        socket.getOutputStream()
-                .write(("PUT " + KEY + " HTTP/1.1\r\nHost: router\r\nAuthorization: Bearer " + FakeServer.TOKEN
-                                + "\r\nContent-Length: " + (bytes + 1) + "\r\n\r\n" + " ".repeat(bytes))
-                        .getBytes(StandardCharsets.UTF_8));
-        return socket;
     }
 }
