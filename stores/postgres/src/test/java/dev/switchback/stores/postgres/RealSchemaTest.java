@@ -98,8 +98,8 @@ class RealSchemaTest {
     /** But for those that {@code adopt} refuses. */
     private static List<String> namesOfOurVariables() throws IOException {
         StringBuilder all = new StringBuilder();
-        try (Stream<Path> files = Files.list(Path.of("src/main/resources/dev/switchback/stores/postgres"))) {
-            for (Path file : files.toList()) {
+        try (Stream<Path> files = Files.walk(Path.of("src/main/resources/dev/switchback/stores/postgres"))) {
+            for (Path file : files.filter(Files::isRegularFile).toList()) {
                 all.append(Files.readString(file));
             }
         }

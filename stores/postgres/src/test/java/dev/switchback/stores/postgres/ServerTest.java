@@ -119,6 +119,23 @@ class ServerTest {
     }
 
     @Test
+    void aCallGetsANewConnectionWhenTheServerHasEndedThePooledOnes() throws Exception {
+        try (Database database = new Database("");
+                Server server = new Server(database.url())) {
+            try (Session look = server.background()) {
+                server.foreground().close();
+                assertThatThrownBy(() -> look.execute("""
+                        SELECT pg_terminate_backend(pid, 60000) FROM pg_stat_activity
+                        WHERE datname = current_database() AND usename = current_user ORDER BY pid = pg_backend_pid()""")).isInstanceOf(StoreException.class);
+            }
+
+            try (Session write = server.foreground()) {
+                assertThat(write.number("SELECT 42")).isEqualTo(42);
+            }
+        }
+    }
+
+    @Test
     void aPoolWhoseFirstConnectionBreaksStillWorks() throws Exception {
         try (Database database = new Database("");
                 Cable cable = new Cable(URI.create(database.url()));

@@ -6,6 +6,7 @@ import dev.switchback.protocol.ProblemException;
 import dev.switchback.protocol.data.Operation;
 import dev.switchback.stores.api.StoreException;
 import dev.switchback.stores.postgres.sql.Names;
+import java.net.SocketTimeoutException;
 import java.net.URLDecoder;
 import java.nio.charset.StandardCharsets;
 import java.sql.Connection;
@@ -191,6 +192,11 @@ public final class Server implements AutoCloseable {
             }
             try {
                 return open(pool.connection(), pool.equals(background)).afterBreak(connections::broke);
+            } catch (StoreException e) {
+                // The pool has dropped the dead connection, and may have a live one, or make one.
+                if (!wasClosedByServer(e) || waits >= WAITS_FOR_A_CONNECTION) {
+                    throw e;
+                }
             } catch (SQLException e) {
                 Throwable reason = Objects.requireNonNullElse(e.getCause(), e);
                 // A pool that is merely busy gives no cause.
@@ -204,6 +210,14 @@ public final class Server implements AutoCloseable {
                 }
             }
         }
+    }
+
+    /** Not a silence, which each further connection would take as long to show. */
+    private static boolean wasClosedByServer(StoreException opening) {
+        return opening.getCause() instanceof StoreException asked
+                && asked.kind() == StoreException.Kind.LOST
+                && asked.getCause() instanceof SQLException broke
+                && !(broke.getCause() instanceof SocketTimeoutException);
     }
 
     /** Refused, unanswered, or with no primary among the URL's hosts. */
