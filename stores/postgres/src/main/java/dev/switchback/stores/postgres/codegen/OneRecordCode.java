@@ -23,30 +23,42 @@ record OneRecordCode(Blueprint blueprint, RecordForm form) {
         Scope scope = RoutedCode.deciding(shared, "_", "_", "_epoch", "_epoch", "_fence")
                 .with("marker", ReplyLimit.MARKER)
                 .with("decide", shared.render(TEMPLATES + "decide"));
-        return withOneRow(scope)
-                .with(
-                        "keyOfParts",
-                        Sql.each(
-                                ", ",
-                                keys.columns().size(),
-                                i -> "_parts[" + (i + 1) + "]::"
-                                        + Keys.typeOf(keys.columns().get(i))))
-                .with("respell", keys.haveOneSpelling() ? "" : scope.fill("k := ${storedKeyOfK};"))
-                .with("requireRoom", scope.render(TEMPLATES + "require_room"))
-                .with("fenceOfK", scope.render(TEMPLATES + (moving ? "fence_in_move" : "fence")))
-                .with("beforeWrite", moving ? scope.render(TEMPLATES + "before_write_in_move") : "")
-                .with(
-                        "afterWrite",
-                        moving
-                                ? scope.render(TEMPLATES + "after_write_in_move")
-                                : splitting ? scope.render(TEMPLATES + "after_write_in_split") : "")
-                .with("isUnsettled", moving ? scope.render(TEMPLATES + "is_unsettled_in_move") : "false")
-                .with(
-                        "loadAuthority",
-                        splitting
-                                ? scope.with("authority", "f.authority").render("codegen/routed#load_authority")
-                                : scope.get("loadOld"))
-                .render(TEMPLATES + "functions");
+        return scope.with("shown", form.shown(false)).render("index/feed_writes#hand_over") + "\n"
+                + withOneRow(scope)
+                        .with("handOver", handOver(scope))
+                        .with(
+                                "keyOfParts",
+                                Sql.each(
+                                        ", ",
+                                        keys.columns().size(),
+                                        i -> "_parts[" + (i + 1) + "]::"
+                                                + Keys.typeOf(keys.columns().get(i))))
+                        .with("respell", keys.haveOneSpelling() ? "" : scope.fill("k := ${storedKeyOfK};"))
+                        .with("requireRoom", scope.render(TEMPLATES + "require_room"))
+                        .with("fenceOfK", scope.render(TEMPLATES + (moving ? "fence_in_move" : "fence")))
+                        .with("beforeWrite", moving ? scope.render(TEMPLATES + "before_write_in_move") : "")
+                        .with(
+                                "afterWrite",
+                                moving
+                                        ? scope.render(TEMPLATES + "after_write_in_move")
+                                        : splitting ? scope.render(TEMPLATES + "after_write_in_split") : "")
+                        .with("isUnsettled", moving ? scope.render(TEMPLATES + "is_unsettled_in_move") : "false")
+                        .with(
+                                "loadAuthority",
+                                splitting
+                                        ? scope.with("authority", "f.authority").render("codegen/routed#load_authority")
+                                        : scope.get("loadOld"))
+                        .render(TEMPLATES + "functions");
+    }
+
+    /** A key with several spellings may have several documents to change, and a moving dataset has no index. */
+    private String handOver(Scope scope) {
+        if (blueprint.move() != null || !blueprint.keys().haveOneSpelling()) {
+            return "";
+        }
+        // A mirror may write a row that both layouts share, which the user's triggers may then change.
+        String stored = blueprint.migration() == null ? "_after" : scope.fill("(${code}.load_old(ARRAY[k]))[1]");
+        return scope.with("stored", stored).render("index/feed_writes#after_write");
     }
 
     private Scope withOneRow(Scope scope) {

@@ -1,9 +1,11 @@
 package dev.switchback.stores.postgres.shard;
 
 import dev.switchback.protocol.Epoch;
+import dev.switchback.protocol.LayoutId;
 import dev.switchback.protocol.Version;
 import dev.switchback.protocol.data.Operation;
 import dev.switchback.stores.api.Answers;
+import dev.switchback.stores.api.Feed;
 import dev.switchback.stores.api.StoreException;
 import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.sql.Scope;
@@ -11,6 +13,7 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -24,22 +27,31 @@ final class LoneCalls {
 
     private final String read;
     private final String write;
+    private final int keyWidth;
     private volatile long nextTryNanos = System.nanoTime();
 
-    LoneCalls(Scope scope) {
+    LoneCalls(Scope scope, int keyWidth) {
+        this.keyWidth = keyWidth;
         read = scope.fill("SELECT * FROM ${code}.read_one(?::text[], ?, ?)");
         write = scope.fill("SELECT * FROM ${code}.write_one(?, ?::text[], ?, ?::text, ?::text[], ?::text[], ?, ?)");
     }
 
-    record Answer(String outcome, Version version, @Nullable String record, Answers.@Nullable Mirrored mirrored) {
-        static Answer read(ResultSet row) throws SQLException {
+    record Answer(
+            String outcome,
+            Version version,
+            @Nullable String record,
+            Answers.@Nullable Mirrored mirrored,
+            Map<LayoutId, Feed.Entry> documents) {
+        static Answer read(ResultSet row, int keyWidth) throws SQLException {
             long mark = row.getLong(5);
             boolean isMirrored = !row.wasNull();
+            Version version = new Version(new Epoch(row.getLong(2)), row.getLong(3));
             return new Answer(
                     row.getString(1),
-                    new Version(new Epoch(row.getLong(2)), row.getLong(3)),
+                    version,
                     row.getString(4),
-                    isMirrored ? new Answers.Mirrored(mark, row.getBoolean(6) ? Set.of(0) : Set.of()) : null);
+                    isMirrored ? new Answers.Mirrored(mark, row.getBoolean(6) ? Set.of(0) : Set.of()) : null,
+                    HandedDocuments.read(row, keyWidth, version));
         }
     }
 
@@ -67,7 +79,8 @@ final class LoneCalls {
 
     private Optional<Answer> call(Session session, String sql, @Nullable Object... parameters) {
         try {
-            return Optional.of(session.query(sql, Answer::read, parameters).getFirst());
+            return Optional.of(session.query(sql, row -> Answer.read(row, keyWidth), parameters)
+                    .getFirst());
         } catch (StoreException e) {
             if (!e.code().equals(UNDEFINED_FUNCTION)) {
                 throw e;

@@ -52,7 +52,7 @@ final class PostgresAuthority implements Authority {
         this.site = site;
         standstill = site.server().standstill(site.names());
         Scope scope = site.names().scope();
-        lone = new LoneCalls(scope);
+        lone = new LoneCalls(scope, site.slicing().keyColumns().size());
         read = ReplyLimit.query(scope.fill("${code}.read(?::text[], ?)"));
         list = ReplyLimit.query(scope.fill("${code}.list(?::text[], ?, ?, ?)"));
         write = ReplyLimit.query(
@@ -221,7 +221,7 @@ final class PostgresAuthority implements Authority {
                 new DataReply.Served(List.of(new RecordResult(
                         RecordResult.Outcome.valueOf(answer.outcome()), null, answer.version(), answer.record())));
         };
-        return new Answers(List.of(reply), answer.mirrored());
+        return new Answers(List.of(reply), answer.mirrored(), answer.documents());
     }
 
     private Answers separately(List<Row> rows) {

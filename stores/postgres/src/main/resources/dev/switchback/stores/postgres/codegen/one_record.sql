@@ -3,7 +3,7 @@
 
 -- name: functions
 -- The mark is null unless a move has something to settle.
-CREATE TYPE ${code}.answer AS (outcome text, epoch bigint, counter bigint, record text, mark bigint, unsettled boolean);
+CREATE TYPE ${code}.answer AS (outcome text, epoch bigint, counter bigint, record text, mark bigint, unsettled boolean, documents text[]);
 
 CREATE FUNCTION ${code}.one_key_of(_parts text[]) RETURNS ${code}.key LANGUAGE plpgsql STABLE AS $switchback$
 BEGIN
@@ -117,6 +117,7 @@ ${afterWrite}
 
   _answer.record := to_json(_after);
 ${requireRoom}
+${handOver}
 ${leave}
   RETURN _answer;
 END $switchback$;

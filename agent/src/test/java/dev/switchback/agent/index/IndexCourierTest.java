@@ -1,0 +1,107 @@
+package dev.switchback.agent.index;
+
+import static dev.switchback.agent.index.IndexOutageTest.fake;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.switchback.protocol.Epoch;
+import dev.switchback.protocol.LayoutId;
+import dev.switchback.protocol.Version;
+import dev.switchback.protocol.search.IndexDesign;
+import dev.switchback.protocol.search.IndexLayout;
+import dev.switchback.stores.api.Feed;
+import dev.switchback.stores.api.SearchStore;
+import dev.switchback.stores.api.StoreException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
+
+/** What a courier does with documents that writers hand to it. */
+class IndexCourierTest {
+    private static final IndexLayout LAYOUT = new IndexLayout(new LayoutId(5), null, new IndexDesign("staff", 0));
+    private static final Duration PATIENCE = Duration.ofMinutes(1);
+    private static final long OPEN_DOOR = 1;
+
+    private final List<Feed.Entry> outbox = new CopyOnWriteArrayList<>();
+    private final List<List<String>> bulks = new CopyOnWriteArrayList<>();
+    private final AtomicInteger takes = new AtomicInteger();
+    private final CompletableFuture<Void> sending = new CompletableFuture<>();
+    private volatile CompletableFuture<Void> hold = CompletableFuture.completedFuture(null);
+    private final Index index = IndexOutageTest.index(
+            fake(Feed.class, Map.of("take", this::take, "clear", this::clear)),
+            fake(SearchStore.class, Map.of("write", this::send)),
+            LAYOUT);
+
+    @Test
+    void aHandedDocumentIsSentOnceWithNoTakeAndIsClearedLater() {
+        write("a", OPEN_DOOR).join();
+        write("b", OPEN_DOOR).join();
+        assertThat(takes).hasValue(0);
+
+        drain().join();
+        drain().join();
+        assertThat(bulks).containsExactly(List.of("a"), List.of("b"));
+        assertThat(outbox).isEmpty();
+    }
+
+    @Test
+    void aDrainInARoundWithHandedDocumentsGetsThoseAndTheOutbox() {
+        hold = new CompletableFuture<>();
+        CompletableFuture<Void> first = write("a", OPEN_DOOR);
+        sending.join();
+        outbox.add(entry("plain", OPEN_DOOR));
+        CompletableFuture<Void> second = write("b", OPEN_DOOR);
+        CompletableFuture<Void> drained = drain();
+
+        hold.complete(null);
+        CompletableFuture.allOf(first, second, drained).join();
+        assertThat(bulks).containsExactly(List.of("a"), List.of("plain", "b"));
+    }
+
+    @Test
+    void aDocumentWhoseDoorHasClosedIsReadAgain() {
+        write("a", OPEN_DOOR - 1).join();
+        assertThat(takes).hasValue(1);
+        assertThat(bulks).containsExactly(List.of("a"));
+    }
+
+    private CompletableFuture<Void> write(String key, long door) {
+        outbox.add(entry(key, OPEN_DOOR));
+        return IndexCourier.settleAll(
+                index.couriers(0), List.of(List.of(key)), Map.of(LAYOUT.id(), entry(key, door)), PATIENCE);
+    }
+
+    private CompletableFuture<Void> drain() {
+        return IndexCourier.drainAll(index.couriers(0), PATIENCE);
+    }
+
+    private Object take(Object[] arguments) {
+        takes.incrementAndGet();
+        List<?> held = (List<?>) arguments[2];
+        return outbox.stream().filter(entry -> !held.contains(entry.stamp())).toList();
+    }
+
+    private Object clear(Object[] arguments) {
+        return outbox.removeIf(entry -> ((List<?>) arguments[1]).contains(entry.stamp()));
+    }
+
+    private Object send(Object[] arguments) {
+        if (!arguments[1].equals(OPEN_DOOR)) {
+            throw new StoreException(StoreException.Kind.NOT_READY, "search_unavailable", "the door is closed", null);
+        }
+        sending.complete(null);
+        hold.join();
+        bulks.add(((List<?>) arguments[2])
+                .stream()
+                        .map(document -> ((SearchStore.Document) document).id())
+                        .toList());
+        return Map.of();
+    }
+
+    private static Feed.Entry entry(String key, long door) {
+        return new Feed.Entry(List.of(key), new Version(new Epoch(1), 1), "{}", null, door);
+    }
+}
