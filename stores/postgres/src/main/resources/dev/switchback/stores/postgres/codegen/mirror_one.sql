@@ -30,9 +30,6 @@ ${oldRowChecks}
   PERFORM ${code}.mirror_forward(ARRAY[k], ARRAY[_record]);
 END $switchback$;
 
-CREATE FUNCTION ${code}.mirror_one(k ${code}.key, _before ${code}.record, _record ${code}.record, _refused boolean)
-RETURNS void LANGUAGE sql AS $switchback$ SELECT ${code}.mirror_one(k, _record) $switchback$;
-
 CREATE FUNCTION ${code}.mirror_back_one(k ${code}.key) RETURNS void LANGUAGE plpgsql AS $switchback$
 #variable_conflict use_column
 DECLARE

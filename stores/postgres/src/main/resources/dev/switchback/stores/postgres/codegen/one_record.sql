@@ -59,7 +59,6 @@ DECLARE
   _ignored text := pg_advisory_xact_lock_shared(${structureLock})::text || pg_advisory_xact_lock_shared(${fenceLock})::text;
   _answer ${code}.answer;
   _fence bigint;
-  _misfits_refused boolean;
   _quiet boolean;
   _seen bigint;
   _given ${code}.record;
@@ -67,7 +66,7 @@ DECLARE
   _stored boolean;
   _outer text;
 BEGIN
-  SELECT f.epoch, f.mark, f.misfits_refused, ${isQuiet} INTO _fence, _answer.mark, _misfits_refused, _quiet FROM (${fenceOfK}) f;
+  SELECT f.epoch, f.mark, ${isQuiet} INTO _fence, _answer.mark, _quiet FROM (${fenceOfK}) f;
   IF ${writeIsStale} THEN
     _ignored := ${code}.epochs();
     _answer.outcome := 'STALE';
@@ -105,7 +104,7 @@ ${keepSpelling}
 ${insertOrDeleteRow}
     IF _stored IS NOT TRUE THEN
       IF _stored IS NULL THEN
-        _ignored := ${code}.store_old(ARRAY[k], ARRAY[_given]);
+        _ignored := ${code}.store_old_one(k, _given);
       END IF;
       -- The version is read again because a user's trigger that writes the record raises it too.
       SELECT epoch, counter INTO _answer.epoch, _answer.counter FROM ${state}.versions t WHERE ${versionMatches};
@@ -153,12 +152,12 @@ END $switchback$;
 
 -- name: fence
 -- No row for a call that epochs() turns away.
-SELECT f.epoch, NULL::bigint AS mark, f.open OR f.authority = ${mirror} AS misfits_refused, f.authority
+SELECT f.epoch, NULL::bigint AS mark, f.authority
 FROM ${state}.fences f, ${state}.boot, ${state}.state
 WHERE f.slice = ${sliceOfK} AND admitted AND started_at = pg_postmaster_start_time() AND generation = ${generation}
 
 -- name: fence_in_move
-SELECT ${epochOfK} AS epoch, ${code}.mark(k) AS mark, NULL::boolean AS misfits_refused FROM ${state}.state WHERE generation = ${generation}
+SELECT ${epochOfK} AS epoch, ${code}.mark(k) AS mark FROM ${state}.state WHERE generation = ${generation}
 
 -- name: before_write_in_move
   _ignored := set_config(${wrapped}, 'all', true);
@@ -170,7 +169,7 @@ SELECT ${epochOfK} AS epoch, ${code}.mark(k) AS mark, NULL::boolean AS misfits_r
 EXISTS (SELECT FROM ${move}.outbox t WHERE t.link = ${linkOfK} AND ${versionMatches} OFFSET 0)
 
 -- name: after_write_in_split
-  _ignored := ${code}.mirror_one(k, NULL, _after, _misfits_refused);
+  _ignored := ${code}.mirror_one(k, _after);
 
 -- name: decide
     SELECT * INTO _answer.outcome, _seen FROM ${code}.decide(k, _kind, _if_match, _if_none_match);
