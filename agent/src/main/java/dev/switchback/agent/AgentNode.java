@@ -2,13 +2,14 @@ package dev.switchback.agent;
 
 import dev.switchback.agent.index.IndexRehearsal;
 import dev.switchback.agent.traffic.Payloads;
+import dev.switchback.agent.traffic.RouterChannel;
 import dev.switchback.agent.worker.Signal;
+import dev.switchback.node.Channel;
 import dev.switchback.node.NodeConfig;
 import dev.switchback.node.NodeServer;
 import dev.switchback.protocol.data.DataReply;
 import dev.switchback.protocol.data.DataRequest;
 import dev.switchback.protocol.data.ListRequest;
-import dev.switchback.protocol.data.Operation;
 import dev.switchback.protocol.data.SettleRequest;
 import dev.switchback.protocol.doctor.Checkup;
 import dev.switchback.protocol.operator.CommandRequest;
@@ -59,6 +60,7 @@ public final class AgentNode implements AutoCloseable {
     }
 
     private void routes(Router router) {
+        router.get(Channel.PATH).handler(new RouterChannel.Service(shards::serve, payloads, shards.hops()));
         router.post(DataRequest.PATH).handler(payloads.admitting((context, problem) -> {
             var _ = Payloads.send(context, new DataReply.Failed(problem));
         }));
@@ -67,8 +69,7 @@ public final class AgentNode implements AutoCloseable {
         router.route().handler(BodyHandler.create(false).setBodyLimit(MAX_BODY_BYTES));
         router.post(DataRequest.PATH).handler(shards.hops()::time).handler(context -> {
             DataRequest request = NodeServer.body(context, DataRequest.class);
-            boolean write = request.operations().stream().anyMatch(each -> each.kind() != Operation.Kind.GET);
-            payloads.reply(context, write, shards.serve(request));
+            payloads.reply(context, request.writes(), shards.serve(request));
         });
         router.post(ListRequest.PATH)
                 .handler(context ->

@@ -1,15 +1,12 @@
 package dev.switchback.router;
 
-import dev.switchback.protocol.Json;
-import dev.switchback.protocol.Problem;
+import dev.switchback.node.Channel;
 import dev.switchback.protocol.data.DataReply;
 import dev.switchback.protocol.data.DataRequest;
+import dev.switchback.protocol.data.Packed;
 import dev.switchback.protocol.search.SearchReply;
 import dev.switchback.router.Forwarder.Safety;
 import io.vertx.core.Future;
-import io.vertx.core.Promise;
-import io.vertx.core.Vertx;
-import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpClient;
 import io.vertx.core.http.HttpClientRequest;
 import io.vertx.core.http.HttpClientResponse;
@@ -18,27 +15,32 @@ import io.vertx.core.http.HttpMethod;
 import io.vertx.core.http.RequestOptions;
 import java.net.URI;
 import java.time.Duration;
-import tools.jackson.core.JacksonException;
+import org.jspecify.annotations.Nullable;
 
 /**
- * One event loop's calls to one agent, and its belief about whether that agent is up.
+ * One event loop's ways to one agent, and its belief about whether that agent is up. Small reads and writes go on a
+ * {@link Channel} while one is open and well. Everything else goes by HTTP/2, so no call waits for a channel to open.
  *
- * <p>An agent is believed down from a failed connection or probe until a probe succeeds, so no client's write is spent
- * on finding out. A call that is given up is never reset: servers take many resets for an attack and close the
- * connection, which would leave every write on it with an unknown outcome.
+ * <p>An agent is believed down from a failed connection or probe until it is heard from, so no client's write is spent
+ * on finding out.
  */
 final class AgentLink {
     private static final long PROBE_INTERVAL_NANOS = Duration.ofMillis(250).toNanos();
+    private static final long UPGRADE_INTERVAL_NANOS = Duration.ofSeconds(1).toNanos();
+    private static final int SWITCHING_PROTOCOLS = 101;
 
-    private final Vertx vertx;
-    private final HttpClient http;
+    private final AgentLinks.Shared all;
     private final URI url;
-    private final String authorization;
     private final Limits limits;
     private boolean down;
-    private long hopMicros;
+    private boolean silentOverHttp;
+    private long timesHeard;
+    private int hopMicros;
     private Future<Boolean> probe = Future.succeededFuture(true);
     private long probedAtNanos = System.nanoTime() - PROBE_INTERVAL_NANOS;
+    private @Nullable AgentChannel channel;
+    private Future<?> upgrade = Future.succeededFuture();
+    private long upgradedAtNanos = System.nanoTime() - UPGRADE_INTERVAL_NANOS;
 
     /** How a call ended. */
     sealed interface Outcome {
@@ -55,11 +57,9 @@ final class AgentLink {
         record NoRoom() implements Outcome {}
     }
 
-    AgentLink(Vertx vertx, HttpClient http, URI url, String token, Limits limits) {
-        this.vertx = vertx;
-        this.http = http;
+    AgentLink(AgentLinks.Shared all, URI url, Limits limits) {
+        this.all = all;
         this.url = url;
-        this.authorization = "Bearer " + token;
         this.limits = limits;
     }
 
@@ -77,146 +77,120 @@ final class AgentLink {
      */
     Future<Outcome> call(
             String path, Object message, Safety safety, Duration timeout, boolean impatient, Budget.Share share) {
-        Call call = new Call(safety, timeout, impatient, share);
-        open(HttpMethod.POST, path, limits.suspectAfter().multipliedBy(2))
-                .onComplete(request -> call.send(request, message), unreachable -> {
-                    down = true;
-                    call.finish(new Outcome.NotTaken(url + " cannot be reached"));
-                });
-        return call.outcome.future();
+        AgentCall call = new AgentCall(this, safety, timeout, impatient, share);
+        if (!(message instanceof DataRequest request && sentOnChannel(call, request))) {
+            open(all.http2(), HttpMethod.POST, path, limits.suspectAfter().multipliedBy(2))
+                    .onComplete(opened -> call.send(opened, message), unreachable -> {
+                        down = true;
+                        call.finish(new Outcome.NotTaken(url + " cannot be reached"));
+                    });
+        }
+        return call.outcome();
     }
 
-    private Future<HttpClientRequest> open(HttpMethod method, String path, Duration timeout) {
-        return http.request(new RequestOptions()
+    private boolean sentOnChannel(AgentCall call, DataRequest request) {
+        if (channel == null || channel.isClosed()) {
+            openChannel();
+            return false;
+        }
+        if (!channel.takesCalls() || request.bodyLength() > Channel.REQUEST_BYTES) {
+            return false;
+        }
+        byte[] packed = Packed.bytes(request);
+        if (packed.length > Channel.REQUEST_BYTES) {
+            return false;
+        }
+        call.send(channel, packed);
+        all.callsOnChannels().increment();
+        return true;
+    }
+
+    private void openChannel() {
+        if (down || !upgrade.isComplete() || System.nanoTime() - upgradedAtNanos < UPGRADE_INTERVAL_NANOS) {
+            return;
+        }
+        upgradedAtNanos = System.nanoTime();
+        upgrade = open(all.http1(), HttpMethod.GET, Channel.PATH, limits.writeTimeout())
+                .compose(request -> request.putHeader(HttpHeaders.CONNECTION, HttpHeaders.UPGRADE)
+                        .putHeader(HttpHeaders.UPGRADE, Packed.FORMAT)
+                        .idleTimeout(limits.writeTimeout().toMillis())
+                        .exceptionHandler(_ -> {})
+                        .connect()
+                        .onSuccess(response -> {
+                            response.exceptionHandler(_ -> {});
+                            if (response.statusCode() == SWITCHING_PROTOCOLS) {
+                                channel = new AgentChannel(request.connection(), this::heard);
+                            } else {
+                                var _ = request.connection().close();
+                            }
+                        }));
+    }
+
+    private Future<HttpClientRequest> open(HttpClient client, HttpMethod method, String path, Duration timeout) {
+        return client.request(new RequestOptions()
                 .setMethod(method)
                 .setHost(url.getHost())
                 .setPort(url.getPort())
                 .setURI(path)
+                .putHeader(HttpHeaders.AUTHORIZATION, all.authorization())
                 .setConnectTimeout(timeout.toMillis()));
     }
 
-    /** Whether the agent answers at all. Those who ask at about the same time share one probe. */
-    private Future<Boolean> probe() {
+    /** Whether anything at all is heard from the agent soon. Those who ask at about the same time share one probe. */
+    Future<Boolean> probe() {
         if (probe.isComplete() && System.nanoTime() - probedAtNanos >= PROBE_INTERVAL_NANOS) {
             probedAtNanos = System.nanoTime();
-            Future<?> answer = open(HttpMethod.GET, "/livez", limits.writeTimeout())
-                    .compose(request -> request.exceptionHandler(_ -> {}).send().compose(HttpClientResponse::end));
-            probe = answer.timeout(limits.suspectAfter())
-                    .transform(result -> Future.succeededFuture(result.succeeded()))
-                    .andThen(answered -> down = !answered.result());
-            answer.onSuccess(_ -> down = false);
+            long heardBefore = timesHeard;
+            Future<?> overHttp = open(all.http2(), HttpMethod.GET, "/livez", limits.writeTimeout())
+                    .compose(request -> request.exceptionHandler(_ -> {}).send().compose(HttpClientResponse::end))
+                    .onSuccess(_ -> heardOverHttp())
+                    .timeout(limits.suspectAfter())
+                    .onFailure(_ -> silentOverHttp = true);
+            probe = Future.any(overHttp, ping()).transform(_ -> {
+                down = timesHeard == heardBefore;
+                return Future.succeededFuture(!down);
+            });
         }
         return probe;
     }
 
-    private final class Call {
-        private final Promise<Outcome> outcome = Promise.promise();
-        private final boolean write;
-        private final boolean search;
-        private final Duration timeout;
-        private final boolean impatient;
-        private final Budget.Share share;
-        private Buffer reply = Buffer.buffer(0);
-        private long timer = -1;
-        private long sentNanos;
+    /** Either connection can die alone, so each is tried. */
+    private Future<?> ping() {
+        AgentChannel pinged = channel;
+        return pinged == null || pinged.isClosed()
+                ? Future.failedFuture("no channel")
+                : pinged.ping().timeout(limits.suspectAfter()).onFailure(_ -> pinged.doubt());
+    }
 
-        Call(Safety safety, Duration timeout, boolean impatient, Budget.Share share) {
-            this.write = safety == Safety.WRITE;
-            this.search = safety == Safety.SEARCH;
-            this.timeout = timeout;
-            this.impatient = impatient;
-            this.share = share;
-        }
+    private void heard() {
+        timesHeard++;
+        down = false;
+    }
 
-        void send(HttpClientRequest request, Object message) {
-            timer = vertx.setTimer(limits.suspectAfter().toMillis(), _ -> overdue(request));
-            sentNanos = System.nanoTime();
-            request.putHeader(HttpHeaders.AUTHORIZATION, authorization)
-                    .putHeader(DataRequest.HOP_MICROS, Long.toString(hopMicros))
-                    .putHeader(HttpHeaders.CONTENT_TYPE, "application/json")
-                    .exceptionHandler(this::broken)
-                    .send(Buffer.buffer(Json.bytes(message)))
-                    .onComplete(this::receive, this::broken);
-        }
+    void heardOverHttp() {
+        silentOverHttp = false;
+        heard();
+    }
 
-        private void overdue(HttpClientRequest request) {
-            timer = vertx.setTimer(timeout.minus(limits.suspectAfter()).toMillis(), _ -> {
-                if (down && write) {
-                    // The other end may be gone without a word, and TCP would take minutes to notice.
-                    var _ = request.connection().close();
-                }
-                finish(new Outcome.Lost(url + " did not answer in " + timeout.toMillis() + " ms"));
-            });
-            probe().onSuccess(answered -> {
-                if (!answered && !write && impatient) {
-                    finish(new Outcome.Lost(url + " is not answering"));
-                }
-            });
-        }
+    boolean isSilentOverHttp() {
+        return silentOverHttp;
+    }
 
-        private void receive(HttpClientResponse response) {
-            String agentMicros = response.getHeader(DataRequest.AGENT_MICROS);
-            if (agentMicros != null) {
-                hopMicros = Math.max(0, (System.nanoTime() - sentNanos) / 1000 - Long.parseLong(agentMicros));
-            }
-            response.exceptionHandler(this::broken).handler(this::append).endHandler(_ -> {
-                if (!outcome.future().isComplete()) {
-                    finish(interpret(response.statusCode()));
-                }
-            });
-        }
+    /** How much longer the last call took than the agent had it, which the agent's throttle reads. */
+    int hopMicros() {
+        return hopMicros;
+    }
 
-        private void append(Buffer chunk) {
-            if (outcome.future().isComplete()) {
-                return;
-            }
-            if (reply.length() + chunk.length() > Limits.REPLY_BYTES) {
-                finish(new Outcome.Answered(new DataReply.Failed(Limits.replyTooLarge())));
-            } else if (share.takeForReply(chunk.length(), write)) {
-                reply = reply.length() == 0 ? chunk : reply.appendBuffer(chunk);
-            } else {
-                finish(new Outcome.NoRoom());
-            }
-        }
+    void noteHop(long sentNanos, long agentMicros) {
+        hopMicros = Math.clamp((System.nanoTime() - sentNanos) / 1000 - agentMicros, 0, Integer.MAX_VALUE);
+    }
 
-        private Outcome interpret(int status) {
-            // A search is refused with a problem, where a shard's refusal comes inside a reply.
-            if (status != 200 && (!search || status == 401)) {
-                String why = url + " answered " + status;
-                return status < 500 || status == 503 ? new Outcome.NotTaken(why) : new Outcome.Lost(why);
-            }
-            try {
-                return new Outcome.Answered(read(status));
-            } catch (JacksonException unreadable) {
-                return new Outcome.Lost(url + " sent a reply that this router cannot read");
-            }
-        }
+    AgentLinks.Shared all() {
+        return all;
+    }
 
-        private Record read(int status) {
-            if (!search) {
-                return (Record) Json.read(reply.getBytes(), DataReply.class);
-            }
-            return status == 200
-                    ? Json.read(reply.getBytes(), SearchReply.class)
-                    : new DataReply.Failed(Json.read(reply.getBytes(), Problem.class));
-        }
-
-        private void broken(Throwable cause) {
-            if (!outcome.future().isComplete()) {
-                var _ = probe();
-                finish(new Outcome.Lost("the connection to " + url + " was lost"));
-            }
-        }
-
-        void finish(Outcome result) {
-            vertx.cancelTimer(timer);
-            boolean passedOn = result instanceof Outcome.Answered(var answer)
-                    && (answer instanceof DataReply.Served || answer instanceof SearchReply);
-            if (!passedOn) {
-                share.giveBack(reply.length());
-            }
-            reply = Buffer.buffer(0);
-            outcome.tryComplete(result);
-        }
+    @Override
+    public String toString() {
+        return url.toString();
     }
 }

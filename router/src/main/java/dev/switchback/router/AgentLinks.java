@@ -2,6 +2,7 @@ package dev.switchback.router;
 
 import dev.switchback.node.NodeConfig;
 import dev.switchback.node.NodeServer;
+import io.micrometer.core.instrument.Counter;
 import io.vertx.core.Vertx;
 import io.vertx.core.http.Http2Settings;
 import io.vertx.core.http.HttpClient;
@@ -16,15 +17,24 @@ import java.util.Map;
 final class AgentLinks {
     private static final int HTTP2_WINDOW_BYTES = 1 << 20;
 
-    private final Vertx vertx;
-    private final HttpClient http;
-    private final String token;
+    private final Shared shared;
     private final Limits limits;
     private final Map<String, AgentLink> links = new HashMap<>();
 
+    /**
+     * @param http1 only opens channels
+     * @param suspicions fall due when a reply is so late that its agent is probed
+     */
+    record Shared(
+            Vertx vertx,
+            HttpClient http2,
+            HttpClient http1,
+            String authorization,
+            Deadlines suspicions,
+            Counter callsOnChannels) {}
+
     AgentLinks(NodeServer server, NodeConfig config, Limits limits) {
-        this.vertx = server.vertx();
-        this.token = config.token();
+        Vertx vertx = server.vertx();
         this.limits = limits;
         HttpClientOptions options = new HttpClientOptions()
                 .setProtocolVersion(HttpVersion.HTTP_2)
@@ -36,7 +46,13 @@ final class AgentLinks {
         if (config.tls() != null) {
             config.tls().secure(options);
         }
-        this.http = vertx.createHttpClient(options);
+        this.shared = new Shared(
+                vertx,
+                vertx.createHttpClient(options),
+                vertx.createHttpClient(new HttpClientOptions(options).setProtocolVersion(HttpVersion.HTTP_1_1)),
+                "Bearer " + config.token(),
+                new Deadlines(vertx, limits.suspectAfter()),
+                server.metrics().counter("switchback.router.channel.calls"));
     }
 
     /** The agent that is {@code skip} places down the list of those believed up, or of all if none is. */
@@ -52,6 +68,6 @@ final class AgentLinks {
     }
 
     private AgentLink link(String url) {
-        return links.computeIfAbsent(url, _ -> new AgentLink(vertx, http, URI.create(url), token, limits));
+        return links.computeIfAbsent(url, _ -> new AgentLink(shared, URI.create(url), limits));
     }
 }

@@ -1,5 +1,6 @@
 package dev.switchback.router;
 
+import dev.switchback.node.Channel;
 import dev.switchback.node.NodeServer;
 import dev.switchback.protocol.Json;
 import dev.switchback.protocol.Problem;
@@ -10,6 +11,7 @@ import io.vertx.core.http.Http2Settings;
 import io.vertx.core.http.HttpServerOptions;
 import io.vertx.core.http.HttpServerRequest;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 
 /** A stand-in for another node, on a real socket. */
 abstract class FakeServer implements AutoCloseable {
@@ -21,6 +23,9 @@ abstract class FakeServer implements AutoCloseable {
     volatile boolean hung;
     /** Answers everything, probes too, this late, like a process on an overloaded machine. */
     volatile long lateMillis;
+
+    /** Without channels, a router makes every call by HTTP. */
+    volatile Consumer<HttpServerRequest> upgrades = request -> reply(request, Problem.of(404, "no_such_path", "no"));
 
     private final int port = vertx.createHttpServer(
                     new HttpServerOptions().setInitialSettings(new Http2Settings().setMaxConcurrentStreams(10_000)))
@@ -57,7 +62,9 @@ abstract class FakeServer implements AutoCloseable {
 
     private void receive(HttpServerRequest request, Buffer body) {
         boolean probe = request.path().equals("/livez");
-        if (hung) {
+        if (request.path().equals(Channel.PATH) && admits(request)) {
+            upgrades.accept(request);
+        } else if (hung) {
             ignored.addAndGet(probe ? 0 : 1);
         } else if (probe) {
             request.response().end("ok");

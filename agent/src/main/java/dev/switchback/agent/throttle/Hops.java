@@ -3,7 +3,7 @@ package dev.switchback.agent.throttle;
 import dev.switchback.protocol.data.DataRequest;
 import io.vertx.ext.web.RoutingContext;
 
-/** The part of a write's time that passes outside this agent, as routers report it in {@link DataRequest#HOP_MICROS}. */
+/** The part of a write's time that passes outside this agent, as routers report it with each call. */
 public final class Hops {
     private volatile long latestNanos;
 
@@ -12,11 +12,15 @@ public final class Hops {
         long began = System.nanoTime();
         String micros = call.request().getHeader(DataRequest.HOP_MICROS);
         if (micros != null) {
-            latestNanos = Long.parseLong(micros) * 1000;
+            note(Long.parseLong(micros));
         }
         call.addHeadersEndHandler(_ ->
                 call.response().putHeader(DataRequest.AGENT_MICROS, Long.toString((System.nanoTime() - began) / 1000)));
         call.next();
+    }
+
+    public void note(long hopMicros) {
+        latestNanos = hopMicros * 1000;
     }
 
     /** The client's hop to its router is taken to be like the router's to us: busy processors delay both alike. */

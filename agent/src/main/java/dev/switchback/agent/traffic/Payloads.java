@@ -1,5 +1,6 @@
 package dev.switchback.agent.traffic;
 
+import dev.switchback.node.Channel;
 import dev.switchback.protocol.Json;
 import dev.switchback.protocol.Problem;
 import dev.switchback.protocol.ProblemException;
@@ -10,6 +11,7 @@ import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.vertx.core.Future;
 import io.vertx.core.Handler;
+import io.vertx.core.Vertx;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpHeaders;
 import io.vertx.ext.web.RoutingContext;
@@ -27,7 +29,7 @@ import java.util.function.ToLongFunction;
  */
 public final class Payloads {
     /** Smaller ones are left to {@link Admission}, so that a flood of large records does not shed them. */
-    static final int SMALL_BYTES = 8 << 10;
+    static final int SMALL_BYTES = Channel.REQUEST_BYTES;
 
     static final long BODY_CEILING_BYTES = 20 << 20;
     private static final long READ_REPLY_CEILING_BYTES = 32 << 20;
@@ -59,7 +61,7 @@ public final class Payloads {
                 context.next();
             } else if (take(bytes, BODY_CEILING_BYTES)) {
                 context.addEndHandler(_ -> heldBytes.addAndGet(-bytes));
-                closeIfStuck(context, context.request().end());
+                closeIfStuck(context.request().end(), context.vertx(), () -> close(context));
                 context.next();
             } else {
                 context.request().handler(_ -> {}).endHandler(_ -> refuse.accept(context, OVERLOADED));
@@ -89,12 +91,16 @@ public final class Payloads {
                 .onFailure(context::fail)
                 .onSuccess(reply -> {
                     Future<Void> sent = Future.succeededFuture(reply).compose(kept -> send(context, kept));
-                    long bytes = size.applyAsLong(reply);
-                    if (bytes > SMALL_BYTES) {
-                        closeIfStuck(context, sent);
-                        sent.onComplete(_ -> heldBytes.addAndGet(-bytes));
-                    }
+                    holdUntil(sent, size.applyAsLong(reply), context.vertx(), () -> close(context));
                 });
+    }
+
+    /** Gives back the room of a reply that was kept, once it has been sent or its connection has been closed. */
+    void holdUntil(Future<Void> sent, long bytes, Vertx vertx, Runnable close) {
+        if (bytes > SMALL_BYTES) {
+            closeIfStuck(sent, vertx, close);
+            sent.onComplete(_ -> heldBytes.addAndGet(-bytes));
+        }
     }
 
     public static Future<Void> send(RoutingContext context, Object reply) {
@@ -103,7 +109,7 @@ public final class Payloads {
                 .end(Buffer.buffer(Json.bytes(reply)));
     }
 
-    private DataReply keptIfRoom(DataReply reply, boolean write) {
+    DataReply keptIfRoom(DataReply reply, boolean write) {
         long bytes = bytesOf(reply);
         if (bytes <= SMALL_BYTES || take(bytes, write ? WRITE_REPLY_CEILING_BYTES : READ_REPLY_CEILING_BYTES)) {
             return reply;
@@ -130,14 +136,16 @@ public final class Payloads {
     }
 
     /** Otherwise a router that is paused in the middle of a transfer would keep the room for good. */
-    private static void closeIfStuck(RoutingContext context, Future<Void> transfer) {
-        long timer = context.vertx().setTimer(TRANSFER_LIMIT.toMillis(), _ -> {
-            var _ = context.request().connection().close();
-        });
-        transfer.onComplete(_ -> context.vertx().cancelTimer(timer));
+    private static void closeIfStuck(Future<Void> transfer, Vertx vertx, Runnable close) {
+        long timer = vertx.setTimer(TRANSFER_LIMIT.toMillis(), _ -> close.run());
+        transfer.onComplete(_ -> vertx.cancelTimer(timer));
     }
 
-    private static long bytesOf(DataReply reply) {
+    private static void close(RoutingContext context) {
+        var _ = context.request().connection().close();
+    }
+
+    static long bytesOf(DataReply reply) {
         long bytes = 0;
         if (reply instanceof DataReply.Served(List<RecordResult> results)) {
             for (RecordResult result : results) {

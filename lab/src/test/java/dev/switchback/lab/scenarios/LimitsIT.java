@@ -2,6 +2,7 @@ package dev.switchback.lab.scenarios;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.switchback.node.Channel;
 import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.Json;
 import dev.switchback.protocol.LayoutId;
@@ -9,7 +10,9 @@ import dev.switchback.protocol.Problem;
 import dev.switchback.protocol.data.DataReply;
 import dev.switchback.protocol.data.DataRequest;
 import dev.switchback.protocol.data.Operation;
+import dev.switchback.protocol.data.Packed;
 import java.io.BufferedReader;
+import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.InputStreamReader;
 import java.net.Socket;
@@ -27,6 +30,7 @@ import org.junit.jupiter.api.Test;
 class LimitsIT extends Scenario {
     private static final int BODY_BYTES = 4 << 20;
     private static final String AGENT_BYTES = "switchback_agent_in_flight_bytes";
+    private static final String CHANNEL_CALLS = "switchback_router_channel_calls_total";
 
     /** The costliest kind: one letter makes a Java string twice as wide, and the quotes double at each escaping. */
     private static final String LARGE = "{\"body\": \"ж" + "x\\\"".repeat(1_390_000) + "\"}";
@@ -159,6 +163,47 @@ class LimitsIT extends Scenario {
             records.put(1, "{\"body\": \"small\"}").expect(201);
             expectAllRoomIsBack();
         }
+    }
+
+    @Test
+    void aRouterThatStopsReadingItsChannelLosesItsRoom() throws IOException {
+        Epoch epoch = records.put(0, "{}").version().epoch();
+        shard.run("INSERT INTO notes VALUES (1, repeat('x', 8000000))");
+        byte[] read = Packed.bytes(new DataRequest(
+                "notes",
+                0,
+                List.of(new Operation(Operation.Kind.GET, List.of("1"), epoch, null, null, null)),
+                LayoutId.addedAt(epoch)));
+        URI agent = URI.create(agent());
+        try (Socket paused = new Socket(agent.getHost(), agent.getPort())) {
+            DataOutputStream out = new DataOutputStream(paused.getOutputStream());
+            out.writeBytes(
+                    "GET %s HTTP/1.1\r\nHost: agent\r\nAuthorization: Bearer %s\r\nConnection: upgrade\r\nUpgrade: %s\r\n\r\n"
+                            .formatted(Channel.PATH, records.token(), Packed.FORMAT));
+            assertThat(paused.getInputStream().readNBytes(12)).asString().isEqualTo("HTTP/1.1 101");
+            for (int call = 1; call <= 3; call++) {
+                for (int field : List.of(read.length, call, Channel.ASKS, 0)) {
+                    out.writeInt(field);
+                }
+                out.write(read);
+            }
+
+            await("its replies hold room", () -> cluster.metric(List.of(agent.toString()), AGENT_BYTES) > 8_000_000);
+            records.put(2, "{\"body\": \"small\"}").expect(201);
+            expectAllRoomIsBack();
+        }
+    }
+
+    @Test
+    void aLargeRecordComesBackWholeOnAChannel() {
+        shard.run("INSERT INTO notes VALUES (1, repeat('ж', 4000000))");
+        await("a read goes on a channel", () -> {
+            long before = cluster.metric(cluster.fleet().routers(), CHANNEL_CALLS);
+            assertThat(records.get(1).expect(200).body().contains('"' + "ж".repeat(4_000_000) + '"'))
+                    .isTrue();
+            return cluster.metric(cluster.fleet().routers(), CHANNEL_CALLS) > before;
+        });
+        expectAllRoomIsBack();
     }
 
     private String agent() {

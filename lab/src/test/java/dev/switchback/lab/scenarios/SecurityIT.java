@@ -16,6 +16,7 @@ import dev.switchback.lab.data.QuillmarkTables;
 import dev.switchback.lab.data.Resources;
 import dev.switchback.lab.job.Rig;
 import dev.switchback.lab.load.Tokens;
+import dev.switchback.node.Channel;
 import dev.switchback.node.NodeTls;
 import dev.switchback.protocol.Json;
 import dev.switchback.protocol.Trust;
@@ -31,6 +32,7 @@ import dev.switchback.protocol.routing.RouterCall;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.io.UncheckedIOException;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -90,6 +92,7 @@ class SecurityIT {
         as("ana", 0, "adopt", rig.file("dataset.yaml", Resources.example("quillmark/dataset.yaml")));
         assertThat(as("oz", 0, "doctor")).contains("1 of 1 are serving").doesNotContain("TLS with");
         eachRoleOpensOnlyItsOwnRoutes();
+        channelsOpenOverTls();
         aFreezeHoldsAllButRollback();
         someoneElseApproves();
         secretsChangeAndOutliveTheControllers();
@@ -119,6 +122,7 @@ class SecurityIT {
                 .isInstanceOf(UnavailableException.class);
 
         assertThat(answer("agent-0", DataRequest.PATH, "owner", "{}")).isEqualTo(403);
+        assertThat(answer("agent-0", Channel.PATH, "owner", null)).isEqualTo(403);
         assertThat(answer(CONTROLLERS[0], RouterCall.JOIN, "owner", "{}")).isEqualTo(403);
         assertThat(raftGreets(showing(certificates))).isTrue();
         assertThat(raftGreets(showing(strangers))).isFalse();
@@ -134,6 +138,19 @@ class SecurityIT {
         as("owner", 0, "store", "main", url);
     }
 
+    private void channelsOpenOverTls() {
+        await("a read goes on a channel", () -> {
+            try {
+                return answer("router-0", RECORD, "shop", null) == 200
+                        && call("router-0", "/metrics", "shop", null)
+                                .body()
+                                .matches("(?s).*channel_calls_total [1-9].*");
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        });
+    }
+
     private void eachRoleOpensOnlyItsOwnRoutes() {
         Map<String, String> expected = Map.of(
                 "shop", "router",
@@ -144,6 +161,7 @@ class SecurityIT {
             Map<String, Integer> answers = Map.of(
                     "router", answer("router-0", RECORD, who, null),
                     "agent", answer("agent-0", DataRequest.PATH, who, "{}"),
+                    "channel", answer("agent-0", Channel.PATH, who, null),
                     "status", answer(CONTROLLERS[1], ClusterStatus.PATH, who, null),
                     "plan", answer(CONTROLLERS[1], PlanPreview.PATH, who, "{}"),
                     "backup", answer(CONTROLLERS[1], Members.BACKUP, who, null),

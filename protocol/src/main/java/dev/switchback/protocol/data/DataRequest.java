@@ -16,4 +16,23 @@ public record DataRequest(String dataset, int shard, List<Operation> operations,
 
     /** A header of the request: how much longer than that the router's last call to this agent took. */
     public static final String HOP_MICROS = "switchback-hop-micros";
+
+    public boolean writes() {
+        for (Operation operation : operations) {
+            if (operation.kind() != Operation.Kind.GET) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Of all its bodies, in characters. */
+    public int bodyLength() {
+        int length = 0;
+        for (Operation operation : operations) {
+            String body = operation.body();
+            length += body == null ? 0 : body.length();
+        }
+        return length;
+    }
 }
