@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Executor;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -62,7 +63,7 @@ public final class Lanes {
 
     /** If this throws, as it does while the agent stops, the router sends the request elsewhere, so it must not be queued. */
     public synchronized void submit(Pending pending) {
-        if (Collections.disjoint(busyKeys, pending.keys())) {
+        if (isFree(pending)) {
             openLane();
         }
         queue.add(pending);
@@ -92,8 +93,13 @@ public final class Lanes {
                 DataReply.failed(503, "shard_busy", "the request waited too long for the shard, and was not sent")));
     }
 
+    /** Waking a thread costs more than all else here, so none is woken while a lane is on its way to the queue. */
     private void openLane() {
-        if (running < width) {
+        if (running > groupsInStore) {
+            if (groupsInStore == 0) {
+                notifyAll();
+            }
+        } else if (running < width) {
             threads.execute(this::drain);
             running++;
         }
@@ -114,47 +120,76 @@ public final class Lanes {
 
     private synchronized void release(List<Pending> group) {
         groupsInStore--;
-        List<Pending> held =
-                group.stream().filter(pending -> !pending.released().isDone()).toList();
-        group.forEach(pending -> pending.keys().forEach(busyKeys::remove));
-        held.forEach(pending -> busyKeys.addAll(pending.keys()));
+        List<Pending> held = new ArrayList<>();
+        for (Pending pending : group) {
+            setBusy(pending, false);
+            if (!pending.released().isDone()) {
+                held.add(pending);
+            }
+        }
+        held.forEach(pending -> setBusy(pending, true));
         for (Pending pending : held) {
             var _ = pending.released().thenRun(() -> releaseLate(pending));
         }
     }
 
     private synchronized void releaseLate(Pending pending) {
-        pending.keys().forEach(busyKeys::remove);
+        setBusy(pending, false);
         openLane();
+    }
+
+    private void setBusy(Pending pending, boolean busy) {
+        for (List<String> key : pending.keys()) {
+            var _ = busy ? busyKeys.add(key) : busyKeys.remove(key);
+        }
+    }
+
+    private boolean isFree(Pending pending) {
+        for (List<String> key : pending.keys()) {
+            if (busyKeys.contains(key)) {
+                return false;
+            }
+        }
+        return true;
     }
 
     /** The next group. With none, the lane has closed. */
     private synchronized List<Pending> take() {
         awaitHeadStart();
-        List<Pending> group = choose(_ -> true, WRITES_TO_ONE_RECORD);
-        boolean alone = !group.isEmpty() && group.getFirst().isBatch();
-        if (!alone && !group.isEmpty() && queue.size() > BACKLOG) {
-            // Only the oldest request's record, so that a hot one cannot keep the last lane from the others.
-            var oldest = group.getFirst().keys();
-            List<Pending> backlog =
-                    choose(next -> !next.isBatch() && next.keys().equals(oldest), WRITES_TO_A_RECORD_ALONE);
-            alone = backlog.size() > BACKLOG;
-            group = alone ? backlog : group;
-        }
-        Set<Pending> taken = Collections.newSetFromMap(new IdentityHashMap<>());
-        taken.addAll(group);
-        queue.removeIf(taken::contains);
-        group.forEach(pending -> busyKeys.addAll(pending.keys()));
+        List<Pending> group = queue.isEmpty() ? List.of() : nextGroup();
         if (group.isEmpty()) {
             running--;
             return group;
         }
+        if (group.size() == queue.size()) {
+            queue.clear();
+        } else {
+            Set<Pending> taken = Collections.newSetFromMap(new IdentityHashMap<>());
+            taken.addAll(group);
+            queue.removeIf(taken::contains);
+        }
+        group.forEach(pending -> setBusy(pending, true));
         groupsInStore++;
         lastGroupBeganNanos = System.nanoTime();
-        if (alone && !queue.isEmpty()) {
-            openLane();
+        if (!queue.isEmpty() && queue.stream().anyMatch(this::isFree)) {
+            try {
+                openLane();
+            } catch (RejectedExecutionException stopping) {
+                // This lane comes back for them.
+            }
         }
         return group;
+    }
+
+    private List<Pending> nextGroup() {
+        List<Pending> group = choose(_ -> true, WRITES_TO_ONE_RECORD);
+        if (group.isEmpty() || group.getFirst().isBatch() || queue.size() <= BACKLOG) {
+            return group;
+        }
+        // Only the oldest request's record, so that a hot one cannot keep the last lane from the others.
+        var oldest = group.getFirst().keys();
+        List<Pending> backlog = choose(next -> !next.isBatch() && next.keys().equals(oldest), WRITES_TO_A_RECORD_ALONE);
+        return backlog.size() > BACKLOG ? backlog : group;
     }
 
     /** A group's end wakes nobody, because its own lane goes on to take whatever waits. */
@@ -181,11 +216,10 @@ public final class Lanes {
         for (Iterator<Pending> waiting = queue.iterator();
                 waiting.hasNext() && group.size() < GROUP_REQUESTS && bytes < GROUP_BYTES; ) {
             Pending next = waiting.next();
-            boolean free = wanted.test(next)
-                    && next.keys().stream()
-                            .noneMatch(key -> busyKeys.contains(key)
-                                    || awaited.contains(key)
-                                    || writes.getOrDefault(key, 0) >= writesToOneRecord);
+            boolean free = wanted.test(next) && isFree(next);
+            for (List<String> key : next.keys()) {
+                free &= !awaited.contains(key) && writes.getOrDefault(key, 0) < writesToOneRecord;
+            }
             if (!free || (next.isBatch() && !group.isEmpty())) {
                 // Later writes must not keep overtaking a batch that waits for several records.
                 awaited.addAll(next.keys());

@@ -4,6 +4,8 @@ import dev.switchback.protocol.Done;
 import dev.switchback.protocol.data.DataReply;
 import dev.switchback.protocol.data.Operation;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -24,16 +26,21 @@ public record Pending(
     public static final Duration PATIENCE = Duration.ofSeconds(4);
 
     public static Pending of(List<Operation> operations) {
-        List<List<String>> keys = operations.stream()
-                .filter(each -> each.kind() != Operation.Kind.GET)
-                .map(Operation::key)
-                .distinct()
-                .toList();
-        int bytes = operations.stream()
-                .mapToInt(each -> each.body() == null ? 0 : each.body().length())
-                .sum();
+        List<List<String>> keys = new ArrayList<>(operations.size());
+        int bytes = 0;
+        for (Operation operation : operations) {
+            if (operation.kind() != Operation.Kind.GET) {
+                keys.add(operation.key());
+            }
+            bytes += operation.bodyLength();
+        }
         return new Pending(
-                operations, keys, bytes, System.nanoTime(), new CompletableFuture<>(), new CompletableFuture<>());
+                operations,
+                keys.size() > 1 ? List.copyOf(new LinkedHashSet<>(keys)) : keys,
+                bytes,
+                System.nanoTime(),
+                new CompletableFuture<>(),
+                new CompletableFuture<>());
     }
 
     public boolean isWrite() {

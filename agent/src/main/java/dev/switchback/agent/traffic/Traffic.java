@@ -14,6 +14,7 @@ import dev.switchback.stores.api.Authority;
 import dev.switchback.stores.api.StoreException;
 import io.micrometer.core.instrument.Counter;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -83,11 +84,13 @@ public final class Traffic {
 
     public CompletableFuture<DataReply> submit(List<Operation> operations) {
         Pending pending = Pending.of(operations);
-        boolean read = operations.stream().anyMatch(each -> each.kind() == Operation.Kind.GET);
-        if (operations.isEmpty()
-                || (read && pending.isBatch())
-                || operations.stream()
-                        .anyMatch(each -> slicing.sliceOf(each.key()).shard() != shard)) {
+        boolean read = !pending.isWrite();
+        boolean valid = !operations.isEmpty();
+        for (Operation operation : operations) {
+            valid &= slicing.sliceOf(operation.key()).shard() == shard
+                    && (operation.kind() != Operation.Kind.GET || !pending.isBatch());
+        }
+        if (!valid) {
             throw new ProblemException(
                     400, "bad_request", "a request is one read, or some writes, of this shard's records");
         }
@@ -288,7 +291,11 @@ public final class Traffic {
     }
 
     private static List<Operation> operationsOf(List<Pending> group) {
-        return group.stream().map(pending -> pending.operations().getFirst()).toList();
+        List<Operation> operations = new ArrayList<>(group.size());
+        for (Pending pending : group) {
+            operations.add(pending.operations().getFirst());
+        }
+        return operations;
     }
 
     private static boolean isTooLarge(StoreException e) {

@@ -64,6 +64,21 @@ class LanesTest {
     }
 
     @Test
+    void writesThatComeTogetherWakeOneLaneAndWhatItLeavesWakesAnother() {
+        write("a");
+        write("b");
+        write("c", "d");
+        assertThat(opened).hasSize(1);
+
+        duringNextGroup = () -> {
+            runLanes();
+            groups.add("the first ends");
+        };
+        runLanes();
+        assertThat(groups).containsExactly("a b", "c+d", "the first ends");
+    }
+
+    @Test
     void aHotRecordDoesNotMakeAGroupLong() {
         for (int i = 0; i < 6; i++) {
             write("hot");
@@ -120,7 +135,7 @@ class LanesTest {
         threads = _ -> {
             throw new RejectedExecutionException();
         };
-        assertThatThrownBy(() -> write("b")).isInstanceOf(RejectedExecutionException.class);
+        duringNextGroup = () -> assertThatThrownBy(() -> write("b")).isInstanceOf(RejectedExecutionException.class);
         runLanes();
         assertThat(groups).containsExactly("a");
     }

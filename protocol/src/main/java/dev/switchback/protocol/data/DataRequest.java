@@ -30,8 +30,7 @@ public record DataRequest(String dataset, int shard, List<Operation> operations,
     public int bodyLength() {
         int length = 0;
         for (Operation operation : operations) {
-            String body = operation.body();
-            length += body == null ? 0 : body.length();
+            length += operation.bodyLength();
         }
         return length;
     }

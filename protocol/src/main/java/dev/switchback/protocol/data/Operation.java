@@ -25,4 +25,9 @@ public record Operation(
         PATCH,
         DELETE
     }
+
+    /** In characters. */
+    public int bodyLength() {
+        return body == null ? 0 : body.length();
+    }
 }

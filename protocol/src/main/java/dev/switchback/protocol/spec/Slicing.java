@@ -30,7 +30,6 @@ public record Slicing(
         @Nullable Slicing target) {
     public static final int BUCKETS = 16;
 
-    private static final Pattern INTEGER = Pattern.compile("[+-]?[0-9]+");
     private static final Pattern UUID_TEXT = Pattern.compile("\\p{XDigit}{8}(-\\p{XDigit}{4}){3}-\\p{XDigit}{12}");
 
     /** The placement column's type, as far as Java must understand it. */
@@ -121,7 +120,7 @@ public record Slicing(
 
     private long integer(String value) {
         // Long.parseLong alone would take the digits of other scripts, which a store does not.
-        if (!INTEGER.matcher(value).matches()) {
+        if (!isInteger(value)) {
             throw badKey(keyColumns.get(column) + " must be an integer");
         }
         try {
@@ -129,6 +128,16 @@ public record Slicing(
         } catch (NumberFormatException tooLong) {
             throw badKey(keyColumns.get(column) + " must fit in 64 bits");
         }
+    }
+
+    private static boolean isInteger(String value) {
+        int start = value.startsWith("+") || value.startsWith("-") ? 1 : 0;
+        for (int i = start; i < value.length(); i++) {
+            if (value.charAt(i) < '0' || value.charAt(i) > '9') {
+                return false;
+            }
+        }
+        return value.length() > start;
     }
 
     private String uuid(String value) {
