@@ -39,6 +39,11 @@ public final class FairShare {
         return true;
     }
 
+    /** For what cannot be refused. It leaves the others that much less. */
+    public synchronized void take(Object owner, long amount) {
+        add(owner, amount);
+    }
+
     public synchronized void giveBack(Object owner, long amount) {
         add(owner, -amount);
         notifyAll();

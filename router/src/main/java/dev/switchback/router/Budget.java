@@ -20,7 +20,13 @@ final class Budget {
     // Text is held at up to two bytes a character, beside its form on the wire.
     private static final int WEIGHT_OF_TEXT = 3;
 
+    /** Connections may take twice the capacity, and at that they halve what may wait for shards. */
+    private static final int CONNECTION_ROOM = 2;
+
+    private static final int CONNECTION_BYTES_PER_WAITING_BYTE = 2 * CONNECTION_ROOM;
+
     private final long capacityBytes;
+    private final AtomicLong connectionBytes = new AtomicLong();
     private final AtomicLong usedBytes = new AtomicLong();
     private final AtomicLong slowBytes = new AtomicLong();
     private final FairShare forwarded;
@@ -36,6 +42,24 @@ final class Budget {
 
     long slowBytes() {
         return slowBytes.get();
+    }
+
+    long connectionBytes() {
+        return connectionBytes.get();
+    }
+
+    void addConnection(int bytes) {
+        connectionBytes.addAndGet(bytes);
+        forwarded.take(this, bytes / CONNECTION_BYTES_PER_WAITING_BYTE);
+    }
+
+    void removeConnection(int bytes) {
+        connectionBytes.addAndGet(-bytes);
+        forwarded.giveBack(this, bytes / CONNECTION_BYTES_PER_WAITING_BYTE);
+    }
+
+    boolean hasTooManyConnections() {
+        return connectionBytes.get() > CONNECTION_ROOM * capacityBytes;
     }
 
     Share admit(BooleanSupplier clientHasGone) {
@@ -92,7 +116,8 @@ final class Budget {
 
         /** A write's reply has headroom over new work, because dropping it leaves the outcome unknown. */
         boolean takeForReply(int bytes, boolean ofWrite) {
-            return take(WEIGHT_OF_TEXT * bytes, ofWrite ? 2 * capacityBytes : capacityBytes);
+            long headroom = ofWrite ? Math.max(0, capacityBytes - connectionBytes.get() / CONNECTION_ROOM) : 0;
+            return take(WEIGHT_OF_TEXT * bytes, capacityBytes + headroom);
         }
 
         /** The reply is with the connection, and nothing is held as text any more. */

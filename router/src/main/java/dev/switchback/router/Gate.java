@@ -18,8 +18,10 @@ final class Gate {
     /** An agent gives a request up after 4 s, and a router stops trying after 5. */
     private static final long FATAL_DELAY = Duration.ofSeconds(3).toNanos();
 
-    private static final long SWAMPED_FOR = Duration.ofSeconds(3).toNanos();
-    private static final long SWAMPED_AND_FULL_FOR = Duration.ofMillis(300).toNanos();
+    private static final long FATAL_FOR = Duration.ofSeconds(3).toNanos();
+
+    /** By then a backlog that is draining has made room. */
+    private static final long FULL_AFTER = Duration.ofMillis(300).toNanos();
 
     /** Longer than Retry-After, so that clients who all come back together find it still shedding. */
     private static final long CALM_FOR = Duration.ofSeconds(2).toNanos();
@@ -36,9 +38,10 @@ final class Gate {
     private long quickest = Long.MAX_VALUE;
     private boolean refusedInRound;
 
-    private long swampedSince;
+    private long standingSince;
+    private long servedSince;
+    private long fatalSince;
     private int mostWaitingSince;
-    private int servedSince;
 
     private long refusedAt;
 
@@ -48,7 +51,7 @@ final class Gate {
     /** All times are in nanoseconds, as from {@link System#nanoTime}. */
     Gate(long now) {
         roundBegan = now;
-        swampedSince = now;
+        forgetQueue(now);
     }
 
     boolean isShedding() {
@@ -62,7 +65,7 @@ final class Gate {
     boolean refuses(long now) {
         if (isShedding() && now - refusedAt > CALM_FOR) {
             limit = OPEN;
-            forgetSwamping(now);
+            forgetQueue(now);
         }
         if (waiting < limit) {
             return false;
@@ -107,25 +110,31 @@ final class Gate {
     }
 
     private void judge(long now) {
-        mostWaitingSince = Math.max(mostWaitingSince, waiting);
-        boolean swamped = now - roundBegan < STALL
-                && waiting >= FEWEST_THAT_SWAMP
-                && quickest > (refusedInRound ? SHORT_DELAY : FATAL_DELAY);
-        if (swamped && now - swampedSince < (refusedInRound ? SWAMPED_AND_FULL_FOR : SWAMPED_FOR)) {
-            return;
-        }
-        if (swamped && (refusedInRound || waiting >= NOT_SHRUNK * mostWaitingSince)) {
-            limit = Math.clamp(servedSince * SHORT_DELAY / (now - swampedSince), LOWEST_LIMIT, waiting);
+        if (now - roundBegan >= STALL || waiting < FEWEST_THAT_SWAMP || quickest <= SHORT_DELAY) {
+            forgetQueue(now);
+        } else if ((refusedInRound && now - standingSince >= FULL_AFTER) || hasStayedFatal(now)) {
+            limit = Math.clamp(servedSince * SHORT_DELAY / (now - standingSince), LOWEST_LIMIT, waiting);
             ownDelay = 0;
             refusedAt = now;
         }
-        forgetSwamping(now);
     }
 
-    private void forgetSwamping(long now) {
-        swampedSince = now;
-        mostWaitingSince = waiting;
+    private boolean hasStayedFatal(long now) {
+        mostWaitingSince = Math.max(mostWaitingSince, waiting);
+        boolean lasted = now - fatalSince >= FATAL_FOR;
+        if (quickest <= FATAL_DELAY || (lasted && waiting < NOT_SHRUNK * mostWaitingSince)) {
+            fatalSince = now;
+            mostWaitingSince = waiting;
+            return false;
+        }
+        return lasted;
+    }
+
+    private void forgetQueue(long now) {
+        standingSince = now;
         servedSince = 0;
+        fatalSince = now;
+        mostWaitingSince = waiting;
     }
 
     private void adjustLimit() {

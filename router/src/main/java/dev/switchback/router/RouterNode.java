@@ -40,6 +40,8 @@ public final class RouterNode implements AutoCloseable {
         NodeServer server = new NodeServer(config, EVENT_LOOPS);
         Gauge.builder("switchback.router.in.flight.bytes", budget::usedBytes).register(server.metrics());
         Gauge.builder("switchback.router.slow.client.bytes", budget::slowBytes).register(server.metrics());
+        Gauge.builder("switchback.router.connection.bytes", budget::connectionBytes)
+                .register(server.metrics());
         Gauge.builder("switchback.router.revision", routes::revision).register(server.metrics());
         boolean listening = false;
         try {
@@ -48,7 +50,9 @@ public final class RouterNode implements AutoCloseable {
                 ServiceProxy services = new ServiceProxy(server, routes, limits);
                 SlowClients slowClients = new SlowClients(server.vertx(), limits);
                 RecordApi api = new RecordApi(roll, routes, budget, forwarder, services, slowClients, server.metrics());
+                Connections connections = new Connections(budget, config.tls() != null, limits.clientTimeout());
                 return request -> {
+                    connections.noteUsed(request.connection());
                     admit(request, server.door(), routes, roll);
                     api.handle(request);
                 };

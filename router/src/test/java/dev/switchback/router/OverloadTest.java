@@ -156,6 +156,25 @@ class OverloadTest extends RouterFixture {
         assertThat(get("/metrics").body()).contains("status=\"499\"");
     }
 
+    @Test
+    void pastTheBoundOnConnectionsTheOldestGoesOnceItIsAnswered() throws IOException {
+        start(limits(LONG, LONG.multipliedBy(2), 64 << 10));
+        CompletableFuture<HttpServerRequest> held = agent.willHold();
+        List<Socket> clients = new ArrayList<>(List.of(open("PUT", 2, "{}")));
+        held.join();
+        while (clients.size() < 100) {
+            clients.add(open("GET", 0, ""));
+            assertThat(statusLine(clients.getLast())).isEqualTo("HTTP/1.1 200");
+        }
+        FakeServer.reply(held.join(), FakeAgent.echo(agent.requests.getFirst()));
+
+        assertThat(new String(clients.getFirst().getInputStream().readAllBytes(), StandardCharsets.UTF_8))
+                .startsWith("HTTP/1.1 201");
+        for (Socket client : clients) {
+            client.close();
+        }
+    }
+
     private static Limits limits(Duration slowAfter, Duration clientTimeout, long budgetBytes) {
         return new Limits(LONG, LONG.dividedBy(2), LONG, LONG, slowAfter, clientTimeout, budgetBytes);
     }

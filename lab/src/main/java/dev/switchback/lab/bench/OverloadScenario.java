@@ -107,7 +107,8 @@ final class OverloadScenario implements Callable<Integer> {
     public Integer call() throws IOException, InterruptedException {
         Cores.confineTo(CORES);
         try (Rig rig = Rig.withoutFleet(new Employees(20_000, seed), keep)) {
-            CostFleet fleet = new CostFleet(rig, checkout, true);
+            // With flushes, a busy disk would have more say in the worst second than the fleet has.
+            CostFleet fleet = new CostFleet(rig, checkout, false);
             fleet.up();
             fleet.adoptEmployees();
             SlowUploads uploads = new SlowUploads(fleet);
@@ -126,7 +127,7 @@ final class OverloadScenario implements Callable<Integer> {
         }
     }
 
-    /** The generator gets half, or it would take the fleet's time and fail to offer its load. */
+    /** The generator gets half, beside the controllers, or it would take the fleet's time and fail to offer its load. */
     private static void shareOutCores(Rig rig) throws InterruptedException {
         List<Integer> cores = Cores.allowed();
         if (cores.size() < CORES) {
@@ -134,7 +135,11 @@ final class OverloadScenario implements Callable<Integer> {
             return;
         }
         for (FleetProcess process : rig.fleet().processes()) {
-            List<Integer> own = List.of(cores.get(process.role().equals("router") ? 0 : 1));
+            List<Integer> own = switch (process.role()) {
+                case "router" -> cores.subList(0, 1);
+                case "controller" -> cores.subList(2, CORES);
+                default -> cores.subList(1, 2);
+            };
             Cores.pin(process.pid(), own);
             for (ProcessHandle child :
                     ProcessHandle.of(process.pid()).orElseThrow().children().toList()) {
