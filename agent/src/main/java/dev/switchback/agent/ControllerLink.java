@@ -35,8 +35,9 @@ final class ControllerLink implements AutoCloseable {
     private final Loops loops = new Loops();
     private final Trials trials;
     private final Set<URI> listed = ConcurrentHashMap.newKeySet();
-    private final Map<URI, ApiClient> unlisted = new HashMap<>();
+    private final Map<URI, ReportLine> unlisted = new HashMap<>();
     private volatile @Nullable URI leader;
+    private volatile long leaderHeardNanos = System.nanoTime();
     private long revision;
     private boolean connected = true;
 
@@ -67,7 +68,8 @@ final class ControllerLink implements AutoCloseable {
         for (URI controller : config.controllers()) {
             ApiClient client = config.client(List.of(controller));
             loops.start("watch " + controller, new Signal(), Duration.ZERO, () -> watch(client));
-            loops.start("report " + controller, news, AgentReport.INTERVAL, () -> reportToListed(client));
+            ReportLine line = new ReportLine(client);
+            loops.start("report " + controller, news, AgentReport.INTERVAL, () -> reportToListed(line));
         }
         loops.start("report to the leader", news, AgentReport.INTERVAL, this::reportToUnlistedLeader);
     }
@@ -100,7 +102,7 @@ final class ControllerLink implements AutoCloseable {
         connected = !refused;
     }
 
-    private void reportToListed(ApiClient controller) {
+    private void reportToListed(ReportLine controller) {
         report(controller).ifPresent(reply -> {
             if (reply.controller() != null) {
                 listed.add(reply.controller());
@@ -115,24 +117,25 @@ final class ControllerLink implements AutoCloseable {
     private void reportToUnlistedLeader() {
         URI url = leader;
         if (url != null && !listed.contains(url)) {
-            var _ = report(unlisted.computeIfAbsent(url, _ -> config.client(List.of(url))));
+            var _ = report(unlisted.computeIfAbsent(url, _ -> new ReportLine(config.client(List.of(url)))));
         }
     }
 
-    private Optional<AgentReport.Reply> report(ApiClient controller) {
-        try {
-            AgentReport.Reply reply = controller.post(
-                    AgentReport.PATH,
-                    new AgentReport(
-                            config.name(), shards.reports(), shards.indexes().reports(), trials.reached()),
-                    AgentReport.Reply.class,
-                    REPORT_TIMEOUT);
-            trials.want(reply.trials());
-            return Optional.of(reply);
-        } catch (ProblemException e) {
-            LOG.debug("a report was not taken, and the next one replaces it", e);
+    private Optional<AgentReport.Reply> report(ReportLine line) {
+        AgentReport report = new AgentReport(
+                config.name(), shards.reports(), shards.indexes().reports(), trials.reached());
+        if (System.nanoTime() - leaderHeardNanos < AgentReport.TO_A_FOLLOWER.toNanos() && line.canDoWithout(report)) {
             return Optional.empty();
         }
+        Optional<AgentReport.Reply> answer = line.send(report);
+        answer.ifPresent(reply -> {
+            if (reply.leads()) {
+                leaderHeardNanos = System.nanoTime();
+            }
+            trials.want(reply.trials());
+            reply.looks().forEach(shards::askForLook);
+        });
+        return answer;
     }
 
     @Override

@@ -17,12 +17,14 @@ import dev.switchback.agent.worker.Signal;
 import dev.switchback.agent.worker.Workplace;
 import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.LayoutId;
+import dev.switchback.protocol.Problem;
 import dev.switchback.protocol.ProblemException;
 import dev.switchback.protocol.data.DataReply;
 import dev.switchback.protocol.data.DataRequest;
 import dev.switchback.protocol.data.ListRequest;
 import dev.switchback.protocol.data.Operation;
 import dev.switchback.protocol.data.SettleRequest;
+import dev.switchback.protocol.orders.AgentReport;
 import dev.switchback.protocol.orders.DatasetOrders;
 import dev.switchback.protocol.orders.MigrationOrders;
 import dev.switchback.protocol.orders.MoveOrders;
@@ -42,6 +44,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
@@ -116,7 +119,10 @@ final class Shards implements AutoCloseable {
         this.driver = driver;
         this.metrics = metrics;
         this.news = news;
-        loops.start("expire", newOrders, Duration.ofMillis(250), this::seeToWaitingRequests);
+        loops.start("expire", newOrders, Duration.ofMillis(250), () -> {
+            seeToWaitingRequests();
+            workers.values().forEach(ShardWorker::tick);
+        });
     }
 
     private void seeToWaitingRequests() {
@@ -196,7 +202,15 @@ final class Shards implements AutoCloseable {
                         || epochs.anyMatch(
                                 epoch -> epoch.isAfter(shards.get(shard).epoch()))
                 ? noOrders(dataset.orders().name())
-                : call.apply(open(dataset, shard).serving());
+                : call.apply(open(dataset, shard).serving())
+                        .whenComplete((reply, _) -> lookIfFailed(dataset, shard, reply));
+    }
+
+    private void lookIfFailed(Held dataset, int shard, @Nullable DataReply reply) {
+        if (reply instanceof DataReply.Failed(Problem problem) && problem.status() >= 500) {
+            Optional.ofNullable(workers.get(new Id(dataset.orders().name(), shard)))
+                    .ifPresent(ShardWorker::noteFailedCall);
+        }
     }
 
     private static CompletableFuture<DataReply> noOrders(String dataset) {
@@ -257,6 +271,7 @@ final class Shards implements AutoCloseable {
                                         store.workplace(),
                                         store.shared().latency(),
                                         store.shared().shadowReads(),
+                                        orders -> driver.watch(orders, id.shard()),
                                         news))
                         .obey(dataset);
             }
@@ -274,6 +289,13 @@ final class Shards implements AutoCloseable {
             return seen.look().isPresent() || seen.released();
         } catch (StoreException | ProblemException outOfReach) {
             return false;
+        }
+    }
+
+    void askForLook(AgentReport.Wanted wanted) {
+        ShardWorker worker = wanted.ofIndex() ? null : workers.get(new Id(wanted.name(), wanted.shard()));
+        if (worker != null) {
+            worker.askForLook();
         }
     }
 

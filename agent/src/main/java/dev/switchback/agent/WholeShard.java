@@ -1,5 +1,6 @@
 package dev.switchback.agent;
 
+import dev.switchback.agent.worker.Chores;
 import dev.switchback.agent.worker.MisfitRetry;
 import dev.switchback.agent.worker.PatientStep;
 import dev.switchback.agent.worker.Sweep;
@@ -39,6 +40,7 @@ public final class WholeShard implements Workplace {
     private final MisfitRetry misfits;
     private final Sweep sweep;
     private volatile @Nullable Leftovers cleared;
+    private volatile boolean changing;
 
     public WholeShard(
             DatasetOrders orders,
@@ -91,6 +93,7 @@ public final class WholeShard implements Workplace {
     @Override
     public void tend(DatasetOrders orders, Optional<Look> latest, Consumer<Optional<Blocker>> waiting)
             throws InterruptedException {
+        changing = orders.migration() != null || orders.leftovers() != null;
         misfits.tend(orders, latest);
         if (orders.leftovers() == null
                 && (orders.migration() == null || !orders.migration().paused())) {
@@ -125,7 +128,7 @@ public final class WholeShard implements Workplace {
 
     @Override
     public Duration tendInterval() {
-        return AgentReport.INTERVAL;
+        return changing || sweep.isUnderWay() ? AgentReport.INTERVAL : Chores.UNTIL_A_LOOK;
     }
 
     @Override

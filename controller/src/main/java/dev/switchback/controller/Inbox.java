@@ -7,11 +7,15 @@ import dev.switchback.core.state.Index;
 import dev.switchback.protocol.Blocker;
 import dev.switchback.protocol.operator.Command;
 import dev.switchback.protocol.orders.AgentReport;
+import dev.switchback.protocol.orders.AgentReport.Wanted;
 import dev.switchback.protocol.orders.MigrationOrders;
 import dev.switchback.protocol.orders.ShardReport;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -21,6 +25,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,10 +50,19 @@ final class Inbox implements Progress {
     private final Map<String, Long> agentHeardNanos = new HashMap<>();
     private final Map<Key, Slot> slots = new HashMap<>();
 
+    /** How many looks each caller that is waiting wants each gauge to show. */
+    private final Set<Map<Gauge, Long>> awaited = Collections.newSetFromMap(new IdentityHashMap<>());
+
+    /** By agent: its looks that lost to another agent's. If it has stopped looking, they would go on losing. */
+    private final Map<String, List<Wanted>> overtaken = new HashMap<>();
+
+    /** How many looks each shard of a recovering dataset must have had before one counts. */
+    private final Map<Key, Long> doubted = new HashMap<>();
+
     private record Key(String dataset, int shard) {}
 
     /** Counts the looks at one shard's part of a dataset or of an index. */
-    record Gauge(int shard, boolean answering, LongSupplier looks) {}
+    record Gauge(Wanted place, boolean answering, LongSupplier looks) {}
 
     /**
      * What is known of one shard.
@@ -88,6 +102,8 @@ final class Inbox implements Progress {
     synchronized boolean take(AgentReport report) {
         long now = nanos();
         agentHeardNanos.put(report.agent(), now);
+        List<Wanted> late = new ArrayList<>();
+        overtaken.put(report.agent(), late);
         boolean news = indexes.take(report.indexes());
         for (ShardReport shard : report.shards()) {
             Key key = new Key(shard.dataset(), shard.shard());
@@ -104,10 +120,27 @@ final class Inbox implements Progress {
                         || !held.ordersEpoch().equals(shard.ordersEpoch());
                 boolean repeat = held != null && !shard.released() && held.look() == shard.look();
                 slots.put(key, new Slot(shard, now, since, shard, now, slot.looks() + (repeat ? 0 : 1)));
+            } else {
+                late.add(Wanted.of(shard));
             }
         }
         notifyAll();
         return news;
+    }
+
+    /** The looks to ask this agent for. It ignores those at shards that are not its own. */
+    synchronized List<Wanted> wantedOf(String agent) {
+        Stream<Wanted> forCallers = awaited.stream()
+                .flatMap(wanted -> wanted.entrySet().stream())
+                .filter(entry -> entry.getKey().looks().getAsLong() < entry.getValue())
+                .map(entry -> entry.getKey().place());
+        Stream<Wanted> forRecovery = doubted.keySet().stream()
+                .filter(this::isDoubted)
+                .map(key -> new Wanted(key.dataset(), false, key.shard()));
+        return Stream.of(forCallers, forRecovery, overtaken.getOrDefault(agent, List.of()).stream())
+                .flatMap(Function.identity())
+                .distinct()
+                .toList();
     }
 
     /**
@@ -148,6 +181,27 @@ final class Inbox implements Progress {
         return looks;
     }
 
+    /**
+     * The same, but of these datasets only fresh ones. Recovered controllers take a store's word, and an agent that was cut off
+     * may have stopped looking before another took the store further.
+     */
+    synchronized List<ShardReport> looks(Collection<String> recovering) {
+        doubted.keySet().removeIf(key -> !recovering.contains(key.dataset()));
+        if (recovering.isEmpty()) {
+            return looks();
+        }
+        slots.keySet().stream()
+                .filter(key -> recovering.contains(key.dataset()))
+                .forEach(key -> doubted.putIfAbsent(key, looksAt(key) + FRESH_LOOKS));
+        return looks().stream()
+                .filter(look -> look.facts() == null || !isDoubted(new Key(look.dataset(), look.shard())))
+                .toList();
+    }
+
+    private boolean isDoubted(Key key) {
+        return looksAt(key) < doubted.getOrDefault(key, 0L);
+    }
+
     /** Waits for fresh looks at the dataset, and gives the input to decide. */
     synchronized Input afterLooks(Dataset dataset, Input input) throws InterruptedException {
         return afterLooks(
@@ -181,7 +235,10 @@ final class Inbox implements Progress {
                 .mapToObj(shard -> {
                     Key key = new Key(dataset, shard);
                     Slot slot = slots.get(key);
-                    return new Gauge(shard, slot == null || isRecent(slot.lookNanos()), () -> looksAt(key));
+                    return new Gauge(
+                            new Wanted(dataset, false, shard),
+                            slot == null || isRecent(slot.lookNanos()),
+                            () -> looksAt(key));
                 })
                 .toList();
     }
@@ -200,13 +257,22 @@ final class Inbox implements Progress {
         if (wanted.entrySet().stream().allMatch(entry -> entry.getKey().looks().getAsLong() == entry.getValue() - 1)) {
             awaitLooks(wanted, deadline + more.toNanos());
         }
-        return wanted.keySet().stream().map(Gauge::shard).distinct().sorted().toList();
+        return wanted.keySet().stream()
+                .map(gauge -> gauge.place().shard())
+                .distinct()
+                .sorted()
+                .toList();
     }
 
     private synchronized void awaitLooks(Map<Gauge, Long> wanted, long deadline) throws InterruptedException {
-        while (!wanted.isEmpty() && deadline - nanos() > 0) {
-            TimeUnit.NANOSECONDS.timedWait(this, deadline - nanos());
-            wanted.entrySet().removeIf(entry -> entry.getKey().looks().getAsLong() >= entry.getValue());
+        awaited.add(wanted);
+        try {
+            while (!wanted.isEmpty() && deadline - nanos() > 0) {
+                TimeUnit.NANOSECONDS.timedWait(this, deadline - nanos());
+                wanted.entrySet().removeIf(entry -> entry.getKey().looks().getAsLong() >= entry.getValue());
+            }
+        } finally {
+            awaited.remove(wanted);
         }
     }
 

@@ -3,6 +3,7 @@ package dev.switchback.controller;
 import dev.switchback.core.Progress;
 import dev.switchback.protocol.Blocker;
 import dev.switchback.protocol.Epoch;
+import dev.switchback.protocol.orders.AgentReport;
 import dev.switchback.protocol.search.IndexReport;
 import java.time.Duration;
 import java.util.HashMap;
@@ -61,7 +62,8 @@ final class IndexInbox {
     synchronized Inbox.Gauge gauge(String index, int shard) {
         Key key = new Key(index, shard);
         Slot slot = slots.get(key);
-        return new Inbox.Gauge(shard, slot == null || isAnswering(slot), () -> looksAt(key));
+        return new Inbox.Gauge(
+                new AgentReport.Wanted(index, true, shard), slot == null || isAnswering(slot), () -> looksAt(key));
     }
 
     /** Forgets other indexes, once their reports have stopped. */

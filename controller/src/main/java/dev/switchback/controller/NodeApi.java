@@ -36,6 +36,7 @@ final class NodeApi {
     private final Inbox inbox;
     private final Sequencer sequencer;
     private final RouterCalls routerCalls;
+    private final Receipts receipts = new Receipts();
     private final Feed routing = new Feed(
             state -> state.revisions().routing(),
             Views::routing,
@@ -125,10 +126,16 @@ final class NodeApi {
     }
 
     private Object report(AgentReport report) {
-        if (inbox.take(report)) {
+        Receipts.Kept kept = receipts.take(report).orElse(null);
+        if (kept != null && inbox.take(kept.whole())) {
             sequencer.wake();
         }
-        return new AgentReport.Reply(inbox.trials().take(report, replica.state()), quorum.ownUrl(), quorum.leaderUrl());
+        return new AgentReport.Reply(
+                inbox.trials().take(report, replica.state()),
+                quorum.ownUrl(),
+                quorum.leaderUrl(),
+                kept == null ? 0 : kept.receipt(),
+                inbox.wantedOf(report.agent()));
     }
 
     private Object isAdopting(AdoptionCheck check) {

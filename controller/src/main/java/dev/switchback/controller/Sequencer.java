@@ -131,7 +131,10 @@ final class Sequencer {
                 .ifPresent(cutOff -> all.add(new Pending(cutOff, new CompletableFuture<>())));
         all.addFirst(new Pending(new Input.ObserveIndexes(inbox.indexes().looks()), new CompletableFuture<>()));
         all.addFirst(new Pending(
-                new Input.Observe(inbox.looks(), liveness.of(base.agents().keySet())), new CompletableFuture<>()));
+                new Input.Observe(
+                        inbox.looks(base.recovering()),
+                        liveness.of(base.agents().keySet())),
+                new CompletableFuture<>()));
         State state = base;
         List<Event> events = new ArrayList<>();
         List<Runnable> answers = new ArrayList<>();

@@ -21,6 +21,8 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 
 class InboxTest {
+    private static final AgentReport.Wanted PEOPLE = new AgentReport.Wanted("people", false, 0);
+
     private final AtomicLong nanos = new AtomicLong();
     private final Inbox inbox = new Inbox(nanos::get);
 
@@ -31,6 +33,30 @@ class InboxTest {
 
         assertThat(take("boot", 7, 0)).isFalse();
         assertThat(inbox.looks()).extracting(ShardReport::look).containsExactly(9L);
+    }
+
+    @Test
+    void anAgentWhoseLookHasLostIsAskedForAnother() {
+        take("boot", 9, 1);
+        take("boot", 7, 1);
+        assertThat(inbox.wantedOf("agent")).containsExactly(PEOPLE);
+        assertThat(inbox.wantedOf("another agent")).isEmpty();
+
+        take("boot", 10, 1);
+        assertThat(inbox.wantedOf("agent")).isEmpty();
+    }
+
+    @Test
+    void aRecoveryAsksForLooksAndCountsOnlyFreshOnes() {
+        for (int look = 1; look <= 2; look++) {
+            take("boot", look, 1);
+            assertThat(inbox.looks(Set.of("people"))).isEmpty();
+            assertThat(inbox.wantedOf("agent")).containsExactly(PEOPLE);
+        }
+
+        take("boot", 3, 1);
+        assertThat(inbox.looks(Set.of("people"))).extracting(ShardReport::look).containsExactly(3L);
+        assertThat(inbox.wantedOf("agent")).isEmpty();
     }
 
     @Test
@@ -85,8 +111,10 @@ class InboxTest {
         take("boot", 2, 1);
         take("boot", 2, 1);
         assertThat(gate.join(Duration.ofMillis(100))).isFalse();
+        assertThat(inbox.wantedOf("agent")).containsExactly(PEOPLE);
 
         take("boot", 3, 1);
+        assertThat(inbox.wantedOf("agent")).isEmpty();
         assertThat(gate.join(Trio.PATIENCE)).isTrue();
     }
 

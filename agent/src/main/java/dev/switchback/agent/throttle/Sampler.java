@@ -4,7 +4,7 @@ import dev.switchback.stores.api.StoreException;
 import java.time.Duration;
 import java.util.function.Supplier;
 
-/** Measures a shard's writes for the throttle, an interval at a time. Only its own loop calls {@link #sample}. */
+/** Measures a shard's writes for the throttle, an interval at a time. One loop calls {@link #sample}. */
 public final class Sampler {
     private static final Duration INTERVAL = Duration.ofMillis(100);
     private static final Duration PROBE_INTERVAL = Duration.ofMillis(10);
@@ -14,6 +14,7 @@ public final class Sampler {
     private final WriteLatency latency;
     private boolean routedTrafficSeen;
     private volatile double p99Millis;
+    private long takenNanos = System.nanoTime();
 
     public Sampler(Runnable probe, WriteLatency latency) {
         this.probe = probe;
@@ -22,18 +23,28 @@ public final class Sampler {
 
     /** Takes one interval. While chunks run and few writes come through us, a probe stands in for plain SQL. */
     public void sample(Streams streams, Supplier<Duration> replicaLag) throws InterruptedException {
-        long began = System.nanoTime();
-        long end = began + INTERVAL.toNanos();
+        long end = System.nanoTime() + INTERVAL.toNanos();
         int probes = 0;
         while (streams.working() && !routedTrafficSeen && end - System.nanoTime() > 0 && probe()) {
             probes++;
             Thread.sleep(PROBE_INTERVAL);
         }
         Thread.sleep(Duration.ofNanos(Math.max(0, end - System.nanoTime())));
-        WriteLatency.Interval interval = latency.take((System.nanoTime() - began) / 1e9);
+        routedTrafficSeen = take(streams, replicaLag.get()) - probes >= WRITES_THAT_SPARE_THE_PROBE;
+    }
+
+    /** While no chunk runs, so that the throttle knows how slow writes are by themselves. It does not wait. */
+    public void sampleSoFar(Streams streams) {
+        take(streams, Duration.ZERO);
+    }
+
+    private synchronized long take(Streams streams, Duration replicaLag) {
+        long now = System.nanoTime();
+        WriteLatency.Interval interval = latency.take((now - takenNanos) / 1e9);
+        takenNanos = now;
         p99Millis = interval.percentileMillis(99);
-        routedTrafficSeen = interval.writes() - probes >= WRITES_THAT_SPARE_THE_PROBE;
-        streams.observe(interval, replicaLag.get());
+        streams.observe(interval, replicaLag);
+        return interval.writes();
     }
 
     /** Of the last interval. */

@@ -2,6 +2,7 @@ package dev.switchback.agent.throttle;
 
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.HdrHistogram.Histogram;
 import org.HdrHistogram.Recorder;
 import org.jspecify.annotations.Nullable;
@@ -9,6 +10,9 @@ import org.jspecify.annotations.Nullable;
 /** How long a shard's writes take, as their clients see it. */
 public final class WriteLatency implements AutoCloseable {
 
+    private static final Histogram NONE = new Histogram(0);
+
+    private final AtomicBoolean written = new AtomicBoolean();
     private final Recorder recorder = new Recorder(2);
     private final List<WriteLatency> forks = new CopyOnWriteArrayList<>();
     private final Hops hops;
@@ -52,12 +56,13 @@ public final class WriteLatency implements AutoCloseable {
 
     void recordWhole(long nanos) {
         recorder.recordValue(nanos / 1000);
+        written.set(true);
         forks.forEach(fork -> fork.recordWhole(nanos));
     }
 
     /** The writes since the last call, which was this long ago. */
     Interval take(double seconds) {
-        return new Interval(recorder.getIntervalHistogram(), seconds);
+        return new Interval(written.getAndSet(false) ? recorder.getIntervalHistogram() : NONE, seconds);
     }
 
     @Override

@@ -4,14 +4,20 @@ import dev.switchback.agent.throttle.Sampler;
 import dev.switchback.agent.throttle.Streams;
 import dev.switchback.protocol.Blocker;
 import dev.switchback.protocol.orders.AgentReport;
+import dev.switchback.stores.api.Watch;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
 /** A worker's loops: one that looks at the store, others that act on what it saw, and what each is waiting for. */
 public final class Chores implements AutoCloseable {
+    /** The pause of a loop that has nothing to do before the next look. */
+    public static final Duration UNTIL_A_LOOK = Duration.ofHours(1);
+
     private static final Object ANY_ORDERS = new Object();
 
     private final String name;
@@ -19,6 +25,8 @@ public final class Chores implements AutoCloseable {
     private final Loops loops = new Loops();
     private final Signal lookNow = new Signal();
     private final Signal looked = new Signal();
+    private final Rest rest = new Rest(lookNow::raise);
+    private final AtomicBoolean askedForLook = new AtomicBoolean();
     private final Trouble looking;
     private final List<Trouble> troubles = new CopyOnWriteArrayList<>();
 
@@ -38,20 +46,38 @@ public final class Chores implements AutoCloseable {
 
     /** The task calls {@link #looked} when it has something to act on. */
     public void startLooking(Loops.Task look) {
-        startLooking(() -> AgentReport.INTERVAL, look);
+        loops.start(name + " look", lookNow, AgentReport.INTERVAL, () -> looking.watch(ANY_ORDERS, look));
     }
 
-    /** A store that is out of reach costs little to ask, and gets no longer {@code rest}, so that its return is seen. */
-    void startLooking(Supplier<Duration> rest, Loops.Task look) {
+    /**
+     * The same for looks that may come to {@link Rest}. A store that is out of reach costs little to ask, and gets the usual pause,
+     * so that its return is seen.
+     *
+     * @param news raised after a look that was {@link #askForLook asked for}
+     */
+    public void startLooking(Supplier<Optional<Rest.Settled>> look, Supplier<List<Watch>> watches, Signal news) {
         loops.start(
                 name + " look",
                 lookNow,
-                () -> blind().isPresent() ? AgentReport.INTERVAL : rest.get(),
-                () -> looking.watch(ANY_ORDERS, look));
+                () -> blind().isPresent() ? AgentReport.INTERVAL : rest.pause(),
+                () -> looking.watch(ANY_ORDERS, () -> {
+                    boolean asked = askedForLook.getAndSet(false);
+                    rest.look(look, watches);
+                    if (asked) {
+                        news.raise();
+                    }
+                }),
+                rest::end);
     }
 
+    /** Between looks too, unless they rest. */
     public void afterEachLook(String what, Trouble trouble, Loops.Task task) {
-        loops.start(name + " " + what, looked, AgentReport.INTERVAL, () -> trouble.watch(orders.get(), task));
+        afterEachLook(what, trouble, () -> isResting() ? UNTIL_A_LOOK : AgentReport.INTERVAL, task);
+    }
+
+    /** And after each pause. */
+    public void afterEachLook(String what, Trouble trouble, Supplier<Duration> pause, Loops.Task task) {
+        loops.start(name + " " + what, looked, pause, () -> trouble.watch(orders.get(), task), () -> {});
     }
 
     public void every(Duration pause, String what, Trouble trouble, Loops.Task task) {
@@ -59,7 +85,34 @@ public final class Chores implements AutoCloseable {
     }
 
     public void feedThrottle(Sampler sampler, Streams streams, Supplier<Duration> replicaLag) {
-        loops.start(name + " throttle", new Signal(), Duration.ZERO, () -> sampler.sample(streams, replicaLag));
+        feedThrottle(sampler, streams, replicaLag, () -> true);
+    }
+
+    /** While it is not {@code wanted}, which is asked again after each look, the owner calls {@link Sampler#sampleSoFar}. */
+    public void feedThrottle(Sampler sampler, Streams streams, Supplier<Duration> replicaLag, BooleanSupplier wanted) {
+        Loops.Task sample = () -> {
+            if (wanted.getAsBoolean()) {
+                sampler.sample(streams, replicaLag);
+            }
+        };
+        loops.start(
+                name + " throttle",
+                looked,
+                () -> wanted.getAsBoolean() ? Duration.ZERO : UNTIL_A_LOOK,
+                sample,
+                () -> {});
+    }
+
+    public boolean isResting() {
+        return rest.isResting();
+    }
+
+    /** Looks that do not rest come soon enough. */
+    public void askForLook() {
+        if (isResting()) {
+            askedForLook.set(true);
+            lookNow.raise();
+        }
     }
 
     public void looked() {
@@ -71,6 +124,7 @@ public final class Chores implements AutoCloseable {
     }
 
     public void ordersChanged() {
+        rest.disturb();
         looked.raise();
         lookNow.raise();
     }

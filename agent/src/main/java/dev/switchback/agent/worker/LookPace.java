@@ -31,4 +31,9 @@ final class LookPace {
     Duration rest() {
         return rest;
     }
+
+    /** By how much that is longer than usual. */
+    Duration extraRest() {
+        return rest.minus(AgentReport.INTERVAL);
+    }
 }

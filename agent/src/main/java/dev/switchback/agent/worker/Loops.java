@@ -1,8 +1,8 @@
 package dev.switchback.agent.worker;
 
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -11,7 +11,9 @@ import org.slf4j.LoggerFactory;
 public final class Loops implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Loops.class);
 
-    private final List<Thread> threads = new ArrayList<>();
+    private static final Duration LONG_PAUSE = Duration.ofSeconds(3);
+
+    private final Set<Thread> threads = ConcurrentHashMap.newKeySet();
     private volatile boolean closed;
 
     /** A task that may block. */
@@ -21,26 +23,73 @@ public final class Loops implements AutoCloseable {
 
     /** Runs the task now, then after each pause, or sooner when the signal is raised. */
     public void start(String name, Signal signal, Duration pause, Task task) {
-        start(name, signal, () -> pause, task);
+        start(name, signal, () -> pause, task, () -> {});
     }
 
-    /** The same, with a pause that is asked for after each run. */
-    synchronized void start(String name, Signal signal, Supplier<Duration> pause, Task task) {
-        threads.add(Thread.ofPlatform().name(name).daemon().start(() -> {
-            try {
-                long seen = signal.await(-1, Duration.ZERO);
-                while (!closed) {
-                    try {
-                        task.run();
-                    } catch (RuntimeException e) {
-                        LOG.error("{} failed, and will run again", name, e);
-                    }
-                    seen = signal.await(seen, pause.get());
+    /** The same, with a pause that is asked for after each run. {@code last} runs once it has been closed. */
+    void start(String name, Signal signal, Supplier<Duration> pause, Task task, Runnable last) {
+        new Loop(name, signal, pause, task, last).goOn(signal.raises());
+    }
+
+    /** It gives up its thread for a long pause, since an agent may have thousands of loops with nothing to do. */
+    private final class Loop {
+        private final String name;
+        private final Signal signal;
+        private final Supplier<Duration> pause;
+        private final Task task;
+        private final Runnable last;
+
+        Loop(String name, Signal signal, Supplier<Duration> pause, Task task, Runnable last) {
+            this.name = name;
+            this.signal = signal;
+            this.pause = pause;
+            this.task = task;
+            this.last = last;
+        }
+
+        void goOn(long seen) {
+            handOver(Thread.ofPlatform().daemon(), () -> repeat(seen));
+        }
+
+        private void repeat(long first) throws InterruptedException {
+            long seen = first;
+            while (!closed) {
+                try {
+                    task.run();
+                } catch (RuntimeException e) {
+                    LOG.error("{} failed, and will run again", name, e);
                 }
-            } catch (InterruptedException stopped) {
-                LOG.debug("{} stopped", name);
+                Duration next = pause.get();
+                if (next.compareTo(LONG_PAUSE) > 0) {
+                    long known = seen;
+                    handOver(Thread.ofVirtual(), () -> goOn(signal.await(known, next)));
+                    return;
+                }
+                seen = signal.await(seen, next);
             }
-        }));
+            last.run();
+        }
+
+        private void handOver(Thread.Builder kind, Task part) {
+            Thread thread = kind.name(name).unstarted(() -> {
+                try {
+                    part.run();
+                } catch (InterruptedException stopped) {
+                    LOG.debug("{} stopped", name);
+                    last.run();
+                } finally {
+                    threads.remove(Thread.currentThread());
+                }
+            });
+            synchronized (Loops.this) {
+                if (!closed) {
+                    threads.add(thread);
+                    thread.start();
+                    return;
+                }
+            }
+            last.run();
+        }
     }
 
     boolean closed() {

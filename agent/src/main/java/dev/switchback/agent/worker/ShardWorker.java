@@ -8,6 +8,7 @@ import dev.switchback.agent.throttle.WriteLatency;
 import dev.switchback.agent.worker.Workplace.Sighting;
 import dev.switchback.protocol.Blocker;
 import dev.switchback.protocol.Epoch;
+import dev.switchback.protocol.orders.AgentReport;
 import dev.switchback.protocol.orders.DatasetOrders;
 import dev.switchback.protocol.orders.MigrationOrders;
 import dev.switchback.protocol.orders.MirrorFacts;
@@ -17,9 +18,13 @@ import dev.switchback.protocol.orders.ShardProgress;
 import dev.switchback.protocol.orders.ShardReport;
 import dev.switchback.stores.api.Look;
 import dev.switchback.stores.api.Mirror;
+import dev.switchback.stores.api.Watch;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,6 +32,12 @@ import org.jspecify.annotations.Nullable;
  * copy and verify, build constraints, tend, and feed the throttle. None remembers a step; each starts from a look.
  */
 public final class ShardWorker implements AutoCloseable {
+
+    /** For what no watch notices, such as a change to our own tables by hand. */
+    private static final Duration BACKSTOP = Duration.ofMinutes(5);
+
+    /** A migration's looks also read the user's rows, for what would hold up its contract. */
+    private static final Duration BACKSTOP_IN_A_MIGRATION = Duration.ofSeconds(10);
 
     /** The parts of the orders that ask for work. A failure under earlier ones says nothing about these. */
     private record Asked(Epoch epoch, long verifyRound) {}
@@ -40,7 +51,8 @@ public final class ShardWorker implements AutoCloseable {
     private final Chores chores;
     private final Streams streams = new Streams();
     private final Rate rate = new Rate();
-    private final LookPace lookPace = new LookPace();
+
+    private final AtomicBoolean callFailed = new AtomicBoolean();
     private final Trouble applying;
     private final Trouble filling;
     private final Trouble building;
@@ -81,28 +93,65 @@ public final class ShardWorker implements AutoCloseable {
             Workplace shard,
             WriteLatency latency,
             ShadowReads shadowReads,
+            Function<DatasetOrders, List<Watch>> watches,
             Signal news) {
         ShardWorker worker = new ShardWorker(orders, index, shard, latency, shadowReads, news);
-        worker.startLoops();
+        worker.limitStreams();
+        worker.startLoops(watches);
         return worker;
     }
 
-    private void startLoops() {
-        chores.startLooking(lookPace::rest, this::look);
+    private void startLoops(Function<DatasetOrders, List<Watch>> watches) {
+        chores.startLooking(this::look, () -> watches.apply(orders), news);
         chores.afterEachLook("apply", applying, this::apply);
-        chores.afterEachLook("fill", filling, this::fill);
+        chores.afterEachLook(
+                "fill",
+                filling,
+                () -> orders.migration() == null ? Chores.UNTIL_A_LOOK : AgentReport.INTERVAL,
+                this::fill);
         chores.afterEachLook("build", building, this::build);
-        chores.every(shard.tendInterval(), "tend", tending, this::tend);
+        chores.afterEachLook("tend", tending, shard::tendInterval, this::tend);
         chores.feedThrottle(
-                sampler, streams, () -> latest().map(Look::replicaLag).orElse(Duration.ZERO));
+                sampler, streams, () -> latest().map(Look::replicaLag).orElse(Duration.ZERO), this::mayRunChunks);
+    }
+
+    private boolean mayRunChunks() {
+        return streams.working() || (orders.migration() != null && !chores.isResting());
+    }
+
+    /** To be called a few times a second. It does not wait. */
+    public void tick() {
+        if (chores.isResting()
+                && (callFailed.getAndSet(false) || shard.trouble().isPresent())) {
+            chores.lookNow();
+        }
+        if (!mayRunChunks()) {
+            sampler.sampleSoFar(streams);
+        }
+    }
+
+    /** A routed call has met something that a look may have to mend or tell of. */
+    public void noteFailedCall() {
+        callFailed.set(true);
+    }
+
+    public void askForLook() {
+        chores.askForLook();
     }
 
     public void obey(DatasetOrders next) {
-        orders = next;
-        if (next.migration() != null) {
-            streams.limit(next.migration().throttle(), next.shards().size());
+        if (!next.equals(orders)) {
+            orders = next;
+            limitStreams();
+            chores.ordersChanged();
         }
-        chores.ordersChanged();
+    }
+
+    private void limitStreams() {
+        DatasetOrders current = orders;
+        if (current.migration() != null) {
+            streams.limit(current.migration().throttle(), current.shards().size());
+        }
     }
 
     public Optional<ShardReport> report() {
@@ -148,17 +197,15 @@ public final class ShardWorker implements AutoCloseable {
                         orders.shards().get(index).readmit() && blocker.code().equals("held_up"));
     }
 
-    private void look() {
+    private Optional<Rest.Settled> look() {
         DatasetOrders current = orders;
         Optional<ShardFacts> before = latest().map(Look::facts);
         boolean adoptionMayFollow = adopting && current.stage() == DatasetOrders.Stage.RELEASING;
-        long began = System.nanoTime();
         Sighting seen = shard.look(current);
-        lookPace.took(Duration.ofNanos(System.nanoTime() - began));
         Optional<Look> look = seen.look();
         if (look.isEmpty() && adoptionMayFollow) {
             // Reporting this would end the release, and leave behind whatever the adoption then commits.
-            return;
+            return Optional.empty();
         }
         sighting = seen;
         sightedRound = current.migration() == null ? 0 : current.migration().verifyRound();
@@ -171,6 +218,32 @@ public final class ShardWorker implements AutoCloseable {
         if (!look.map(Look::facts).equals(before)) {
             news.raise();
         }
+        return look.filter(found -> !shard.isBehind(seen, current) && leavesNothingToDo(found, current))
+                .map(found -> new Rest.Settled(
+                        List.of(current, found.facts()),
+                        current.migration() == null ? BACKSTOP : BACKSTOP_IN_A_MIGRATION));
+    }
+
+    private boolean leavesNothingToDo(Look look, DatasetOrders current) {
+        ShardFacts facts = look.facts();
+        if (current.stage() != DatasetOrders.Stage.ACTIVE
+                || current.leftovers() != null
+                || !facts.admitted()
+                || look.outdated()
+                || shard.trouble().isPresent()) {
+            return false;
+        }
+        MigrationOrders migration = current.migration();
+        MirrorFacts mirrored = facts.mirror();
+        if (migration == null || mirrored == null) {
+            return migration == null && mirrored == null && facts.move() == null;
+        }
+        boolean verified = mirrored.built() && mirrored.verifiedRound() >= migration.verifyRound();
+        return migration.stage() == MigrationOrders.Stage.MIRRORING
+                && isMirroring(facts)
+                && mirrored.faults().isEmpty()
+                && (verified || migration.paused())
+                && !streams.working();
     }
 
     private void apply() throws InterruptedException {

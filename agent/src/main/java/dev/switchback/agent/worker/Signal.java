@@ -12,9 +12,13 @@ public final class Signal {
         notifyAll();
     }
 
+    synchronized long raises() {
+        return raises;
+    }
+
     /** Raises the other signal, and waits for the raise of this one that follows. */
     void awaitAfter(Signal cause, Duration atMost) throws InterruptedException {
-        long seen = await(-1, Duration.ZERO);
+        long seen = raises();
         cause.raise();
         await(seen, atMost);
     }

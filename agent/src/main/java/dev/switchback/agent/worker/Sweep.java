@@ -27,6 +27,10 @@ public final class Sweep {
         this.clock = clock;
     }
 
+    public synchronized boolean isUnderWay() {
+        return after != null && !clock.instant().isBefore(due);
+    }
+
     public synchronized void turn(Epoch applied) {
         if (!applied.equals(epoch)) {
             epoch = applied;
@@ -34,7 +38,7 @@ public final class Sweep {
             // A pass that is under way goes on from where it is, or a large shard's might never end.
             after = after == null ? List.of() : after;
         }
-        if (after != null && !clock.instant().isBefore(due)) {
+        if (after != null && isUnderWay()) {
             after = chunk.apply(after).orElse(null);
         }
     }

@@ -62,6 +62,7 @@ public interface Workplace extends Sessions {
     void tend(DatasetOrders orders, Optional<Look> latest, Consumer<Optional<Blocker>> waiting)
             throws InterruptedException;
 
+    /** Until the next turn, unless a look comes first. */
     Duration tendInterval();
 
     /** What stops its traffic, if the stores answer and yet something does. */

@@ -80,6 +80,7 @@ class ShardWorkerTest {
                 new WholeShard(orders, 0, shard, null, _ -> true, Optional::empty),
                 new WriteLatency(new Hops()),
                 new ShadowReads(),
+                _ -> List.of(),
                 new Signal());
     }
 

@@ -47,6 +47,9 @@ public interface StoreDriver extends AutoCloseable {
     /** One end of a link of the dataset's move. */
     Side openSide(DatasetOrders dataset, int link, boolean old);
 
+    /** For looks at a shard, or at both ends of a link, under these orders. */
+    List<Watch> watch(DatasetOrders dataset, int shard);
+
     /** One shard's part of the dataset's leftovers. */
     Remnant openRemnant(DatasetOrders dataset, int shard);
 

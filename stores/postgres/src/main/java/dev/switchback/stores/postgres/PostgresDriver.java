@@ -9,6 +9,7 @@ import dev.switchback.protocol.operator.PlanPreview;
 import dev.switchback.protocol.orders.DatasetOrders;
 import dev.switchback.protocol.orders.Inspection;
 import dev.switchback.protocol.orders.Leftovers;
+import dev.switchback.protocol.orders.MigrationOrders;
 import dev.switchback.protocol.orders.MoveOrders;
 import dev.switchback.protocol.search.IndexInspection;
 import dev.switchback.protocol.spec.Plan;
@@ -17,8 +18,8 @@ import dev.switchback.protocol.spec.StoreSpec;
 import dev.switchback.stores.api.Feed;
 import dev.switchback.stores.api.Remnant;
 import dev.switchback.stores.api.Shard;
-import dev.switchback.stores.api.Side;
 import dev.switchback.stores.api.StoreDriver;
+import dev.switchback.stores.api.Watch;
 import dev.switchback.stores.postgres.catalog.DefaultSettings;
 import dev.switchback.stores.postgres.catalog.Inspector;
 import dev.switchback.stores.postgres.catalog.Shelf;
@@ -26,6 +27,8 @@ import dev.switchback.stores.postgres.catalog.Table;
 import dev.switchback.stores.postgres.index.FeedInstaller;
 import dev.switchback.stores.postgres.index.PostgresFeed;
 import dev.switchback.stores.postgres.jdbc.Place;
+import dev.switchback.stores.postgres.jdbc.Pulse;
+import dev.switchback.stores.postgres.jdbc.Pulses;
 import dev.switchback.stores.postgres.jdbc.ReplyLimit;
 import dev.switchback.stores.postgres.jdbc.Server;
 import dev.switchback.stores.postgres.model.Expansion;
@@ -47,6 +50,7 @@ import dev.switchback.stores.postgres.plan.ShardDoctor;
 import dev.switchback.stores.postgres.shard.DatasetCheck;
 import dev.switchback.stores.postgres.shard.MisfitList;
 import dev.switchback.stores.postgres.shard.PostgresShard;
+import dev.switchback.stores.postgres.shard.PostgresWatch;
 import dev.switchback.stores.postgres.shard.Site;
 import dev.switchback.stores.postgres.sql.Names;
 import java.util.List;
@@ -60,6 +64,7 @@ import org.jspecify.annotations.Nullable;
 /** The entry to PostgreSQL stores. It keeps the connections to each server for all the datasets on it. */
 public final class PostgresDriver implements StoreDriver {
     private final Map<String, Server> servers = new ConcurrentHashMap<>();
+    private final Pulses pulses = new Pulses();
 
     @Override
     public Slicing inspect(Inspection.OfDataset request) {
@@ -214,7 +219,7 @@ public final class PostgresDriver implements StoreDriver {
     }
 
     @Override
-    public Side openSide(DatasetOrders dataset, int link, boolean old) {
+    public PostgresSide openSide(DatasetOrders dataset, int link, boolean old) {
         Move move = Move.of(dataset, link, old);
         MoveOrders orders = Objects.requireNonNull(
                 Objects.requireNonNull(dataset.migration()).move());
@@ -227,6 +232,26 @@ public final class PostgresDriver implements StoreDriver {
                         move.layout().id());
         Slicing own = old ? dataset.slicing().towards(null) : move.design().slicing();
         return new PostgresSide(new Site(server, Names.of(dataset.name()), own, move.shard()), move, link);
+    }
+
+    @Override
+    public List<Watch> watch(DatasetOrders dataset, int shard) {
+        MigrationOrders migration = dataset.migration();
+        if (migration == null || migration.move() == null) {
+            return List.of(PostgresWatch.ofShard(
+                    site(dataset, dataset.store(), shard, null), pulse(dataset.store(), shard), migration));
+        }
+        return List.of(
+                watchSide(openSide(dataset, shard, true), dataset.store()),
+                watchSide(openSide(dataset, shard, false), migration.move().store()));
+    }
+
+    private Watch watchSide(PostgresSide side, StoreSpec store) {
+        return PostgresWatch.ofLink(side.site(), pulse(store, side.site().index()), side.link());
+    }
+
+    private Pulse pulse(StoreSpec store, int shard) {
+        return pulses.of(server(store, shard));
     }
 
     @Override
@@ -267,6 +292,7 @@ public final class PostgresDriver implements StoreDriver {
 
     @Override
     public void close() {
+        pulses.close();
         servers.values().forEach(Server::close);
     }
 }

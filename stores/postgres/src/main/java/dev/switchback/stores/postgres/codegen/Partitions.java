@@ -48,14 +48,10 @@ public final class Partitions {
 
     /** Covers the partitions that have come, and lets go of those that have left. It locks only those. */
     public static void follow(Session session, Names names) {
-        if (!session.isTrue(names.scope().render("codegen/partitions#any"))) {
+        if (!session.isTrue(names.scope().render("codegen/partitions#any")) || !areBehind(session, names)) {
             return;
         }
         Scope scope = installed(names.scope()).scope;
-        if (!session.plainQuery(scope.fill("SELECT EXISTS (${repairs})"), row -> row.getBoolean(1))
-                .getFirst()) {
-            return;
-        }
         session.execute(scope.render("codegen/partitions#void_indexes"));
         try {
             session.execute(scope.fill(
@@ -67,6 +63,12 @@ public final class Partitions {
                 throw e;
             }
         }
+    }
+
+    /** Whether there is something to {@link #follow}. */
+    public static boolean areBehind(Session session, Names names) {
+        String query = installed(names.scope()).scope.fill("SELECT EXISTS (${repairs})");
+        return session.plainQuery(query, row -> row.getBoolean(1)).getFirst();
     }
 
     /** Before release 18, a partitioned table takes no NOT VALID foreign key, so it must get its keys while it is empty. */

@@ -125,6 +125,18 @@ public final class Session implements AutoCloseable {
         });
     }
 
+    /** Fails as contended if a table is locked. */
+    List<String> textsWithoutWaiting(String query) {
+        String sql = "SELECT set_config('lock_timeout', '1ms', true);\n" + query;
+        return run(sql, text -> {
+            try (PreparedStatement statement = connection.prepareStatement(text)) {
+                send(statement, statement::execute);
+                statement.getMoreResults();
+                return readAll(resultOf(sql, statement), row -> row.getString(1));
+            }
+        });
+    }
+
     private interface Sending {
         boolean run() throws SQLException;
     }

@@ -58,6 +58,11 @@ public record Skips(Names names) {
         }
     }
 
+    /** Whether a sequence has yet to reach one, which it does with no change of the catalog. */
+    public boolean areAhead(Session session) {
+        return exist(session) && session.isTrue(names.scope().fill("SELECT EXISTS (SELECT FROM ${state}.skips)"));
+    }
+
     private boolean exist(Session session) {
         return session.hasRelation(names.state() + ".skips");
     }

@@ -6,6 +6,7 @@ import dev.switchback.stores.postgres.codegen.OwnZone;
 import dev.switchback.stores.postgres.codegen.Partitions;
 import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.model.Installed;
+import dev.switchback.stores.postgres.model.Skips;
 import dev.switchback.stores.postgres.model.Stamp;
 import dev.switchback.stores.postgres.sql.Names;
 import dev.switchback.stores.postgres.sql.Scope;
@@ -43,17 +44,11 @@ public record LookStart(long number, Present present, OwnZone zone) {
         if (!present.state()) {
             return Optional.empty();
         }
-        Neighbours neighbours = new Neighbours(session, names);
-        Scope scope = names.scope()
-                .with("neighbours", neighbours.behind())
-                .with("partitions", names.scope().render("codegen/partitions#any"))
-                .with("zone", OwnZone.query(names))
-                .with("shelf", Shelf.due())
-                .with("looks", Sql.literal(names.state() + ".looks"));
-        Due due = session.records(scope.render("shard/looks#due"), Due.class).getFirst();
+        Scope scope = names.scope().with("looks", Sql.literal(names.state() + ".looks"));
+        Due due = due(session, names);
         Installed.requireFormat("the schema " + names.state(), due.format(), Installed.FORMAT, Installed.FORMAT);
         if (due.neighbours()) {
-            neighbours.follow();
+            new Neighbours(session, names).follow();
         }
         if (due.shelf()) {
             Shelf.clear(session);
@@ -64,6 +59,24 @@ public record LookStart(long number, Present present, OwnZone zone) {
         String noting = present.facts() ? scope.fill(" FROM ${code}.note_facts()") : "";
         return Optional.of(
                 new LookStart(session.number(scope.render("shard/shard#begin_look") + noting), present, due.zone()));
+    }
+
+    /** Whether the next look would have something to do, because a lock was in the way or because it needs no change to become due. */
+    static boolean hasWorkLeft(Session session, Names names) {
+        Due due = due(session, names);
+        return due.neighbours()
+                || due.shelf()
+                || (due.partitions() && Partitions.areBehind(session, names))
+                || new Skips(names).areAhead(session);
+    }
+
+    private static Due due(Session session, Names names) {
+        Scope scope = names.scope()
+                .with("neighbours", new Neighbours(session, names).behind())
+                .with("partitions", names.scope().render("codegen/partitions#any"))
+                .with("zone", OwnZone.query(names))
+                .with("shelf", Shelf.due());
+        return session.records(scope.render("shard/looks#due"), Due.class).getFirst();
     }
 
     /** The query, which has a {@code shape_changed}, with the columns of {@link Stamp#parse} and {@code Changes.fault}. */

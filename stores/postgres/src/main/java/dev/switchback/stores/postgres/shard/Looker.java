@@ -135,8 +135,7 @@ public record Looker(Site site) {
             blockers.addAll(HandoverCheck.of(session.begin(""), expansion.replacements(), expansion)
                     .blockers());
         }
-        long quietSeconds =
-                Math.clamp(plan.reversibleFor().toSeconds(), SHORTEST_QUIET.toSeconds(), LONGEST_QUIET.toSeconds());
+        long quietSeconds = quietSeconds(plan);
         if (seen.oldLayoutQuietMillis() < quietSeconds * 1000) {
             blockers.add(Blocker.of(
                     "old_layout_written",
@@ -144,6 +143,10 @@ public record Looker(Site site) {
                     "move that application to the new tables"));
         }
         return blockers;
+    }
+
+    static long quietSeconds(Plan plan) {
+        return Math.clamp(plan.reversibleFor().toSeconds(), SHORTEST_QUIET.toSeconds(), LONGEST_QUIET.toSeconds());
     }
 
     /** {@code strays} is a condition that finds rows which belong to no record. */

@@ -1,0 +1,96 @@
+package dev.switchback.agent.worker;
+
+import dev.switchback.stores.api.Watch;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Supplier;
+
+/**
+ * Decides when a worker looks next. While there is something to do, looks follow each other at their {@link LookPace}. Once one finds
+ * nothing to do they stop, until a {@link Watch} tells of a change, somebody asks, or the backstop is due.
+ */
+public final class Rest {
+    private final Runnable lookNow;
+    private final LookPace pace = new LookPace();
+    private Optional<Settled> settled = Optional.empty();
+    private List<Watch> watches = List.of();
+    private volatile boolean resting;
+    private volatile boolean looking;
+    private volatile long earliestNanos;
+
+    /**
+     * What a look that left nothing to do has found.
+     *
+     * @param found equals that of the next look, if nothing has changed
+     * @param backstop about how long what no watch notices may go unseen
+     */
+    public record Settled(Object found, Duration backstop) {}
+
+    Rest(Runnable lookNow) {
+        this.lookNow = lookNow;
+    }
+
+    /** Takes one look. Only the looking thread calls this, {@link #pause} and {@link #end}. */
+    void look(Supplier<Optional<Settled>> look, Supplier<List<Watch>> newWatches) {
+        looking = true;
+        try {
+            boolean changed = false;
+            for (Watch watch : watches) {
+                changed |= watch.takeChange();
+            }
+            long began = System.nanoTime();
+            Optional<Settled> next = look.get();
+            pace.took(Duration.ofNanos(System.nanoTime() - began));
+            if (!next.equals(settled)) {
+                // What the look saw may have come after a watch's last answer and be gone by its next, so they begin
+                // again.
+                end();
+                settled = next;
+                watches = next.isPresent() ? newWatches.get() : List.of();
+            }
+            if (changed || !resting) {
+                resting = !watches.isEmpty() && watches.stream().allMatch(watch -> watch.cover(this::changed));
+            }
+        } catch (RuntimeException e) {
+            end();
+            throw e;
+        } finally {
+            earliestNanos = System.nanoTime() + pace.extraRest().toNanos();
+            looking = false;
+        }
+    }
+
+    /** A watch says so again until a look has begun, so one change after another brings no more looks than the pace allows. */
+    private void changed() {
+        if (resting && !looking && System.nanoTime() - earliestNanos >= 0) {
+            lookNow.run();
+        }
+    }
+
+    /** Until the next look that leaves nothing to do. */
+    void disturb() {
+        resting = false;
+    }
+
+    boolean isResting() {
+        return resting;
+    }
+
+    /** Backstops differ, or the workers that began together would look together for good. */
+    Duration pause() {
+        return settled.filter(_ -> resting)
+                .map(found -> found.backstop()
+                        .multipliedBy(ThreadLocalRandom.current().nextInt(50, 100))
+                        .dividedBy(100))
+                .orElse(pace.rest());
+    }
+
+    void end() {
+        resting = false;
+        watches.forEach(Watch::close);
+        watches = List.of();
+        settled = Optional.empty();
+    }
+}

@@ -1,0 +1,40 @@
+package dev.switchback.stores.postgres.jdbc;
+
+import java.util.Collection;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** The objects and names in the catalog that a dataset's looks rest on, by the catalogs that could hold them. See pulse.sql. */
+public record Subjects(
+        List<String> top,
+        List<String> objects,
+        List<String> tables,
+        List<String> withColumns,
+        List<String> others,
+        List<String> words,
+        List<String> schemas,
+        List<String> feeds) {
+    private static final int KINDS = Subjects.class.getRecordComponents().length;
+
+    /** Those of several datasets together, as the parameters of the question. */
+    static Object[] parameters(Collection<Subjects> all) {
+        return IntStream.range(0, KINDS)
+                .mapToObj(kind -> all.stream()
+                        .flatMap(each -> each.kinds().get(kind).stream())
+                        .distinct()
+                        .toArray(String[]::new))
+                .toArray();
+    }
+
+    /** With the empty name, of what concerns every dataset. */
+    List<String> names() {
+        return Stream.concat(Stream.of(""), kinds().stream().flatMap(List::stream))
+                .distinct()
+                .toList();
+    }
+
+    private List<List<String>> kinds() {
+        return List.of(top, objects, tables, withColumns, others, words, schemas, feeds);
+    }
+}
