@@ -293,9 +293,11 @@ final class Shards implements AutoCloseable {
     }
 
     void askForLook(AgentReport.Wanted wanted) {
-        ShardWorker worker = wanted.ofIndex() ? null : workers.get(new Id(wanted.name(), wanted.shard()));
-        if (worker != null) {
-            worker.askForLook();
+        if (wanted.ofIndex()) {
+            indexes.askForLook(wanted.name(), wanted.shard());
+        } else {
+            Optional.ofNullable(workers.get(new Id(wanted.name(), wanted.shard())))
+                    .ifPresent(ShardWorker::askForLook);
         }
     }
 

@@ -97,6 +97,10 @@ final class IndexWorker implements AutoCloseable {
         chores.ordersChanged();
     }
 
+    void askForLook() {
+        chores.askForLook();
+    }
+
     Optional<IndexReport> report() {
         Optional<Blocker> blind = chores.blind();
         Sighting last = sighting;

@@ -145,6 +145,12 @@ public final class Indexes implements AutoCloseable {
                         request.body().length(), () -> held.index().searches().search(request));
     }
 
+    public void askForLook(String index, int shard) {
+        Optional.ofNullable(indexes.get(index))
+                .map(held -> held.workers().get(shard))
+                .ifPresent(IndexWorker::askForLook);
+    }
+
     public List<IndexReport> reports() {
         return indexes.values().stream()
                 .flatMap(held -> held.workers().values().stream())

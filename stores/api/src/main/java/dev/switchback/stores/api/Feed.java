@@ -95,6 +95,9 @@ public interface Feed {
 
     Seen look();
 
+    /** For looks at the shard, at its search fence, and at its {@link Source}. */
+    Watch watch();
+
     /** Starts and stops feeding layouts, unless the shard has these orders or later ones. */
     void apply(IndexOrders orders, LockAttempt attempt);
 

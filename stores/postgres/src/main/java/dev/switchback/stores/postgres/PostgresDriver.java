@@ -195,7 +195,7 @@ public final class PostgresDriver implements StoreDriver {
 
     @Override
     public Feed openFeed(DatasetOrders dataset, int shard, String index) {
-        return new PostgresFeed(site(dataset, dataset.store(), shard, null), index);
+        return new PostgresFeed(site(dataset, dataset.store(), shard, null), pulse(dataset.store(), shard), index);
     }
 
     @Override

@@ -11,6 +11,7 @@ import dev.switchback.protocol.spec.WhenDown;
 import dev.switchback.stores.api.Feed;
 import dev.switchback.stores.postgres.index.FeedInstaller;
 import dev.switchback.stores.postgres.index.PostgresFeed;
+import dev.switchback.stores.postgres.jdbc.Pulse;
 import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.sql.Scope;
 import java.sql.SQLException;
@@ -38,7 +39,11 @@ final class Indexed {
 
     /** As an agent that has just started has it. */
     static Feed open(Rig rig) {
-        return new PostgresFeed(rig.site(), NAME);
+        return open(rig, new Pulse(rig.site().server()));
+    }
+
+    static Feed open(Rig rig, Pulse pulse) {
+        return new PostgresFeed(rig.site(), pulse, NAME);
     }
 
     static void attach(Feed feed, long epoch, String document, LayoutId... layouts) {

@@ -13,14 +13,18 @@ import dev.switchback.stores.api.Sessions;
 import dev.switchback.stores.api.Source;
 import dev.switchback.stores.api.Suspensions;
 import dev.switchback.stores.api.Verification;
+import dev.switchback.stores.api.Watch;
 import dev.switchback.stores.postgres.catalog.Keys;
 import dev.switchback.stores.postgres.jdbc.Parcels;
+import dev.switchback.stores.postgres.jdbc.Pulse;
 import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.model.Installed;
 import dev.switchback.stores.postgres.shard.FeedFormat;
 import dev.switchback.stores.postgres.shard.PostgresShard;
+import dev.switchback.stores.postgres.shard.PostgresWatch;
 import dev.switchback.stores.postgres.shard.Site;
 import dev.switchback.stores.postgres.sql.Scope;
+import dev.switchback.stores.postgres.sql.Sql;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.List;
@@ -37,13 +41,15 @@ public final class PostgresFeed implements Feed {
     private static final Fence CLOSED = new Fence(Epoch.NONE, Epoch.NONE, 0, false, null, List.of());
 
     private final Site site;
+    private final Pulse pulse;
     private final String index;
     private final Scope scope;
     private final PostgresShard shard;
     private final FeedCalls calls;
 
-    public PostgresFeed(Site site, String index) {
+    public PostgresFeed(Site site, Pulse pulse, String index) {
         this.site = site;
+        this.pulse = pulse;
         this.index = index;
         this.scope = site.names().scope();
         this.calls = new FeedCalls(site);
@@ -65,6 +71,16 @@ public final class PostgresFeed implements Feed {
     @Override
     public Seen look() {
         return new FeedLooker(site, index).look();
+    }
+
+    @Override
+    public Watch watch() {
+        return new PostgresWatch(
+                site,
+                pulse,
+                scope.with("index", Sql.literal(index))
+                        .with("versionsName", Sql.literal(site.names().state() + ".versions"))
+                        .render("index/feed#glance"));
     }
 
     @Override

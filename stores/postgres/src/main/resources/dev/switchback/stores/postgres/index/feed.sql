@@ -229,6 +229,15 @@ FROM ${feed}.layouts l,
               FROM ${feed}.ranges WHERE layout = l.layout) r
 WHERE l.index = ? ORDER BY l.layout
 
+-- name: glance
+-- What a write, a readmit or another agent can change in a look that found no fault. No write or checkpoint changes it otherwise.
+SELECT concat_ws(' ', (SELECT epoch FROM ${state}.state), (SELECT concat(token, admitted) FROM ${state}.boot),
+                 ARRAY(SELECT xmin FROM pg_trigger WHERE tgrelid = ${versionsName}::regclass ORDER BY tgname),
+                 (SELECT xmin FROM ${feed}.indexes WHERE name = ${index}),
+                 ARRAY(SELECT concat_ws(':', layout, round, verified_round, void_round, lost_round, suspension_epoch, source ->> 'stale')
+                       FROM ${feed}.layouts WHERE index = ${index} ORDER BY layout),
+                 EXISTS (SELECT FROM ${feed}.standing_misfits), EXISTS (SELECT FROM ${feed}.differences))
+
 -- name: unfinished
 SELECT r.id, coalesce(r.${progress}_to, r.after) AS "from", r.upto, r.${progress}_records AS done, l.round, 0 AS readmit
 FROM ${feed}.ranges r JOIN ${feed}.layouts l USING (layout)
