@@ -131,11 +131,12 @@ public record Resolver(
     }
 
     private String arrayOfRows(Found child) {
-
+        List<String> shown = Table.names(child.table().columns()).stream()
+                .filter(name -> !child.key().contains(name))
+                .toList();
         return new Scope()
                 .with("table", child.table().name())
-                .with("columns", Sql.columns("", Table.names(child.table().columns())))
-                .with("keyFields", Sql.textArray(child.key()))
+                .with("columns", Sql.columns("c.", shown))
                 .with("order", Sql.columns("c.", MappedTable.ownKey(child.table())))
                 .with("matches", "(" + Sql.columns("c.", child.key()) + ") = (" + Sql.columns("r.", keyFields) + ")")
                 .render("codegen/layout#array_of_rows");

@@ -151,12 +151,18 @@ final class LayoutCode {
 
     /** FROM and WHERE: where the rows {@code h} of the key {@code k} are not the rows {@code w} of {@code _record}. */
     String differingInOne(MappedTable table, boolean exactly) {
-        List<Column> compared = compared(table);
-        String orDiffers = isHeldAsElements(table) && !exactly || compared.isEmpty()
-                ? orDiffers(table, true)
-                : " OR\n"
-                        + scope.with("wantedColumns", Sql.columns("w.", Table.names(compared)))
-                                .with("heldColumns", Sql.columns("h.", Table.names(compared)))
+        List<String> inexact = Table.names(compared(table).stream()
+                .filter(column -> !column.equalsExactly())
+                .toList());
+        String orDiffers = isHeldAsElements(table) && !exactly || inexact.isEmpty()
+                ? orDiffers(compared(table), true)
+                : orDiffers(
+                                compared(table).stream()
+                                        .filter(Column::equalsExactly)
+                                        .toList(),
+                                false) + " OR\n"
+                        + scope.with("wantedColumns", Sql.columns("w.", inexact))
+                                .with("heldColumns", Sql.columns("h.", inexact))
                                 .render("codegen/layout#bytes_differ");
         return differing(
                 table,
@@ -171,7 +177,7 @@ final class LayoutCode {
                 .with("heldColumns", Sql.columns("h.", table.storedNames()))
                 .with("wantedKey", keys.of("w.", table.key()))
                 .with("heldKey", keys.of("h.", table.key()))
-                .with("differing", differing(table, wanted(table), held, orDiffers(table, asElements)))
+                .with("differing", differing(table, wanted(table), held, orDiffers(compared(table), asElements)))
                 .render("codegen/layout#difference");
     }
 
@@ -195,8 +201,8 @@ final class LayoutCode {
                 .toList();
     }
 
-    private String orDiffers(MappedTable table, boolean asElements) {
-        return Sql.join("", compared(table), column -> " OR " + differs(column, asElements));
+    private String orDiffers(List<Column> columns, boolean asElements) {
+        return Sql.join("", columns, column -> " OR " + differs(column, asElements));
     }
 
     private String differs(Column column, boolean asElement) {

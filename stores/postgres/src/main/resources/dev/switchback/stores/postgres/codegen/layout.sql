@@ -29,7 +29,8 @@ END $switchback$;
 
 -- name: array_of_rows
 -- The columns are spelled out, so that one which is added or renamed does not change the record by itself.
-(SELECT coalesce(jsonb_agg(to_jsonb(c.*) - ${keyFields} ORDER BY ${order}), '[]') FROM (SELECT ${columns} FROM ${table}) c WHERE ${matches})
+-- This builds the value once, where jsonb_agg would build each element and then copy it. The coalesce keeps e.* one value.
+to_jsonb(ARRAY(SELECT coalesce(e.*) FROM ${table} c, LATERAL (SELECT ${columns}) e WHERE ${matches} ORDER BY ${order}))
 
 -- name: rows_of_array
 SELECT ${columns}
@@ -45,7 +46,8 @@ ${rows}
 SELECT t.* FROM unnest(_keys) k, LATERAL (SELECT * FROM ${table} t WHERE ${matches} OFFSET 0) t
 
 -- name: rows_of_key
-SELECT * FROM ${table} t WHERE ${matches}
+-- Planned by itself, or a join might read the whole of another index for the sake of its order.
+SELECT ${names} FROM ${table} t WHERE ${matches} OFFSET 0
 
 -- name: differing
 -- The rows that a table should hold (w) against those it does (h), where they differ. A full join can never
@@ -73,7 +75,8 @@ NOT record_image_eq(ROW(w.${column}), ROW(h.${column}))
   AND ROW(w.${column}, w.${column}::text)::text COLLATE "C" <> ROW(h.${column}, h.${column}::text)::text
 
 -- name: element_differs
-coalesce(to_jsonb(w.${column}), 'null')::text <> coalesce(to_jsonb(h.${column}), 'null')::text
+NOT record_image_eq(ROW(w.${column}), ROW(h.${column}))
+  AND coalesce(to_jsonb(w.${column}), 'null')::text <> coalesce(to_jsonb(h.${column}), 'null')::text
 
 -- name: between
 -- One branch for each mix of finite and infinite bounds, because an OR would keep the index from being used.
