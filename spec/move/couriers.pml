@@ -2,7 +2,7 @@
 
 inline drop(p) {
   p.job = 0; p.leg = 0; p.from = 0; p.rec = 0; p.version = 0; p.stamp = 0; p.kept = 0; p.answers = 0;
-  p.taken = 0; p.awaited = 0; p.intact = 0
+  p.taken = 0; p.awaited = 0; p.intact = 0; p.own = 0
 }
 
 #define AWAITS_DRAIN(s, e) \
@@ -31,13 +31,21 @@ inline take(p, what, sender) {
   fi
 }
 
+/* It answers that write alone, and nobody looks at the sender again before it lands. */
+inline writeOwn(p, writer) {
+  write(writer);
+  p.job = DRAIN; p.leg = TAKEN; p.from = writer; p.own = 1;
+  p.rec = st[writer].rec; p.version = st[writer].version; p.stamp = EPOCH(writer); p.answers = BIT(newest)
+}
+
+#define CAN_WRITE_OWN(s) (OWN && newest <= WRITES && SERVING(s) && !st[s].alone)
 #define CAN_DRAIN(s) (CAN_TAKE(s) && st[s].outbox)
 #define CAN_COPY     (SERVING(OLD) && (!st[OLD].alone || BROKEN(COPY_WHILE_ALONE)) && !st[NEW].copied)
 
 #define TO(p) st[OTHER(p.from)]
 #define STAMP(p) (BROKEN(LATE_STAMP) -> st[p.from].stamp : p.stamp)
 #define ACCEPTS(p) \
-  (AT(OTHER(p.from), MIRROR(STAMP(p))) || \
+  (AT(OTHER(p.from), MIRROR(STAMP(p))) || (p.own && BROKEN(OWN_AT_ANY_FENCE)) || \
    (p.job == COPY && (BROKEN(NO_COPY_FENCE) || (BROKEN(COPY_WHILE_ALONE) && VALID(NEW)))))
 
 #define NEWER(p) (p.version > TO(p).version)
@@ -47,11 +55,11 @@ inline take(p, what, sender) {
 /* The mark is tested first: an undo lands at a higher version, and must not let in the write that it undid. */
 #define MARKED(p) \
   ((BROKEN(NO_REFUSED_LOWER) -> p.version == TO(p).refused : p.version <= TO(p).refused) && \
-   (NEWER(p) || !BROKEN(HIGHER_BEATS_REFUSED)))
+   (NEWER(p) || !BROKEN(HIGHER_BEATS_REFUSED)) && !(p.own && BROKEN(OWN_PAST_REFUSED)))
 
 /* A store in doubt may have lost an acknowledged write, so its record is nothing to go back to unless the parcel shows it. */
 #define INTACT(p) (p.intact && (st[OLD].version + 1 >= p.intact || BROKEN(INTACT_AT_ANY_VERSION)))
-#define MAY_REJECT(p) (p.job == DRAIN && p.from == NEW && (!st[OLD].doubt || INTACT(p) || BROKEN(REJECTS_IN_DOUBT)))
+#define MAY_REJECT(p) (p.job == DRAIN && !p.own && p.from == NEW && (!st[OLD].doubt || INTACT(p) || BROKEN(REJECTS_IN_DOUBT)))
 
 inline reject(p) {
   if
@@ -63,7 +71,7 @@ inline reject(p) {
 
 inline land(p) {
   if
-  :: ACCEPTS(p) && !MARKED(p) ->
+  :: ACCEPTS(p) && !MARKED(p) && (!p.own || NEWER(p)) ->
      if
      :: WINS(p) ->
         assert(overwrote_newer || p.version >= TO(p).version);
@@ -71,7 +79,11 @@ inline land(p) {
      :: else
      fi;
      p.rec = 0; p.intact = 0; p.leg = LANDED;
-     if :: p.from == OLD || BROKEN(ACK_BEFORE_CLEAR) -> due = p.answers; p.answers = 0; answer(due, p.taken) :: else fi;
+     if
+     :: p.from == OLD || BROKEN(ACK_BEFORE_CLEAR) || (p.own && BROKEN(OWN_ACK_BEFORE_CLEAR)) ->
+        due = p.answers; p.answers = 0; answer(due, p.taken)
+     :: else
+     fi;
      if
      :: p.job == DRAIN -> if :: p.from == OLD -> p.stamp = 0 :: else fi
      :: p.job == COPY -> st[NEW].copied = 1; drop(p)
@@ -154,6 +166,9 @@ inline undo(p) {
 
 #define MINE parcel[me]
 
+/* The old store's entry is cleared late. Meanwhile the agent that landed it knows that this very version is settled. */
+#define HAS_LANDED(v) (MINE.own && MINE.leg == LANDED && MINE.from == OLD && (MINE.version == (v) || BROKEN(LANDED_ANY_VERSION)))
+
 /* The rounds of every agent and executor, the copy, and reconciling, any number of times. */
 proctype Courier(byte me) {
   do
@@ -162,6 +177,10 @@ proctype Courier(byte me) {
   :: d_step { me == 0 && CAN_TAKE(NEW) && !st[NEW].outbox -> findDue(NEW); answer(due, EPOCH(NEW)) }
   :: d_step { !MINE.job && CAN_DRAIN(OLD) -> take(MINE, DRAIN, OLD) }
   :: d_step { !MINE.job && CAN_DRAIN(NEW) -> take(MINE, DRAIN, NEW) }
+  :: d_step { !MINE.job && CAN_WRITE_OWN(OLD) -> writeOwn(MINE, OLD) }
+  :: d_step { !MINE.job && CAN_WRITE_OWN(NEW) -> writeOwn(MINE, NEW) }
+  :: d_step { SERVING(OLD) && HAS_LANDED(st[OLD].version) -> observe(st[OLD].rec, seen) }
+  :: d_step { slow.fetched && slow.store == OLD && !slow.list && HAS_LANDED(written[slow.rec]) -> answerSlowRead() }
   :: d_step { !MINE.job && CAN_COPY -> take(MINE, COPY, OLD) }
   :: d_step { !MINE.job && CAN_SHIP(OLD) -> take(MINE, SHIP, OLD) }
   :: d_step { !MINE.job && CAN_SHIP(NEW) -> take(MINE, SHIP, NEW) }

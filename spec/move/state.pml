@@ -117,6 +117,7 @@ typedef Parcel {
   byte stamp;
   byte taken;     /* the epoch of the fence that its take saw, where someone waits for that; or a catch-up's step */
   bit  awaited;   /* an executor waits for it */
+  bit  own;       /* a write packed it in its own transaction */
   byte intact;    /* one more than a version past which none has been acknowledged, or 0 if none is known */
   byte kept;      /* rejected: the version that the old store holds */
   byte answers    /* the requests that its landing answers: writes by name, and SLOW_READ */

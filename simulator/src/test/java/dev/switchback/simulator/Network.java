@@ -43,6 +43,8 @@ final class Network {
             "take",
             "land",
             "clear",
+            "landOwn",
+            "clearOwn",
             "undo",
             "whyUndone",
             "look",
@@ -57,9 +59,10 @@ final class Network {
             "packToReconcile");
 
     /** Their SQL does not wait for the disk, so a crash may take them back. */
-    private static final Set<String> UNSYNCED = Set.of("clear", "copyIn", "noteVerified");
+    private static final Set<String> UNSYNCED = Set.of("clear", "clearOwn", "copyIn", "noteVerified");
 
-    private static final Set<String> POLLS = Set.of("look", "read", "probe", "mirrorEpochs", "unfinished", "build");
+    private static final Set<String> POLLS =
+            Set.of("look", "holdsTransactions", "read", "probe", "mirrorEpochs", "unfinished", "build");
 
     /** The place of each chunk's size among the arguments. The dataset is tiny, so its chunks must be too. */
     private static final Map<String, Integer> SIZES = Map.of("copy", 0, "verify", 0, "copyOut", 1, "digest", 2);

@@ -4,11 +4,14 @@ import dev.switchback.agent.traffic.Compaction;
 import dev.switchback.agent.traffic.Outage;
 import dev.switchback.agent.traffic.Rounds;
 import dev.switchback.protocol.Epoch;
+import dev.switchback.protocol.Version;
 import dev.switchback.stores.api.Outbox;
+import dev.switchback.stores.api.OwnParcel;
 import dev.switchback.stores.api.Parcel;
 import dev.switchback.stores.api.StoreException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -17,16 +20,30 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Carries one store's outbox to the other, in rounds. Whoever waits is answered by a round that began after they came,
- * so all of a link's writers share one trip and one commit at the mirror.
+ * so all of a link's writers share one trip and one commit at the mirror. Where each has brought its own parcel, the round
+ * takes nothing.
  */
 public final class Courier {
+
+    /** The answer of a round that has landed own parcels, and so has not looked at the sender. */
+    static final Outbox.Taken NOTHING_TAKEN =
+            new Outbox.Taken(Epoch.NONE, false, false, List.of(), -1, false, new Parcel(0, List.of()));
+
+    /** Up to so many records are cheaper one by one than as a set. */
+    private static final int FEW = 8;
+
+    /** How long an entry may stay that has landed, or whose writer has crashed. */
+    private static final Duration BETWEEN_TAKES = Duration.ofMillis(200);
 
     private final Outbox sender;
     private final Outbox receiver;
     private final Rounds<Outbox.Taken> rounds;
+    private final Rounds<Boolean> glances;
+    private final Landed landed = new Landed();
     private final Compaction compaction;
     private final boolean mayBeUndone;
     private volatile boolean backlog;
+    private volatile long takeDueNanos = System.nanoTime();
     private volatile @Nullable String notUndone;
     private volatile @Nullable Suspension suspension;
 
@@ -43,6 +60,7 @@ public final class Courier {
         this.receiver = receiver;
         this.compaction = new Compaction(sender::compact);
         this.rounds = new Rounds<>(receiverName, threads, this::carry);
+        this.glances = new Rounds<>(receiverName, threads, round -> round.answer(sender.holdsTransactions()));
     }
 
     /** Completes once the mirror has all that is in the outbox now, or that has been undone. It fails only by timing out. */
@@ -51,8 +69,22 @@ public final class Courier {
     }
 
     /** The same for these records alone, which may then go ahead of a backlog. */
-    CompletableFuture<Outbox.Taken> settle(List<List<String>> keys, Duration patience) {
-        return rounds.next(keys, patience);
+    CompletableFuture<Outbox.Taken> settle(List<List<String>> keys, @Nullable OwnParcel own, Duration patience) {
+        return rounds.next(keys, own, patience);
+    }
+
+    /** Settles what nobody waits for: SQL's writes at once, and the rest now and then. */
+    CompletableFuture<?> tend(Duration patience) {
+        return System.nanoTime() - takeDueNanos >= 0
+                ? settle(patience)
+                : glances.next(patience)
+                        .thenCompose(
+                                found -> found ? settle(patience) : CompletableFuture.completedFuture(NOTHING_TAKEN));
+    }
+
+    /** Whether this version is settled, though its entry may still be in the outbox. */
+    boolean hasLanded(List<String> key, Version version) {
+        return landed.has(key, version);
     }
 
     /** Returns once the outbox holds nothing of what it holds now. */
@@ -92,6 +124,15 @@ public final class Courier {
     }
 
     private void carry(Rounds<Outbox.Taken>.Round round) {
+        if (carryOwn(round)) {
+            round.answer(NOTHING_TAKEN);
+            return;
+        }
+        // A few are sent again sooner than clients wait for one more call.
+        Map<List<String>, Version> uncleared = landed.removeAll();
+        if (uncleared.size() > (round.keys().isEmpty() ? 0 : FEW)) {
+            clearOwn(uncleared);
+        }
         List<List<String>> first = backlog ? round.keys() : List.of();
         // Read before the take: valid fences that are below its epoch are then those of the run that it names.
         Suspension latest = suspension;
@@ -121,8 +162,35 @@ public final class Courier {
         boolean gone = parcel.size() == 0 || sender.clear(parcel);
         compaction.noteCleared(parcel.size());
         if (!taken.more() && gone) {
+            takeDueNanos = System.nanoTime() + BETWEEN_TAKES.toNanos();
             round.answer(taken);
         }
+    }
+
+    private boolean carryOwn(Rounds<Outbox.Taken>.Round round) {
+        List<OwnParcel> own = round.takeOwnParcels();
+        Suspension latest = suspension;
+        if (own.isEmpty()
+                || own.size() > FEW
+                || landed.isFull()
+                || trouble().isPresent()
+                || (latest != null
+                        && own.stream()
+                                .anyMatch(each ->
+                                        latest.epoch().isAfter(each.version().epoch())))
+                || !round.deliver(() -> receiver.landOwn(own))) {
+            return false;
+        }
+        if (mayBeUndone) {
+            return clearOwn(Landed.versionsOf(own));
+        }
+        landed.add(own);
+        return true;
+    }
+
+    private boolean clearOwn(Map<List<String>, Version> versions) {
+        compaction.noteCleared(versions.size());
+        return sender.clearOwn(versions);
     }
 
     private void undo(Parcel sent, Outbox.Rejection rejection) {

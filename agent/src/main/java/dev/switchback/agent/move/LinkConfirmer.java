@@ -69,6 +69,7 @@ final class LinkConfirmer implements Confirmer {
                                 .flatMap(pending -> pending.operations().stream())
                                 .map(Operation::key)
                                 .toList(),
+                        mirrored == null ? null : mirrored.own(),
                         Pending.PATIENCE));
         List<CompletableFuture<DataReply>> replies = new ArrayList<>();
         for (int i = 0; i < group.size(); i++) {
@@ -86,7 +87,7 @@ final class LinkConfirmer implements Confirmer {
             } else if (end.equals(ends.next())
                     && !vouches(vouched.get(), slicing.sliceOf(first.key()).bucket(), first.epoch())) {
                 replies.add(now(notVouched(vouched.get())));
-            } else if (pending.isWrite() || mirrored.unsettled().contains(i)) {
+            } else if (pending.isWrite() || (mirrored.unsettled().contains(i) && !hasLanded(first, reply))) {
                 replies.add(whenSettled(
                         round, taken -> stands(taken, first.epoch(), mirrored.mark()) ? reply : READ_AGAIN));
             } else {
@@ -187,6 +188,9 @@ final class LinkConfirmer implements Confirmer {
     }
 
     private DataReply afterWrite(Operation first, DataReply.Served served, long mark, Outbox.Taken taken) {
+        if (taken.equals(Courier.NOTHING_TAKEN)) {
+            return served;
+        }
         if (taken.admittedAt().isAfter(first.epoch())) {
             return unknown(end.name() + " has restarted");
         }
@@ -200,6 +204,12 @@ final class LinkConfirmer implements Confirmer {
                                 served.results().getFirst().version())
                         .map(this::undone)
                         .orElse(served);
+    }
+
+    private boolean hasLanded(Operation read, DataReply reply) {
+        return reply instanceof DataReply.Served served
+                && end.courier()
+                        .hasLanded(read.key(), served.results().getFirst().version());
     }
 
     private CompletableFuture<DataReply> whenSettled(

@@ -268,7 +268,7 @@ public final class LinkWork implements Workplace {
         for (End end : ends.both()) {
             if (facts.routes().stream().anyMatch(route -> route.authority().equals(end.layout()))) {
                 try {
-                    end.courier().settle(AgentReport.INTERVAL).get();
+                    end.courier().tend(AgentReport.INTERVAL).get();
                 } catch (ExecutionException late) {
                     // The courier goes on by itself, and says below what stops it.
                 }

@@ -6,11 +6,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.Version;
 import dev.switchback.stores.api.Outbox;
+import dev.switchback.stores.api.OwnParcel;
 import dev.switchback.stores.api.Parcel;
 import dev.switchback.stores.api.StoreException;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
@@ -22,6 +24,7 @@ import org.junit.jupiter.api.Test;
 class CourierTest {
     private static final Duration PATIENCE = Duration.ofMinutes(1);
     private static final Parcel SOME = new Parcel(1, List.of());
+    private static final Version VERSION = new Version(new Epoch(3), 1);
     private static final List<List<String>> KEY = List.of(List.of("7"));
 
     private final BlockingQueue<Call> calls = new LinkedBlockingQueue<>();
@@ -62,7 +65,7 @@ class CourierTest {
     void onlyAWaiterWhoseRecordsWereTakenPassesABacklog() throws InterruptedException {
         var ofAll = courier.settle(PATIENCE);
         var first = expect("take []");
-        var ofOne = courier.settle(KEY, PATIENCE);
+        var ofOne = courier.settle(KEY, null, PATIENCE);
         carry(first, taken(true));
         assertThat(ofOne).isNotDone();
 
@@ -76,7 +79,7 @@ class CourierTest {
 
     @Test
     void aBacklogThatTheRoundDidNotExpectHoldsItsWaiters() throws InterruptedException {
-        var waiter = courier.settle(KEY, PATIENCE);
+        var waiter = courier.settle(KEY, null, PATIENCE);
         carry(expect("take []"), taken(true));
 
         var _ = expect("take [[7]]");
@@ -99,7 +102,7 @@ class CourierTest {
     @Test
     void whatMayBeUndoneIsAcknowledgedOnlyOnceItHasBeenCleared() throws InterruptedException {
         courier = courier(true);
-        var waiter = courier.settle(KEY, PATIENCE);
+        var waiter = courier.settle(KEY, null, PATIENCE);
         carry(expect("take []"), taken(true));
         expect("take [[7]]").complete(taken(false));
         expect("land").complete(Optional.empty());
@@ -107,6 +110,72 @@ class CourierTest {
 
         carry(expect("take []"), taken(false), () -> assertThat(waiter).isNotDone());
         waiter.join();
+    }
+
+    @Test
+    void ownParcelsLandWithNoTakeAndAreClearedTogetherLater() throws InterruptedException {
+        var first = write("7");
+        var land = expect("land own 1");
+        var second = write("8");
+        var third = write("9");
+        assertThat(courier.hasLanded(List.of("7"), VERSION)).isFalse();
+        land.complete(true);
+        first.join();
+        land = expect("land own 2");
+        assertThat(second).isNotDone();
+        land.complete(true);
+        third.join();
+        assertThat(courier.hasLanded(List.of("7"), VERSION)).isTrue();
+        assertThat(courier.hasLanded(List.of("7"), new Version(VERSION.epoch(), 2)))
+                .isFalse();
+
+        var _ = courier.tend(PATIENCE);
+        expect("clear own [[7], [8], [9]]").complete(true);
+        var _ = expect("take []");
+    }
+
+    @Test
+    void anOwnParcelDoesNotAnswerForAWaiterThatHasNone() throws InterruptedException {
+        var _ = write("7");
+        var land = expect("land own 1");
+        var _ = write("8");
+        var other = courier.settle(KEY, null, PATIENCE);
+        land.complete(true);
+
+        carry(expect("take []"), taken(false));
+        assertThat(other.join()).isEqualTo(taken(false));
+    }
+
+    @Test
+    void anOwnParcelThatIsDeclinedIsTakenAndNeverOfferedAgain() throws InterruptedException {
+        var waiter = write("7");
+        expect("land own 1").complete(false);
+        expect("take []").complete(taken(false));
+        expect("land").complete(Optional.of(new Outbox.Rejection(SOME, List.of("no"))));
+        expect("undo").complete(true);
+
+        carry(expect("take []"), taken(false));
+        assertThat(waiter.join()).isEqualTo(taken(false));
+        assertThat(courier.hasLanded(List.of("7"), VERSION)).isFalse();
+    }
+
+    @Test
+    void anOwnParcelThatMayBeUndoneIsAcknowledgedOnlyOnceItHasBeenCleared() throws InterruptedException {
+        courier = courier(true);
+        var waiter = write("7");
+        expect("land own 1").complete(true);
+        expect("clear own [[7]]").complete(false);
+        carry(expect("take []"), taken(false), () -> assertThat(waiter).isNotDone());
+        waiter.join();
+
+        var next = write("8");
+        expect("land own 1").complete(true);
+        expect("clear own [[8]]").complete(true);
+        assertThat(next.join()).isEqualTo(Courier.NOTHING_TAKEN);
+    }
+
+    private CompletableFuture<Outbox.Taken> write(String id) {
+        return courier.settle(List.of(List.of(id)), new OwnParcel(List.of(id), VERSION, SOME), PATIENCE);
     }
 
     private Courier courier(boolean mayBeUndone) {
@@ -160,6 +229,21 @@ class CourierTest {
         @Override
         public boolean clear(Parcel landed) {
             return (Boolean) call("clear");
+        }
+
+        @Override
+        public boolean landOwn(List<OwnParcel> parcels) {
+            return (Boolean) call("land own " + parcels.size());
+        }
+
+        @Override
+        public boolean clearOwn(Map<List<String>, Version> landed) {
+            return (Boolean) call("clear own " + landed.keySet());
+        }
+
+        @Override
+        public boolean holdsTransactions() {
+            return (Boolean) call("glance");
         }
 
         @Override

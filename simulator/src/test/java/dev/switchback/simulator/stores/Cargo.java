@@ -50,6 +50,17 @@ record Cargo(
                 side.link().horizon);
     }
 
+    /** Of own parcels that have landed, whose stamps are their epochs. */
+    static Cargo ofVersions(MemorySide side, Map<List<String>, Version> versions) {
+        Map<Integer, Epoch> stamps = new TreeMap<>();
+        List<Item> items = versions.entrySet().stream()
+                .map(each -> new Item(Items.id(each.getKey()), each.getValue(), null))
+                .toList();
+        items.forEach(item ->
+                stamps.merge(side.disk().bucketOf(item.key()), item.version().epoch(), (a, b) -> a.isAfter(b) ? b : a));
+        return new Cargo(stamps, items, Map.of(), Map.of(), 0, Epoch.NONE, List.of());
+    }
+
     static Cargo of(Parcel parcel) {
         return parcel.parts().isEmpty() ? NONE : Json.read(parcel.parts().getFirst(), Cargo.class);
     }

@@ -8,6 +8,7 @@ import dev.switchback.protocol.data.RecordResult;
 import dev.switchback.protocol.data.RecordResult.Outcome;
 import dev.switchback.stores.api.Answers;
 import dev.switchback.stores.api.Authority;
+import dev.switchback.stores.api.OwnParcel;
 import dev.switchback.stores.api.StoreException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -51,7 +52,28 @@ record MemoryAuthority(MemoryServer server) implements Authority {
             replies.add(
                     isStale(write) ? stale() : missing ? NOT_FOUND : new DataReply.Served(List.of(apply(write, 0))));
         }
-        return new Answers(replies, mirrored(writes, Set.of()));
+        Answers.Mirrored mirrored = mirrored(writes, Set.of());
+        return new Answers(
+                replies,
+                mirrored != null && writes.size() == 1 && replies.getFirst() instanceof DataReply.Served
+                        ? new Answers.Mirrored(
+                                mirrored.mark(),
+                                Set.of(),
+                                ownParcel(writes.getFirst().key()))
+                        : mirrored);
+    }
+
+    private OwnParcel ownParcel(List<String> parts) {
+        Disk disk = server.disk;
+        int key = Items.id(parts);
+        if (disk.misfits.containsKey(key)
+                || disk.move.link(key).outbox.stream()
+                        .anyMatch(entry -> entry.key() == key && entry.transaction() != 0)) {
+            return null;
+        }
+        MemorySide side = new MemorySide(server, 0, disk.move.linkOf(key), disk.move.isOld, null);
+        return new OwnParcel(
+                parts, disk.versionOf(key), Cargo.pack(side, List.of(key)).parcel());
     }
 
     @Override

@@ -2,6 +2,7 @@ package dev.switchback.simulator.stores;
 
 import dev.switchback.protocol.Version;
 import dev.switchback.stores.api.Outbox;
+import dev.switchback.stores.api.OwnParcel;
 import dev.switchback.stores.api.Parcel;
 import dev.switchback.stores.api.StoreException;
 import java.util.Collection;
@@ -13,7 +14,7 @@ import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
-/** Follows move_outbox.sql and move_landing.sql, for outboxes that fit in one parcel. */
+/** Follows move_outbox.sql, move_landing.sql and move_own.sql, for outboxes that fit in one parcel. */
 record MemoryOutbox(MemorySide side) implements Outbox {
     private static final String REASON = "it breaks a check";
 
@@ -75,6 +76,37 @@ record MemoryOutbox(MemorySide side) implements Outbox {
                 due.stream().collect(Collectors.partitioningBy(item -> badUnits.contains(cargo.unitOf(item))));
         rejected.get(false).forEach(this::store);
         return rejected.get(true).isEmpty() ? Optional.empty() : Optional.of(refuse(cargo, rejected.get(true)));
+    }
+
+    @Override
+    public boolean landOwn(List<OwnParcel> parcels) {
+        return parcels.stream()
+                .allMatch(own ->
+                        isUsual(Cargo.of(own.parcel())) && land(own.parcel()).isEmpty());
+    }
+
+    private boolean isUsual(Cargo cargo) {
+        try {
+            cargo.requireMirror(side);
+        } catch (StoreException _) {
+            return false;
+        }
+        Cargo.Item item = cargo.items().getFirst();
+        return isNews(item)
+                && Items.fits(side.isOld() ? Items.OLD : Items.NEW, item.value())
+                && (side.isOld()
+                        ? !wasRefused(item) && !side.link().marks.isEmpty()
+                        : !side.disk().misfits.containsKey(item.key()));
+    }
+
+    @Override
+    public boolean clearOwn(Map<List<String>, Version> landed) {
+        return side.disk().move != null && clear(Cargo.ofVersions(side, landed).parcel());
+    }
+
+    @Override
+    public boolean holdsTransactions() {
+        return side.disk().move == null || side.link().outbox.stream().anyMatch(entry -> entry.transaction() != 0);
     }
 
     private boolean isNews(Cargo.Item item) {

@@ -95,9 +95,7 @@ public final class Twins implements Stores {
 
     private Object both(Object ours, Object model, Method method, Object[] arguments) {
         Object answer = outcome(() -> Calls.invoke(ours, method, arguments));
-        Object[] translated = Stream.of(arguments)
-                .map(each -> counterparts.getOrDefault(each, each))
-                .toArray();
+        Object[] translated = Stream.of(arguments).map(this::counterpartOf).toArray();
         if (method.getName().equals("whyUndone") && arguments[2] instanceof Long id) {
             translated[2] = transactions.get(id);
         }
@@ -112,6 +110,12 @@ public final class Twins implements Stores {
         }
         link(answer, modelled);
         return answer;
+    }
+
+    private Object counterpartOf(Object argument) {
+        return argument instanceof List<?> items
+                ? items.stream().map(this::counterpartOf).toList()
+                : counterparts.getOrDefault(argument, argument);
     }
 
     private static Object describe(Method method, Object answer) {

@@ -24,6 +24,12 @@ public record Answers(List<DataReply> replies, @Nullable Mirrored mirrored, Map<
      *
      * @param mark how many writes had been undone before the call
      * @param unsettled for a read, the positions of the replies whose versions the mirror may not have yet
+     * @param own for a lone write, its parcel, if it could pack one
      */
-    public record Mirrored(long mark, Set<Integer> unsettled) {}
+    public record Mirrored(
+            long mark, Set<Integer> unsettled, @Nullable OwnParcel own) {
+        public Mirrored(long mark, Set<Integer> unsettled) {
+            this(mark, unsettled, null);
+        }
+    }
 }

@@ -4,6 +4,7 @@ import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.Version;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 
 /** How one end of a link sends its writes to the other, and receives the other's. */
@@ -36,6 +37,18 @@ public interface Outbox {
 
     /** Removes the entries that a parcel which has landed covers. False, with none removed, if a stamp has changed since. */
     boolean clear(Parcel landed);
+
+    /**
+     * Stores these in one transaction, and says whether it has stored them all. It declines whatever is unusual, and
+     * neither rejects a record nor keeps a misfit.
+     */
+    boolean landOwn(List<OwnParcel> parcels);
+
+    /** As {@link #clear}, for the versions of own parcels. */
+    boolean clearOwn(Map<List<String>, Version> landed);
+
+    /** Whether SQL or a batch may have left an entry. It costs far less than a take. */
+    boolean holdsTransactions();
 
     /** Puts the mirror's records back as new versions, unless something has changed since they were sent. */
     void undo(Parcel sent, Rejection rejection);

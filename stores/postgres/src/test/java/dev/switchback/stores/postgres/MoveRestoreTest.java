@@ -191,7 +191,8 @@ class MoveRestoreTest {
         rig.start().fill();
         Database.Backup backup = rig.awaitMark().backUp(next);
         Rig.served(rig.send(Kind.PATCH, "1", "{\"tries\": 1}"));
-        Rig.served(rig.send(Kind.PATCH, "2", "{\"tries\": 2}"));
+        // Entries that are cleared together share a row of the journal.
+        Rig.served(rig.awaitMark().send(Kind.PATCH, "2", "{\"tries\": 2}"));
         Journal journal = rig.awaitMark().side(true).journal();
         Journal.Mark mark = journal.past().marks().getLast();
         assertThat(journal.setMark(mark.readmit(), mark.inOld(), mark.inNew(), 1))

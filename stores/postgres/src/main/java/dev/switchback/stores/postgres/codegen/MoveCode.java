@@ -12,13 +12,16 @@ import java.util.List;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 
-/** Fills in move_fences.sql, move_journal.sql, move_landing.sql, move_outbox.sql, move_ranges.sql, move_sequences.sql, move_tombstones.sql and move_warming.sql. */
+/** Fills in move_fences.sql, move_journal.sql, move_landing.sql, move_outbox.sql, move_own.sql, move_ranges.sql, move_sequences.sql, move_tombstones.sql and move_warming.sql. */
 public record MoveCode(Blueprint blueprint, Move move, LayoutCode layouts) {
 
     private static final String IN_LINK = " AND link = _link";
 
     /** An agent holds a parcel for each stream, as text and several times over. */
     private static final int PARCEL_BYTES = 2 << 20;
+
+    /** A write's own parcel is held beside its reply, and no limit on replies counts it. */
+    private static final int OWN_PARCEL_BYTES = 32 << 10;
 
     /** A writer that asks after more than this many later undoings is told that its outcome is unknown. */
     public static final int UNDONE_KEPT = 10_000;
@@ -36,6 +39,7 @@ public record MoveCode(Blueprint blueprint, Move move, LayoutCode layouts) {
                 .with("buckets", move.links().bucketsPerShard())
                 .with("linksPerShard", move.isOld() ? move.links().linksPerShard() : 1)
                 .with("parcelBytes", PARCEL_BYTES)
+                .with("ownBytes", OWN_PARCEL_BYTES)
                 .with("undoneKept", UNDONE_KEPT)
                 .with("isOld", move.isOld())
                 .with("sequences", Sql.textArray(sequences))
@@ -68,7 +72,12 @@ public record MoveCode(Blueprint blueprint, Move move, LayoutCode layouts) {
 
     String functions() {
         return String.join(
-                "\n", layouts.storeExactly(), outbox(), ranges(), scope().render("move/move_warming#functions"));
+                "\n",
+                layouts.storeExactly(),
+                outbox(),
+                ownParcels(),
+                ranges(),
+                scope().render("move/move_warming#functions"));
     }
 
     private String outbox() {
@@ -76,6 +85,16 @@ public record MoveCode(Blueprint blueprint, Move move, LayoutCode layouts) {
                 .with("keysWithinRecords", Sql.textArray(keysWithinRecords()))
                 .with("driftOfKeys", drift(blueprint.tables(), layouts::heldForKeys));
         return scope.render("move/move_outbox#functions") + "\n" + scope.render("move/move_landing#functions");
+    }
+
+    private String ownParcels() {
+        Scope scope = scope();
+        return StoreCode.exact(blueprint, layouts).ofOne("store_exactly_one") + "\n"
+                + new OneRecordCode(blueprint, layouts.form())
+                        .withUpdate(scope)
+                        .with("loadOld", layouts.loadOne(blueprint.pins().records(blueprint.old())))
+                        .with("isUsual", scope.render("move/move_own#usual_in_" + (move.isOld() ? "old" : "new")))
+                        .render("move/move_own#functions");
     }
 
     /** The foreign keys that can only join rows of one record, each as {@code table name}. */
@@ -156,13 +175,15 @@ public record MoveCode(Blueprint blueprint, Move move, LayoutCode layouts) {
     }
 
     /** Where a record is one row of one table as it stands, the rows cannot differ from the records. */
+    static boolean rowsAreRecords(Blueprint blueprint) {
+        return blueprint.old().adopted() && blueprint.tables().size() == 1;
+    }
+
     private Scope scope() {
         return blueprint
                 .scope()
                 .with("pinned", layouts.form().pinned(blueprint.scope()))
-                .with(
-                        "rowsAreRecords",
-                        blueprint.old().adopted() && blueprint.tables().size() == 1);
+                .with("rowsAreRecords", rowsAreRecords(blueprint));
     }
 
     /** Of the record {@code t}. Each field's text is hashed with the hash so far as its seed, which spares quoting them into one. */

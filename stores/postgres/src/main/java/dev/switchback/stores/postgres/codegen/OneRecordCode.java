@@ -35,12 +35,13 @@ record OneRecordCode(Blueprint blueprint, RecordForm form) {
                                                 + Keys.typeOf(keys.columns().get(i))))
                         .with("respell", keys.haveOneSpelling() ? "" : scope.fill("k := ${storedKeyOfK};"))
                         .with("requireRoom", scope.render(TEMPLATES + "require_room"))
-                        .with("fenceOfK", scope.render(TEMPLATES + (moving ? "fence_in_move" : "fence")))
+                        .with("fenceOfK", scope.render(moving ? "move/move_own#fence" : TEMPLATES + "fence"))
                         .with("beforeWrite", moving ? scope.render(TEMPLATES + "before_write_in_move") : "")
                         .with(
                                 "afterWrite",
                                 moving
-                                        ? scope.render(TEMPLATES + "after_write_in_move")
+                                        ? scope.with("rowsAreRecords", MoveCode.rowsAreRecords(blueprint))
+                                                .render("move/move_own#after_write")
                                         : splitting ? scope.render(TEMPLATES + "after_write_in_split") : "")
                         .with("isUnsettled", moving ? scope.render(TEMPLATES + "is_unsettled_in_move") : "false")
                         .with(
@@ -62,12 +63,21 @@ record OneRecordCode(Blueprint blueprint, RecordForm form) {
     }
 
     private Scope withOneRow(Scope scope) {
+        Scope row = withUpdate(scope);
+        return row.get("update").isEmpty()
+                ? row.with("updateRow", "").with("insertOrDeleteRow", "")
+                : row.with("updateRow", row.render(TEMPLATES + "update_row"))
+                        .with("insertOrDeleteRow", row.render(TEMPLATES + "insert_or_delete_row"));
+    }
+
+    /** Adds {@code isQuiet}, and {@code update}, which stores {@code _given} where that holds. */
+    Scope withUpdate(Scope scope) {
         MappedTable root = blueprint.old().root();
         List<String> assigned = Table.names(root.stored().stream()
                 .filter(column -> !column.alwaysIdentity() && !root.key().contains(column.name()))
                 .toList());
         if (!isOneRow() || assigned.isEmpty()) {
-            return scope.with("isQuiet", "false").with("updateRow", "").with("insertOrDeleteRow", "");
+            return scope.with("isQuiet", "false").with("update", "");
         }
         List<String> fields = Table.names(blueprint.old().fields());
         Scope row = scope.with("typesHold", blueprint.next() == null ? scope.fill("${code}.types_hold()") : "true")
@@ -83,9 +93,7 @@ record OneRecordCode(Blueprint blueprint, RecordForm form) {
                         scope.with("fields", Sql.columns("t.", fields))
                                 .with("targets", Sql.columns("_after.", fields))
                                 .render(TEMPLATES + "returned"));
-        return scope.with("isQuiet", row.render(TEMPLATES + "is_quiet"))
-                .with("updateRow", row.render(TEMPLATES + "update_row"))
-                .with("insertOrDeleteRow", row.render(TEMPLATES + "insert_or_delete_row"));
+        return row.with("isQuiet", row.render(TEMPLATES + "is_quiet")).with("update", row.render(TEMPLATES + "update"));
     }
 
     /** Whether a record is just the columns of one row, in their own types. */

@@ -3,6 +3,7 @@ package dev.switchback.stores.postgres.move;
 import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.Version;
 import dev.switchback.stores.api.Outbox;
+import dev.switchback.stores.api.OwnParcel;
 import dev.switchback.stores.api.Parcel;
 import dev.switchback.stores.api.StoreException;
 import dev.switchback.stores.postgres.jdbc.Parcels;
@@ -12,12 +13,15 @@ import dev.switchback.stores.postgres.sql.Scope;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
-/** Calls the functions of move_outbox.sql and move_landing.sql. */
+/** Calls the functions of move_outbox.sql, move_landing.sql and move_own.sql. */
 public final class PostgresOutbox implements Outbox {
 
     private static final int RECORDS_AT_ONCE = 1_000;
@@ -30,6 +34,9 @@ public final class PostgresOutbox implements Outbox {
     private final String take;
     private final String land;
     private final String clear;
+    private final String landOwn;
+    private final String clearOwn;
+    private final String holdsTransactions;
 
     public PostgresOutbox(Site site, int link) {
         this.site = site;
@@ -39,6 +46,9 @@ public final class PostgresOutbox implements Outbox {
                 "SELECT admitted_at, reconciling, alone, epochs, mark, more, (parcel).* FROM ${code}.take(?, ?, ?::text[])");
         land = scope.fill("SELECT doubt, reasons, (parcel).* FROM ${code}.land(?, " + Parcels.ARGUMENT + ")");
         clear = scope.fill("SELECT ${code}.clear(?, ?, ?, ?, ?)");
+        landOwn = scope.fill("${code}.land_own(?, ?, ?, ?, ?, ?, ?)");
+        clearOwn = scope.fill("SELECT ${code}.clear_own(?, ?::text[], ?, ?)");
+        holdsTransactions = scope.fill("SELECT ${code}.holds_transactions(?)");
     }
 
     @Override
@@ -85,6 +95,50 @@ public final class PostgresOutbox implements Outbox {
                         versions.get(2),
                         versions.get(3))
                 .getFirst();
+    }
+
+    @Override
+    public boolean landOwn(List<OwnParcel> parcels) {
+        List<@Nullable Object> values = new ArrayList<>();
+        for (OwnParcel own : parcels) {
+            Collections.addAll(
+                    values, link, own.version().epoch().value(), own.version().counter());
+            values.addAll(own.parcel().parts());
+        }
+        return ask(
+                "SELECT " + String.join(" AND ", Collections.nCopies(parcels.size(), landOwn)),
+                false,
+                values.toArray());
+    }
+
+    @Override
+    public boolean clearOwn(Map<List<String>, Version> landed) {
+        return ask(
+                clearOwn,
+                false,
+                link,
+                Parcels.parts(landed.keySet()),
+                landed.values().stream()
+                        .mapToLong(version -> version.epoch().value())
+                        .toArray(),
+                landed.values().stream().mapToLong(Version::counter).toArray());
+    }
+
+    @Override
+    public boolean holdsTransactions() {
+        return ask(holdsTransactions, true, link);
+    }
+
+    /** An earlier release's functions lack these short cuts. The long way tells what else may be wrong. */
+    private boolean ask(String sql, boolean forTheLongWay, @Nullable Object... values) {
+        try {
+            return call(sql, row -> row.getBoolean(1), values).getFirst();
+        } catch (StoreException e) {
+            if (e.kind() == StoreException.Kind.LOST || e.kind() == StoreException.Kind.UNREACHABLE) {
+                throw e;
+            }
+            return forTheLongWay;
+        }
     }
 
     @Override

@@ -6,12 +6,16 @@ import dev.switchback.protocol.Version;
 import dev.switchback.protocol.data.Operation;
 import dev.switchback.stores.api.Answers;
 import dev.switchback.stores.api.Feed;
+import dev.switchback.stores.api.OwnParcel;
+import dev.switchback.stores.api.Parcel;
 import dev.switchback.stores.api.StoreException;
 import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.sql.Scope;
+import java.sql.Array;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -27,11 +31,9 @@ final class LoneCalls {
 
     private final String read;
     private final String write;
-    private final int keyWidth;
     private volatile long nextTryNanos = System.nanoTime();
 
-    LoneCalls(Scope scope, int keyWidth) {
-        this.keyWidth = keyWidth;
+    LoneCalls(Scope scope) {
         read = scope.fill("SELECT * FROM ${code}.read_one(?::text[], ?, ?)");
         write = scope.fill("SELECT * FROM ${code}.write_one(?, ?::text[], ?, ?::text, ?::text[], ?::text[], ?, ?)");
     }
@@ -42,7 +44,7 @@ final class LoneCalls {
             @Nullable String record,
             Answers.@Nullable Mirrored mirrored,
             Map<LayoutId, Feed.Entry> documents) {
-        static Answer read(ResultSet row, int keyWidth) throws SQLException {
+        static Answer read(ResultSet row, List<String> key) throws SQLException {
             long mark = row.getLong(5);
             boolean isMirrored = !row.wasNull();
             Version version = new Version(new Epoch(row.getLong(2)), row.getLong(3));
@@ -50,8 +52,18 @@ final class LoneCalls {
                     row.getString(1),
                     version,
                     row.getString(4),
-                    isMirrored ? new Answers.Mirrored(mark, row.getBoolean(6) ? Set.of(0) : Set.of()) : null,
-                    HandedDocuments.read(row, keyWidth, version));
+                    isMirrored
+                            ? new Answers.Mirrored(
+                                    mark, row.getBoolean(6) ? Set.of(0) : Set.of(), own(row, key, version))
+                            : null,
+                    HandedDocuments.read(row, key.size(), version));
+        }
+
+        private static @Nullable OwnParcel own(ResultSet row, List<String> key, Version version) throws SQLException {
+            Array parts = row.getArray("parcel");
+            return parts == null
+                    ? null
+                    : new OwnParcel(key, version, new Parcel(1, Arrays.asList((@Nullable String[]) parts.getArray())));
         }
     }
 
@@ -60,12 +72,13 @@ final class LoneCalls {
     }
 
     Optional<Answer> read(Session session, Operation get, long allowedBytes) {
-        return call(session, read, array(get.key()), get.epoch().value(), allowedBytes);
+        return call(session, get.key(), read, array(get.key()), get.epoch().value(), allowedBytes);
     }
 
     Optional<Answer> write(Session session, Operation operation, Duration rowWait, long allowedBytes) {
         return call(
                 session,
+                operation.key(),
                 write,
                 operation.kind().name(),
                 array(operation.key()),
@@ -77,10 +90,10 @@ final class LoneCalls {
                 allowedBytes);
     }
 
-    private Optional<Answer> call(Session session, String sql, @Nullable Object... parameters) {
+    private Optional<Answer> call(Session session, List<String> key, String sql, @Nullable Object... parameters) {
         try {
-            return Optional.of(session.query(sql, row -> Answer.read(row, keyWidth), parameters)
-                    .getFirst());
+            return Optional.of(
+                    session.query(sql, row -> Answer.read(row, key), parameters).getFirst());
         } catch (StoreException e) {
             if (!e.code().equals(UNDEFINED_FUNCTION)) {
                 throw e;

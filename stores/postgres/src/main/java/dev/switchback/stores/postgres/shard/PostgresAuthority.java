@@ -52,7 +52,7 @@ final class PostgresAuthority implements Authority {
         this.site = site;
         standstill = site.server().standstill(site.names());
         Scope scope = site.names().scope();
-        lone = new LoneCalls(scope, site.slicing().keyColumns().size());
+        lone = new LoneCalls(scope);
         read = ReplyLimit.query(scope.fill("${code}.read(?::text[], ?)"));
         list = ReplyLimit.query(scope.fill("${code}.list(?::text[], ?, ?, ?)"));
         write = ReplyLimit.query(

@@ -3,7 +3,7 @@
 
 -- name: functions
 -- The mark is null unless a move has something to settle.
-CREATE TYPE ${code}.answer AS (outcome text, epoch bigint, counter bigint, record text, mark bigint, unsettled boolean, documents text[]);
+CREATE TYPE ${code}.answer AS (outcome text, epoch bigint, counter bigint, record text, mark bigint, unsettled boolean, documents text[], parcel text[]);
 
 CREATE FUNCTION ${code}.one_key_of(_parts text[]) RETURNS ${code}.key LANGUAGE plpgsql STABLE AS $switchback$
 BEGIN
@@ -156,14 +156,8 @@ SELECT f.epoch, NULL::bigint AS mark, f.authority
 FROM ${state}.fences f, ${state}.boot, ${state}.state
 WHERE f.slice = ${sliceOfK} AND admitted AND started_at = pg_postmaster_start_time() AND generation = ${generation}
 
--- name: fence_in_move
-SELECT ${epochOfK} AS epoch, ${code}.mark(k) AS mark FROM ${state}.state WHERE generation = ${generation}
-
 -- name: before_write_in_move
   _ignored := set_config(${wrapped}, 'all', true);
-
--- name: after_write_in_move
-  _ignored := ${code}.post(ARRAY[k], false);
 
 -- name: is_unsettled_in_move
 EXISTS (SELECT FROM ${move}.outbox t WHERE t.link = ${linkOfK} AND ${versionMatches} OFFSET 0)
@@ -187,16 +181,19 @@ ${code}.is_quiet(${rootName}) AND ${typesHold} AND NOT EXISTS (SELECT FROM ${roo
 -- Where the record is one row, these take the place of store_old. _stored is null until the row has been written, and false if it
 -- must be read back: a trigger has come since the fence was read, or a delete may have set off those of other tables.
   IF _quiet AND _kind <> 'DELETE' AND _answer.outcome IS DISTINCT FROM 'CREATED' THEN
-${beginStoring}
-    UPDATE ${root} t SET ${assignments} WHERE ${rootMatches} AND record_image_ne(ROW(${held}), ROW(${wanted}))
-    RETURNING ${returned};
-${endStoring}
+${update}
     IF FOUND THEN
       _answer.outcome := 'UPDATED';
     ELSIF _seen IS NULL THEN
 ${decide}
     END IF;
   END IF;
+
+-- name: update
+${beginStoring}
+    UPDATE ${root} t SET ${assignments} WHERE ${rootMatches} AND record_image_ne(ROW(${held}), ROW(${wanted}))
+    RETURNING ${returned};
+${endStoring}
 
 -- name: insert_or_delete_row
     IF _quiet AND _answer.outcome <> 'UPDATED' THEN

@@ -17,8 +17,15 @@ CREATE TABLE IF NOT EXISTS ${move}.marks (
   PRIMARY KEY (link, readmit)) WITH (fillfactor = 50);
 
 CREATE FUNCTION ${code}.note_changed(_link integer, _keys ${code}.key[]) RETURNS void LANGUAGE plpgsql AS $switchback$
+DECLARE
+  _place bigint;
 BEGIN
-  INSERT INTO ${move}.journal SELECT _link, max(nextval(${placesName})), _keys::text FROM generate_series(1, cardinality(_keys)) HAVING count(*) > 0;
+  FOR _i IN 1 .. coalesce(cardinality(_keys), 0) LOOP
+    _place := nextval(${placesName});
+  END LOOP;
+  IF _place IS NOT NULL THEN
+    INSERT INTO ${move}.journal VALUES (_link, _place, _keys::text);
+  END IF;
 END $switchback$;
 
 -- For a store that stops posting its writes. The fences must be locked.

@@ -59,7 +59,7 @@ BEGIN
   ELSIF _wrapped <> 'all' AND EXISTS (SELECT FROM unnest(_open) WHERE link::text <> _wrapped AND NOT alone) THEN
     RAISE SQLSTATE 'SB421' USING MESSAGE = 'switchback: the transaction began for a placement value of another shard';
   END IF;
-  PERFORM ${code}.bump(_keys, 1);
+  PERFORM ${code}.bump(_keys, 1), set_config('switchback.captured', 'on', true);
   PERFORM ${code}.post(_keys, true);
 END $switchback$;
 
@@ -215,25 +215,32 @@ BEGIN
 END $switchback$;
 
 -- Losing this in a crash only has the records sent again, so it does not wait for the disk.
-CREATE FUNCTION ${code}.clear(_link integer, _stamps text, _keys text, _epochs text, _counters text)
-RETURNS boolean LANGUAGE plpgsql ${pinned} SET lock_timeout = '2s' AS $switchback$
+CREATE FUNCTION ${code}.clear_entries(_link integer, _stamps bigint[], _keys ${code}.key[], _epochs bigint[], _counters bigint[])
+RETURNS boolean LANGUAGE plpgsql AS $switchback$
+DECLARE
+  _ignored text := set_config('synchronous_commit', 'off', true) || pg_advisory_xact_lock_shared(${structureLock})::text;
 BEGIN
-  PERFORM set_config('synchronous_commit', 'off', true), pg_advisory_xact_lock_shared(${structureLock});
   -- A readmit may undo what it finds here, so a round from before it must not go on to acknowledge that.
   -- Not the fence lock: a wrapped transaction holds that while it waits for this, and a handoff may be queued between the two.
   IF NOT ${isOld} THEN
     PERFORM FROM ${move}.links WHERE link = _link FOR KEY SHARE;
-    IF EXISTS (SELECT FROM ${move}.fences WHERE link = _link AND stamp <> (_stamps::bigint[])[bucket + 1]) THEN
+    IF EXISTS (SELECT FROM ${move}.fences WHERE link = _link AND stamp <> _stamps[bucket + 1]) THEN
       RETURN false;
     END IF;
   END IF;
   DELETE FROM ${move}.outbox WHERE ctid = ANY (ARRAY(
-    SELECT e.ctid FROM unnest(_keys::${code}.key[], _epochs::bigint[], _counters::bigint[]) k(${keyNames}, epoch, counter),
+    SELECT e.ctid FROM unnest(_keys, _epochs, _counters) k(${keyNames}, epoch, counter),
       LATERAL (SELECT ctid FROM ${move}.outbox t WHERE link = _link AND ${versionMatches} AND (t.epoch, t.counter) <= (k.epoch, k.counter) OFFSET 0) e));
   IF FOUND THEN
-    PERFORM ${code}.note_changed(_link, _keys::${code}.key[]);
+    _ignored := ${code}.note_changed(_link, _keys);
   END IF;
   RETURN true;
+END $switchback$;
+
+CREATE FUNCTION ${code}.clear(_link integer, _stamps text, _keys text, _epochs text, _counters text)
+RETURNS boolean LANGUAGE plpgsql ${pinned} SET lock_timeout = '2s' AS $switchback$
+BEGIN
+  RETURN ${code}.clear_entries(_link, _stamps::bigint[], _keys::${code}.key[], _epochs::bigint[], _counters::bigint[]);
 END $switchback$;
 
 -- Locks the records, and gives the items whose version this store is still at.

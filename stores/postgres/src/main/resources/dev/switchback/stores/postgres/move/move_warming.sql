@@ -27,5 +27,6 @@ BEGIN
   PERFORM pg_advisory_xact_lock_shared(${structureLock});
   PERFORM ${code}.unpack(${code}.pack(_link, '{}', ${code}.units(_link, '{}'))), ${code}.clear(_link, NULL, '{}', '{}', '{}');
   PERFORM ${code}.store_newer(_link, ${code}.pack(_link, '{}', NULL)), ${code}.put('{}', '{}', false), ${code}.set_versions('{}');
-  PERFORM ${code}.take(_link, 1, '{}');
+  PERFORM ${code}.take(_link, 1, '{}'), ${code}.clear_own(_link, '{}', '{}', '{}');
+  PERFORM ${code}.land_own(_link, -1, 0, NULL, NULL, ${code}.amendment()::text, NULL);
 END $switchback$;
