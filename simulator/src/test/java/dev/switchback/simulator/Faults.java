@@ -43,6 +43,12 @@ final class Faults {
             backUp(run.pick(world.machines));
             // The copy is over in moments, and a restore to the middle of it is the hardest.
             world.network.trap("divide", (_, machine) -> backUp(machine));
+            // Chance alone seldom restores a store during a suspension: it takes an earlier backup, and no write with
+            // one copy.
+            if (kinds.contains(Kind.RESTORE)) {
+                world.network.trap(
+                        "suspend", (_, _) -> strike(Kind.RESTORE, run.pick(world.hosts), run.pick(world.machines)));
+            }
             Kind kind = run.pick(kinds);
             if (run.chance(0.5)) {
                 strike(kind, run.pick(world.hosts), run.pick(world.machines));
