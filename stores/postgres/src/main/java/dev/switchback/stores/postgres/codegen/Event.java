@@ -10,6 +10,9 @@ enum Event {
     UPDATE,
     DELETE;
 
+    static final String OLD_ROWS = "old_rows";
+    static final String NEW_ROWS = "new_rows";
+
     String word() {
         return name().toLowerCase(Locale.ROOT);
     }
@@ -17,17 +20,15 @@ enum Event {
     /** The rows before come before the rows after. */
     List<String> transitionTables() {
         return switch (this) {
-            case INSERT -> List.of("new_rows");
-            case UPDATE -> List.of("old_rows", "new_rows");
-            case DELETE -> List.of("old_rows");
+            case INSERT -> List.of(NEW_ROWS);
+            case UPDATE -> List.of(OLD_ROWS, NEW_ROWS);
+            case DELETE -> List.of(OLD_ROWS);
         };
     }
 
     String referencing() {
         return "REFERENCING "
                 + Sql.join(
-                        " ",
-                        transitionTables(),
-                        rows -> (rows.equals("old_rows") ? "OLD" : "NEW") + " TABLE AS " + rows);
+                        " ", transitionTables(), rows -> (rows.equals(OLD_ROWS) ? "OLD" : "NEW") + " TABLE AS " + rows);
     }
 }

@@ -16,7 +16,7 @@ import java.util.function.Function;
 /** Fills in mirror.sql, mirror_one.sql, backfill.sql, verify.sql and shadow_read.sql. */
 record MirrorCode(Blueprint blueprint, LayoutCode layouts) {
     /** How many records of one statement are mirrored at a time, which bounds the memory that it needs. */
-    private static final int BATCH_SIZE = 500;
+    static final int BATCH_SIZE = 500;
 
     String functions() {
         return String.join(

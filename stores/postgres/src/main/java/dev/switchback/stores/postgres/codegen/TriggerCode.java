@@ -4,7 +4,6 @@ import dev.switchback.protocol.spec.TableSpec;
 import dev.switchback.stores.postgres.catalog.MappedTable;
 import dev.switchback.stores.postgres.catalog.Mapping;
 import dev.switchback.stores.postgres.catalog.Probe;
-import dev.switchback.stores.postgres.catalog.Table;
 import dev.switchback.stores.postgres.catalog.Table.Column;
 import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.sql.Scope;
@@ -33,27 +32,25 @@ public final class TriggerCode {
     }
 
     String functions(Session session, LayoutCode layouts) {
-        List<String> parts = new ArrayList<>(List.of(scope.render("catalog/subscriptions#functions")));
+        List<String> parts = new ArrayList<>(
+                List.of(scope.render("catalog/subscriptions#functions"), scope.render("codegen/written#next_batch")));
         if (blueprint.move() == null) {
             parts.add(scope.render("codegen/unfenced#table"));
-            parts.add(noting(scope, "codegen/unfenced#outside_a_move"));
+            parts.add(scope.with("unadmitted", scope.render("codegen/unfenced#unadmitted"))
+                    .render("codegen/unfenced#outside_a_move"));
         }
         if (sole.applies()) {
             parts.add(sole.functions());
         }
+        for (MappedTable table : blueprint.tables()) {
+            parts.add(new WrittenCode(blueprint, layouts, table, true).function());
+            if (!sole.applies()) {
+                parts.add(new WrittenCode(blueprint, layouts, table, false).function());
+            }
+        }
         for (MappedTable table : blueprint.old().tables()) {
-            String body = migration != null
-                    ? oldTableWritten(table)
-                    : scope.render(
-                            blueprint.move() == null
-                                    ? "codegen/triggers#only_layout_written"
-                                    : "move/move_outbox#written");
-            parts.add(written(table, body, body));
             if (!referencedColumns(table).isEmpty()) {
-                parts.add(scopeOf(table)
-                        .with("key", keyOf(table, "OLD"))
-                        .with("isRoot", table.equals(blueprint.old().root()))
-                        .render("codegen/triggers#release"));
+                parts.add(release(layouts, table));
             }
         }
         if (blueprint.next() != null) {
@@ -61,13 +58,6 @@ public final class TriggerCode {
         }
         if (migration != null) {
             parts.add(scope.render("codegen/triggers#guards"));
-            blueprint
-                    .newTables()
-                    .forEach(table -> parts.add(written(
-                            table,
-                            scope.with("keyChangeCheck", keyChangeCheck(table, blueprint.droppedTables()))
-                                    .render("codegen/triggers#new_table_written"),
-                            scope.render("codegen/partitions#new_partition_written"))));
             if (!filledColumns().isEmpty()) {
                 parts.add(fill(session, layouts, migration.next()));
             }
@@ -139,7 +129,7 @@ public final class TriggerCode {
     }
 
     private String afterWrites(MappedTable table) {
-        String general = "written_" + blueprint.numberOf(table);
+        String general = WrittenCode.name(blueprint, table, false);
         return Sql.join(
                         "",
                         List.of(Event.values()),
@@ -150,7 +140,7 @@ public final class TriggerCode {
                                 event.referencing() + " " + STATEMENT,
                                 NOT_STORING,
                                 (sole.applies() ? sole.functionOf(table, event) : general) + "()"))
-                + byRow(table, "row_" + general + "()");
+                + byRow(table, WrittenCode.name(blueprint, table, true) + "()");
     }
 
     /** For the writes that fire none of the table's statement triggers. */
@@ -199,82 +189,18 @@ public final class TriggerCode {
                 + filled.fill("\nALTER TABLE ${table} ENABLE ALWAYS TRIGGER ${name};\n");
     }
 
-    private String written(MappedTable table, String body, String bodyForOneRow) {
-        // A row with a null key is part of no record. In a new table it is refused, by the version row that it cannot
-        // have.
-        String belongs =
-                blueprint.old().has(table.name()) ? "(" + Sql.columns("t.", table.key()) + ") IS NOT NULL" : "true";
-        Scope keyed = scopeOf(table)
-                .with("key", blueprint.keys().of("t.", table.key()))
-                .with("belongs", belongs);
-        // A move fences plain SQL until the server is readmitted.
-        String noting = blueprint.move() == null
-                ? noting(keyed.with("isRoot", table.equals(blueprint.old().root())), "codegen/unfenced#written")
-                : "";
-        Scope filled = keyed.with("noting", noting)
+    private String release(LayoutCode layouts, MappedTable table) {
+        return scopeOf(table)
+                .with("key", keyOf(table, "OLD"))
+                .with("isRoot", table.equals(blueprint.old().root()))
+                .with("beginStoring", scope.render("codegen/one_record#begin_storing"))
                 .with(
-                        "updatedKeys",
-                        keyed.render(
-                                blueprint.keys().haveOneSpelling()
-                                        ? "codegen/keys#updated_keys"
-                                        : "codegen/keys#updated_keys_as_they_were"));
-        String forStatements = filled.with("level", "")
-                .with("body", body)
-                .render("codegen/triggers#written")
-                .replace("FROM new_rows t", "FROM " + blueprint.pins().rows(table, "new_rows") + " t")
-                .replace("FROM old_rows t", "FROM " + blueprint.pins().rows(table, "old_rows") + " t");
-        // A row trigger has no transition tables, so its one row stands in for them.
-        return (sole.applies() ? "" : forStatements + "\n")
-                + filled.with("level", "row_")
-                        .with("body", bodyForOneRow)
-                        .render("codegen/triggers#written")
-                        .replace("FROM new_rows t", "FROM " + blueprint.pins().rows(table, "(SELECT NEW.*)") + " t")
-                        .replace("FROM old_rows t", "FROM " + blueprint.pins().rows(table, "(SELECT OLD.*)") + " t");
-    }
-
-    private static String noting(Scope values, String template) {
-        return values.with("unadmitted", values.render("codegen/unfenced#unadmitted"))
-                .render(template);
-    }
-
-    /** The three conditions say whether the statement wrote something that only the old layout has. */
-    private String oldTableWritten(MappedTable table) {
-        List<Column> oldOnly = blueprint.oldOnlyColumns(table);
-        String inserted = "false";
-        String updated = "false";
-        String deleted = "false";
-        if (blueprint.isDropped(table)) {
-            inserted = "true";
-            updated = "true";
-            // Rows that went with their record were not written for their own sake.
-            deleted = table.equals(blueprint.old().root())
-                    ? "true"
-                    : scope.fill(
-                            "EXISTS (SELECT FROM unnest(_keys) k, LATERAL (SELECT FROM ${root} t WHERE ${rootMatches} OFFSET 0) kept)");
-        } else if (!oldOnly.isEmpty()) {
-            inserted = "EXISTS (SELECT FROM new_rows t WHERE "
-                    + Sql.join(" OR ", oldOnly, column -> isNotDefault("t.", column)) + ")";
-            String row = "SELECT ROW(" + Sql.columns("t.", table.identity()) + ", "
-                    + Sql.columns("t.", Table.names(oldOnly)) + ")::text";
-            updated = "EXISTS (" + row + " FROM new_rows t EXCEPT " + row + " FROM old_rows t)";
-        }
-        return scope.with(
-                        "keyChangeCheck",
-                        keyChangeCheck(table, blueprint.isDropped(table) ? blueprint.newTables() : List.of()))
-                .with("nameGoes", migration == null || !migration.expansion().replaces(table.name()))
-                .with("insertedOld", inserted)
-                .with("updatedOld", updated)
-                .with("deletedOld", deleted)
-                .with("oldWrittenAt", Sql.literal(scope.fill("${state}.old_layout_written_at")))
-                .render("codegen/triggers#old_table_written");
-    }
-
-    private String keyChangeCheck(MappedTable table, List<MappedTable> mirrored) {
-        return mirrored.isEmpty()
-                ? ""
-                : scope.with("identity", Sql.columns("t.", table.identity()))
-                        .with("mirrored", MappedTable.asOids(mirrored))
-                        .render("codegen/triggers#key_change_check");
+                        "deletes",
+                        Sql.lines(
+                                blueprint.newTables().reversed(),
+                                each -> layouts.scopeOf(each).render("codegen/triggers#release_rows")))
+                .with("endStoring", scope.render("codegen/one_record#end_storing"))
+                .render("codegen/triggers#release");
     }
 
     /** A condition: the column holds something other than what an insert that left it out would give. */

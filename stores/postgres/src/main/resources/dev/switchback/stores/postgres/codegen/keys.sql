@@ -21,13 +21,6 @@ END $switchback$;
 -- A version row has the spelling from before the write, so that an index is told of an id that is no longer the record's.
 , (${keyNames}) = ROW(${keyOfExcluded})
 
--- name: updated_keys
-SELECT ${key} FROM new_rows t WHERE ${belongs} UNION SELECT ${key} FROM old_rows t WHERE ${belongs} ORDER BY 1
-
--- name: updated_keys_as_they_were
-SELECT DISTINCT ON (key) key
-FROM (SELECT ${key}, 1 FROM old_rows t WHERE ${belongs} UNION ALL SELECT ${key}, 2 FROM new_rows t WHERE ${belongs}) written(key, age) ORDER BY key, age
-
 -- name: spelled_otherwise
 -- A condition: the row t spells its record's key in another way than the root row, which a record cannot tell.
 ${code}.parts_of(${key}) COLLATE "C" <> ${code}.parts_of(${code}.as_stored(${key}))

@@ -66,7 +66,7 @@ END $switchback$;
 IF NOT ${code}.enter() THEN
   PERFORM ${code}.refuse_closed(TG_TABLE_NAME);
 END IF;
-PERFORM ${code}.new_layout_written(_keys);
+_from_new := true;
 
 -- name: require_no_unknown_rows
 DO $switchback$

@@ -17,7 +17,7 @@ END $switchback$;
 CREATE FUNCTION ${code}.${function}() RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER AS $switchback$
 #variable_conflict use_column
 DECLARE
-  _keys ${code}.key[];
+  _noted ${code}.key[];
   _locked boolean := pg_catalog.pg_advisory_xact_lock_shared(${fenceLock}) IS NOT NULL;
 BEGIN
   IF pg_catalog.current_setting('transaction_isolation') OPERATOR(pg_catalog.<>) 'read committed' THEN
@@ -42,25 +42,20 @@ END $switchback$;
 -- name: bump
 INSERT INTO ${state}.versions AS v
   SELECT k.*, ${epoch}, 1, 0 FROM ${source}
-  ON CONFLICT (${keyNames}) DO UPDATE
+  ${onConflict}
+
+-- name: on_conflict
+ON CONFLICT (${keyNames}) DO UPDATE
   SET epoch = greatest(v.epoch, excluded.epoch), counter = v.counter OPERATOR(pg_catalog.+) 1, mirrored = excluded.mirrored
 
 -- name: if_at_most
--- The planner knows the limits, so it makes one plan whatever the statement's size.
 (${keys}) k WHERE NOT EXISTS (SELECT FROM ${rows} OFFSET ${most}) AND NOT (${unadmitted})
+
+-- name: and_key_stays
+ AND (${keyOfK}) OPERATOR(pg_catalog.=) (${oldKeys} LIMIT 1)
 
 -- name: epoch_of_one
 (SELECT epoch FROM ${state}.fences WHERE slice OPERATOR(pg_catalog.=) ${code}.slice_of(ROW(${keyOfK})))
 
 -- name: epoch_of_many
 (ARRAY(SELECT epoch FROM ${state}.fences ORDER BY slice))[${code}.slice_of(ROW(${keyOfK})) OPERATOR(pg_catalog.+) 1]
-
--- name: note
-    FOR _keys IN EXECUTE ${batches} LOOP
-      PERFORM ${code}.note_unfenced(_keys, ${existing});
-    END LOOP;
-
--- name: batches
-SELECT pg_catalog.array_agg(ROW(${keyNames})::${code}.key)
-FROM (SELECT k.*, pg_catalog.row_number() OVER (ORDER BY ${keyNames}) OPERATOR(pg_catalog./) 500 AS batch FROM (${keys}) k) numbered
-GROUP BY batch ORDER BY batch

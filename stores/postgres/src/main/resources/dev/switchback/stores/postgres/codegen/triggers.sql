@@ -1,9 +1,4 @@
--- How plain SQL is fenced, versioned and mirrored.
---
--- One statement can write tables of both layouts (WITH ... INSERT), and its AFTER triggers then fire in any order.
--- The setting named in ${newWritten} lets each of them know: it is 'pending' from before a statement writes a new
--- table, 'done' after, and is cleared before the next statement on an old one. A statement that a trigger or a foreign
--- key runs sets ${newWrittenDepth} instead, which only the statements that it sets off in turn take notice of.
+-- The triggers on a dataset's tables, and their guards. What they do about a write is in written.sql and sole_layout.sql.
 
 -- name: trigger
 CREATE OR REPLACE TRIGGER ${name} ${event} ON ${table} ${scope}
@@ -11,84 +6,6 @@ WHEN (${condition}) EXECUTE FUNCTION ${code}.${function};
 
 -- name: not_storing
 current_setting('switchback.storing', true) IS DISTINCT FROM pg_trigger_depth()::text
-
--- name: written
-CREATE FUNCTION ${code}.${level}written_${n}() RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER ${pinned} AS $switchback$
-#variable_conflict use_column
-DECLARE
-  _keys ${code}.key[];
-  _old_side boolean;
-  _ignored text;
-BEGIN
-  IF TG_OP = 'INSERT' THEN
-    _keys := ARRAY(SELECT DISTINCT ${key} FROM new_rows t WHERE ${belongs} ORDER BY 1);
-  ELSIF TG_OP = 'UPDATE' THEN
-    _keys := ARRAY(${updatedKeys});
-  ELSE
-    _keys := ARRAY(SELECT DISTINCT ${key} FROM old_rows t WHERE ${belongs} ORDER BY 1);
-  END IF;
-${noting}
-${body}
-  RETURN NULL;
-END $switchback$;
-
--- name: only_layout_written
-  IF _keys <> '{}' THEN
-    _ignored := ${code}.enter();
-    _ignored := ${code}.bump(_keys, 1);
-  END IF;
-
--- name: old_table_written
-  IF _keys = '{}' THEN
-    RETURN NULL;
-  END IF;
-  IF ${code}.enter() THEN
-${keyChangeCheck}
-    IF TG_OP = 'INSERT' THEN
-      _old_side := current_setting('switchback.filled', true) IS DISTINCT FROM 'yes' AND ${insertedOld};
-      _ignored := set_config('switchback.filled', '', true);
-    ELSIF TG_OP = 'UPDATE' THEN
-      _old_side := ${updatedOld};
-    ELSE
-      _old_side := ${deletedOld};
-    END IF;
-    IF current_setting(${newWritten}, true) <> '' OR pg_trigger_depth() > nullif(current_setting(${newWrittenDepth}, true), '')::integer THEN
-      IF _old_side THEN
-        PERFORM ${code}.refuse_both_layouts();
-      END IF;
-      PERFORM ${code}.new_layout_written(_keys);
-      RETURN NULL;
-    END IF;
-    IF _old_side AND ${nameGoes} THEN
-      PERFORM setval(${oldWrittenAt}, (extract(epoch FROM clock_timestamp()) * 1000)::bigint);
-    END IF;
-  END IF;
-  _ignored := ${code}.old_layout_written(_keys);
-
--- name: new_table_written
-  _ignored := set_config(${newWrittenDepth}, '', true);
-  IF current_setting(${newWritten}, true) = 'pending' THEN
-    _ignored := set_config(${newWritten}, 'done', true);
-  END IF;
-  IF _keys = '{}' THEN
-    RETURN NULL;
-  END IF;
-  IF ${code}.enter() THEN
-${keyChangeCheck}
-    PERFORM ${code}.new_layout_written(_keys);
-  ELSIF pg_trigger_depth() = 1 AND coalesce(current_setting(${newWritten}, true), '') = '' THEN
-    -- No statement named this table, so a foreign key's action wrote it. The old layout still decides what it holds.
-    PERFORM ${code}.old_layout_written(_keys);
-  ELSE
-    PERFORM ${code}.refuse_closed(TG_TABLE_NAME);
-  END IF;
-
--- name: key_change_check
-    IF TG_OP = 'UPDATE' THEN
-      IF EXISTS (SELECT ${identity} FROM old_rows t EXCEPT SELECT ${identity} FROM new_rows t) THEN
-        PERFORM ${code}.require_no_delete_action(${mirrored});
-      END IF;
-    END IF;
 
 -- name: refuse_unmirrored
 -- The new tables are committed before mirroring starts, and a write to them in between would reach no other layout.
@@ -161,6 +78,11 @@ END $switchback$;
 -- The new tables' foreign keys must not fail, or cascade from, a write that was valid before them. So the record's
 -- new rows go first, and the statement's own trigger stores them again. This one's name sorts before the server's.
 CREATE FUNCTION ${code}.release_${n}() RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER ${pinned} AS $switchback$
+#variable_conflict use_column
+DECLARE
+  k ${code}.key := ${key};
+  _outer text;
+  _ignored text;
 BEGIN
   IF current_setting(${newWritten}, true) = 'pending' AND NOT (${isRoot} AND TG_OP = 'DELETE')
      AND current_setting('switchback.storing', true) IS DISTINCT FROM (pg_trigger_depth() - 1)::text THEN
@@ -169,9 +91,14 @@ BEGIN
   IF NOT (${isRoot} AND TG_OP = 'DELETE') THEN
     PERFORM ${code}.require_no_delete_action(${newTables});
   END IF;
-  PERFORM ${code}.store_new(ARRAY[${key}], '{}');
+${beginStoring}
+${deletes}
+${endStoring}
   RETURN NULL;
 END $switchback$;
+
+-- name: release_rows
+  DELETE FROM ${table} t WHERE ${matches};
 
 -- name: fill
 -- An application that knows only the new layout leaves out the old-only columns. The query reads NEW as the table.

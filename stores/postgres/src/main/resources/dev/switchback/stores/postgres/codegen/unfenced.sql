@@ -49,17 +49,6 @@ END $switchback$;
 -- name: unadmitted
 NOT EXISTS (SELECT FROM ${state}.boot WHERE only_row AND admitted AND started_at OPERATOR(pg_catalog.=) pg_catalog.pg_postmaster_start_time())
 
--- name: written
-  IF ${unadmitted} THEN
-    IF TG_OP = 'INSERT' AND ${isRoot} THEN
-      PERFORM ${code}.note_unfenced(_keys, '{}');
-    ELSIF TG_OP = 'UPDATE' AND ${isRoot} THEN
-      PERFORM ${code}.note_unfenced(_keys, ARRAY(SELECT ${key} FROM old_rows t WHERE ${belongs}));
-    ELSE
-      PERFORM ${code}.note_unfenced(_keys, _keys);
-    END IF;
-  END IF;
-
 -- name: in_a_move
 -- The rows of repairs that hold a write which had to give way. They block cutover and contract until they are deleted.
 CREATE TABLE IF NOT EXISTS ${move}.displaced (link integer, repair bigint, PRIMARY KEY (link, repair));

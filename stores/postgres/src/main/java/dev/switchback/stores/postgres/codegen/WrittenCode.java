@@ -1,0 +1,146 @@
+package dev.switchback.stores.postgres.codegen;
+
+import dev.switchback.stores.postgres.catalog.MappedTable;
+import dev.switchback.stores.postgres.catalog.Table;
+import dev.switchback.stores.postgres.catalog.Table.Column;
+import dev.switchback.stores.postgres.sql.Scope;
+import dev.switchback.stores.postgres.sql.Sql;
+import java.util.List;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
+
+/** Fills in written.sql: the function that runs after a statement on one table, or after each of its rows. */
+final class WrittenCode {
+    private static final String TEMPLATES = "codegen/written#";
+
+    private final Blueprint blueprint;
+    private final LayoutCode layouts;
+    private final MappedTable table;
+    private final boolean byRow;
+    private final WrittenKeys keys;
+    private final Scope scope;
+
+    WrittenCode(Blueprint blueprint, LayoutCode layouts, MappedTable table, boolean byRow) {
+        this.blueprint = blueprint;
+        this.layouts = layouts;
+        this.table = table;
+        this.byRow = byRow;
+        this.keys = new WrittenKeys(blueprint, table, byRow);
+        Scope base = blueprint.scope();
+        this.scope = base.with("oldRows", keys.rows(Event.OLD_ROWS))
+                .with("newRows", keys.rows(Event.NEW_ROWS))
+                .with("identity", Sql.columns("t.", table.identity()))
+                .with("unadmitted", base.render("codegen/unfenced#unadmitted"));
+    }
+
+    static String name(Blueprint blueprint, MappedTable table, boolean byRow) {
+        return (byRow ? "row_written_" : "written_") + blueprint.numberOf(table);
+    }
+
+    String function() {
+        Scope filled = scope.with("function", name(blueprint, table, byRow))
+                .with("oneRow", "")
+                .with("decide", "")
+                .with("each", scope.render(TEMPLATES + "mirror"))
+                // A move fences plain SQL until the server is readmitted.
+                .with("noting", blueprint.move() == null ? render(byEvent(this::notes), "noting") : "");
+        if (blueprint.move() != null) {
+            filled = filled.with("each", scope.render("move/move_outbox#written"));
+        } else if (blueprint.migration() == null) {
+            filled = filled.with("each", scope.render(TEMPLATES + "only_layout"));
+        } else if (blueprint.old().has(table.name())) {
+            Scope old = oldTable();
+            filled = filled.with("decide", old.render(TEMPLATES + "old_table")).with("oneRow", oneRow(old));
+        } else {
+            filled = filled.with(
+                    "decide",
+                    byRow
+                            ? scope.render("codegen/partitions#new_partition_written")
+                            : scope.with("keyChangeCheck", keyChangeCheck(blueprint.droppedTables()))
+                                    .render(TEMPLATES + "new_table"));
+        }
+        return filled.with("collect", byEvent(this::collect)).render(TEMPLATES + "function");
+    }
+
+    private String render(String statements, String template) {
+        return scope.with("statements", statements).render(TEMPLATES + template);
+    }
+
+    private String byEvent(Function<Event, String> statements) {
+        Scope filled = scope;
+        for (Event event : Event.values()) {
+            filled = filled.with(event.word(), statements.apply(event));
+        }
+        return filled.render(TEMPLATES + "by_event");
+    }
+
+    private String notes(Event event) {
+        return keys.notes(event, UnaryOperator.identity());
+    }
+
+    private String collect(Event event) {
+        return scope.with("rows", keys.rows(event.transitionTables().getLast()))
+                .with("most", MirrorCode.BATCH_SIZE)
+                .with("first", keys.ofFirst(event, MirrorCode.BATCH_SIZE))
+                .with("batches", keys.batches(event.transitionTables()))
+                .render(TEMPLATES + "collect");
+    }
+
+    private String oneRow(Scope old) {
+        if (byRow || !blueprint.keys().haveOneSpelling()) {
+            return "";
+        }
+        List<String> oldOnly = Table.names(blueprint.oldOnlyColumns(table));
+        return old.with("newKey", blueprint.keys().of("n.", table.key()))
+                .with("sameIdentity", identical(table.identity()))
+                .with("changesOldSide", blueprint.isDropped(table) ? "true" : "NOT " + identical(oldOnly))
+                .with("onConflict", scope.render("codegen/sole_layout#on_conflict"))
+                .with("loadOld", layouts.loadOne(blueprint.pins().records(blueprint.old())))
+                .render(TEMPLATES + "one_row");
+    }
+
+    private static String identical(List<String> columns) {
+        return columns.isEmpty()
+                ? "true"
+                : "record_image_eq(ROW(%s), ROW(%s))".formatted(Sql.columns("o.", columns), Sql.columns("n.", columns));
+    }
+
+    /** The three conditions say whether the statement wrote something that only the old layout has. */
+    private Scope oldTable() {
+        List<Column> oldOnly = blueprint.oldOnlyColumns(table);
+        String inserted = "false";
+        String updated = "false";
+        String deleted = "false";
+        if (blueprint.isDropped(table)) {
+            inserted = "true";
+            updated = "true";
+            deleted = table.equals(blueprint.old().root())
+                    ? "true"
+                    : scope.with("keys", keys.of(Event.OLD_ROWS)).render(TEMPLATES + "of_kept_record");
+        } else if (!oldOnly.isEmpty()) {
+            inserted = scope.with("given", Sql.join(" OR ", oldOnly, column -> TriggerCode.isNotDefault("t.", column)))
+                    .render(TEMPLATES + "inserts_old_only");
+            updated = scope.with("oldOnly", Sql.columns("t.", Table.names(oldOnly)))
+                    .render(TEMPLATES + "updates_old_only");
+        }
+        Blueprint.Migration migration = blueprint.migration();
+        String noteOldSide = scope.with(
+                        "nameGoes", migration == null || !migration.expansion().replaces(table.name()))
+                .with("oldWrittenAt", Sql.literal(scope.fill("${state}.old_layout_written_at")))
+                .render(TEMPLATES + "note_old_side");
+        return scope.with(
+                        "keyChangeCheck",
+                        keyChangeCheck(blueprint.isDropped(table) ? blueprint.newTables() : List.of()))
+                .with("noteOldSide", noteOldSide)
+                .with("withNewTables", scope.render(TEMPLATES + "with_new_tables"))
+                .with("insertedOld", inserted)
+                .with("updatedOld", updated)
+                .with("deletedOld", deleted);
+    }
+
+    private String keyChangeCheck(List<MappedTable> mirrored) {
+        return mirrored.isEmpty()
+                ? ""
+                : scope.with("mirrored", MappedTable.asOids(mirrored)).render(TEMPLATES + "key_change_check");
+    }
+}
