@@ -263,19 +263,20 @@ final class Rig implements AutoCloseable {
     }
 
     RecordResult get(String... key) {
-        return served(shard.authority()
-                        .read(List.of(operation(Operation.Kind.GET, List.of(key), null)))
-                        .replies()
-                        .getFirst())
-                .getFirst();
+        return served(read(operation(Operation.Kind.GET, List.of(key), null))).getFirst();
+    }
+
+    DataReply read(Operation get) {
+        return shard.authority().read(List.of(get)).replies().getFirst();
     }
 
     RecordResult put(String key, String body) {
-        return served(batch(operation(Operation.Kind.PUT, List.of(key), body))).getFirst();
+        return served(group(operation(Operation.Kind.PUT, List.of(key), body)).getFirst())
+                .getFirst();
     }
 
     RecordResult patch(String key, String body) {
-        return served(batch(operation(Operation.Kind.PATCH, List.of(key), body)))
+        return served(group(operation(Operation.Kind.PATCH, List.of(key), body)).getFirst())
                 .getFirst();
     }
 

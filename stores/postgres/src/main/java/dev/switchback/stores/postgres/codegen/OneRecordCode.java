@@ -20,11 +20,16 @@ record OneRecordCode(Blueprint blueprint, RecordForm form) {
         Keys keys = blueprint.keys();
         boolean moving = blueprint.move() != null;
         boolean splitting = blueprint.migration() != null;
+        SessionPins pins = new SessionPins(shared);
         Scope scope = RoutedCode.deciding(shared, "_", "_", "_epoch", "_epoch", "_fence")
+                .with("pinSession", pins.ensure())
+                .with("leave", shared.with("hasNoSetClause", true).render("codegen/routed#leave"))
+                .with("typesHold", typesHold(shared))
                 .with("marker", ReplyLimit.MARKER)
                 .with("decide", shared.render(TEMPLATES + "decide"));
-        return scope.with("shown", form.shown(false)).render("index/feed_writes#hand_over") + "\n"
-                + withOneRow(scope)
+        return pins.functions() + "\n" + scope.with("shown", form.shown(false)).render("index/feed_writes#hand_over")
+                + "\n"
+                + withShortCuts(scope)
                         .with("handOver", handOver(scope))
                         .with(
                                 "keyOfParts",
@@ -62,25 +67,43 @@ record OneRecordCode(Blueprint blueprint, RecordForm form) {
         return scope.with("stored", stored).render("index/feed_writes#after_write");
     }
 
-    private Scope withOneRow(Scope scope) {
-        Scope row = withUpdate(scope);
-        return row.get("update").isEmpty()
-                ? row.with("updateRow", "").with("insertOrDeleteRow", "")
-                : row.with("updateRow", row.render(TEMPLATES + "update_row"))
-                        .with("insertOrDeleteRow", row.render(TEMPLATES + "insert_or_delete_row"));
+    /** Adds the statements by which a write that touches only the root row does without comparing and reading back. */
+    private Scope withShortCuts(Scope scope) {
+        Scope none = scope.with("isOneRow", isOneRow())
+                .with("writesOneRow", "false")
+                .with("lockAndLoadRow", "")
+                .with("updateRow", "")
+                .with("insertOrDeleteRow", "");
+        if (!rootIsItsFields()) {
+            return none;
+        }
+        Scope row = ofRoot(none);
+        if (isOneRow()) {
+            return row.with("writesOneRow", row.get("isQuiet"))
+                    .with("lockAndLoadRow", row.render(TEMPLATES + "lock_and_load_row"))
+                    .with("updateRow", row.with("keepFurtherRows", "").render(TEMPLATES + "update_row"))
+                    .with("insertOrDeleteRow", row.render(TEMPLATES + "insert_or_delete_row"));
+        }
+        String wholeFields =
+                Sql.textArray(form.whole().stream().map(MappedTable::field).toList());
+        return none.with(
+                        "writesOneRow",
+                        row.with("wholeFields", wholeFields).render(TEMPLATES + "patches_only_the_root"))
+                .with(
+                        "updateRow",
+                        row.with("keepFurtherRows", "_after := _given;").render(TEMPLATES + "update_row"));
     }
 
     /** Adds {@code isQuiet}, and {@code update}, which stores {@code _given} where that holds. */
     Scope withUpdate(Scope scope) {
+        return isOneRow() ? ofRoot(scope) : scope.with("isQuiet", "false").with("update", "");
+    }
+
+    private Scope ofRoot(Scope scope) {
         MappedTable root = blueprint.old().root();
-        List<String> assigned = Table.names(root.stored().stream()
-                .filter(column -> !column.alwaysIdentity() && !root.key().contains(column.name()))
-                .toList());
-        if (!isOneRow() || assigned.isEmpty()) {
-            return scope.with("isQuiet", "false").with("update", "");
-        }
-        List<String> fields = Table.names(blueprint.old().fields());
-        Scope row = scope.with("typesHold", blueprint.next() == null ? scope.fill("${code}.types_hold()") : "true")
+        List<String> assigned = assigned();
+        List<String> fields = Table.names(fieldsOfRoot());
+        Scope named = scope.with("typesHold", typesHold(scope))
                 .with("beginStoring", scope.render(TEMPLATES + "begin_storing"))
                 .with("endStoring", scope.render(TEMPLATES + "end_storing"))
                 .with("assignments", Sql.list(assigned, name -> "%s = _given.%1$s".formatted(Sql.identifier(name))))
@@ -88,24 +111,45 @@ record OneRecordCode(Blueprint blueprint, RecordForm form) {
                 .with("wanted", Sql.columns("_given.", assigned))
                 .with("names", Sql.columns("", root.storedNames()))
                 .with("values", Sql.columns("_given.", root.storedNames()))
-                .with(
-                        "returned",
-                        scope.with("fields", Sql.columns("t.", fields))
-                                .with("targets", Sql.columns("_after.", fields))
-                                .render(TEMPLATES + "returned"));
+                .with("fields", Sql.columns("t.", fields))
+                .with("targets", Sql.columns("_after.", fields));
+        Scope row = named.with("returned", named.render(TEMPLATES + "returned"));
         return row.with("isQuiet", row.render(TEMPLATES + "is_quiet")).with("update", row.render(TEMPLATES + "update"));
     }
 
-    /** Whether a record is just the columns of one row, in their own types. */
+    /** During a migration, no type can change. */
+    private String typesHold(Scope scope) {
+        return blueprint.next() == null ? scope.fill("${code}.types_hold()") : "true";
+    }
+
+    private List<String> assigned() {
+        MappedTable root = blueprint.old().root();
+        return Table.names(root.stored().stream()
+                .filter(column -> !column.alwaysIdentity() && !root.key().contains(column.name()))
+                .toList());
+    }
+
+    private List<Column> fieldsOfRoot() {
+        return blueprint.old().fields().stream()
+                .filter(field -> form.tableOf(field.name()).isEmpty())
+                .toList();
+    }
+
     private boolean isOneRow() {
+        return rootIsItsFields() && form.whole().isEmpty();
+    }
+
+    /** Whether a record is just the columns of its root row, in their own types, and the whole rows of any further tables. */
+    private boolean rootIsItsFields() {
         Mapping old = blueprint.old();
         MappedTable root = old.root();
         return old.adopted()
-                && old.tables().size() == 1
+                && old.tables().size() == 1 + form.whole().size()
                 && root.source() == TableSpec.Source.COLUMNS
                 && !root.table().partitioned()
                 && blueprint.keys().haveOneSpelling()
-                && old.fields().stream().allMatch(field -> isColumnOf(root, field));
+                && !assigned().isEmpty()
+                && fieldsOfRoot().stream().allMatch(field -> isColumnOf(root, field));
     }
 
     private boolean isColumnOf(MappedTable root, Column field) {

@@ -23,7 +23,8 @@ record RoutedCode(Blueprint blueprint, LayoutCode layouts) {
         Scope scope = deciding(shared, "k.", "s.", "k.epoch", "k.asked", shared.get("epochOfK"));
         List<String> wholeFields =
                 layouts.form().whole().stream().map(MappedTable::field).toList();
-        return scope.with("fieldNames", Sql.textArray(Table.names(old.fields())))
+        return scope.with("leave", scope.with("hasNoSetClause", false).render("codegen/routed#leave"))
+                        .with("fieldNames", Sql.textArray(Table.names(old.fields())))
                         .with(
                                 "keyAsJson",
                                 Sql.each(
@@ -72,7 +73,6 @@ record RoutedCode(Blueprint blueprint, LayoutCode layouts) {
                                 ? ""
                                 : layouts.loadOne(blueprint.pins().records(migration.next())))
                 .with("tags", scope.render("codegen/routed#tags"))
-                .with("leave", scope.render("codegen/routed#leave"))
                 .with(
                         "epochOfK",
                         blueprint.move() != null

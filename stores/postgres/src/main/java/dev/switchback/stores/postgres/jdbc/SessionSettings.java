@@ -18,6 +18,10 @@ import org.postgresql.PGConnection;
  */
 public record SessionSettings(String eachTransaction) {
     private static final SessionSettings OWN_SESSION = new SessionSettings("");
+
+    /** The name of a setting that is on in a server session which no pooler hands to others. */
+    public static final String OWN_SESSION_MARK = "switchback.own_session";
+
     public static final int RUNS_BEFORE_PREPARING = 5;
     private static final Map<PGConnection, SessionSettings> KNOWN = Collections.synchronizedMap(new WeakHashMap<>());
 
@@ -58,7 +62,7 @@ public record SessionSettings(String eachTransaction) {
         if (pooled) {
             return new SessionSettings(set + ";\n");
         }
-        session.execute(set);
+        session.execute(set + "; SET " + OWN_SESSION_MARK + " = on");
         driver.setPrepareThreshold(RUNS_BEFORE_PREPARING);
         return OWN_SESSION;
     }

@@ -11,25 +11,28 @@ BEGIN
 END $switchback$;
 
 -- Whether nothing of the user's runs when a row of this table is written, so that the row stays as its statement returns it.
-CREATE FUNCTION ${code}.is_quiet_now(_table regclass) RETURNS boolean LANGUAGE plpgsql AS $switchback$
+-- A table without our triggers has taken the name of one that was renamed.
+CREATE FUNCTION ${code}.is_quiet_now(_name text) RETURNS boolean LANGUAGE plpgsql AS $switchback$
+DECLARE
+  _table regclass := to_regclass(_name);
 BEGIN
-  RETURN NOT EXISTS (SELECT FROM pg_trigger g JOIN pg_proc p ON p.oid = g.tgfoid
-                     WHERE tgrelid = _table AND NOT tgisinternal AND p.pronamespace IS DISTINCT FROM to_regnamespace(${codeName}))
+  RETURN (SELECT bool_and(p.pronamespace = to_regnamespace(${codeName})) FROM pg_trigger g JOIN pg_proc p ON p.oid = g.tgfoid
+          WHERE tgrelid = _table AND NOT tgisinternal) IS TRUE
      AND NOT EXISTS (SELECT FROM pg_constraint WHERE contype = 'f' AND confrelid = _table AND confupdtype NOT IN ('a', 'r'))
      AND NOT EXISTS (SELECT FROM pg_rewrite WHERE ev_class = _table)
      AND NOT EXISTS (SELECT FROM pg_class WHERE oid = _table AND (relrowsecurity OR relhassubclass));
 END $switchback$;
 
--- IMMUTABLE has this asked only when its caller is planned, and a new trigger or rule has that caller planned again.
+-- IMMUTABLE has this asked only when its caller is planned, and a new trigger or rule has a statement on the table planned again.
 -- The function above is volatile for the sake of a new snapshot: the planner's may be from before that.
-CREATE FUNCTION ${code}.is_quiet(_table regclass) RETURNS boolean LANGUAGE plpgsql IMMUTABLE AS $switchback$
+CREATE FUNCTION ${code}.is_quiet(_name text) RETURNS boolean LANGUAGE plpgsql IMMUTABLE AS $switchback$
 BEGIN
-  RETURN ${code}.is_quiet_now(_table);
+  RETURN ${code}.is_quiet_now(_name);
 END $switchback$;
 
--- Locks the record, and gives the outcome that the operation will have, with the counter that it found.
-CREATE FUNCTION ${code}.decide(k ${code}.key, _kind text, _if_match text[], _if_none_match text[], OUT _outcome text, OUT _counter bigint)
-LANGUAGE plpgsql AS $switchback$
+-- Locks the record. Gives the answer the outcome that the operation will have, and the counter that it found.
+CREATE FUNCTION ${code}.decide(_answer ${code}.answer, k ${code}.key, _kind text, _if_match text[], _if_none_match text[])
+RETURNS ${code}.answer LANGUAGE plpgsql AS $switchback$
 #variable_conflict use_column
 DECLARE
   _present boolean;
@@ -39,62 +42,67 @@ BEGIN
   _present := FOUND;
   -- A root row that was not there to lock may have come since, and must be seen together with its version.
   SELECT _present OR (SELECT true FROM ${root} t WHERE ${rootMatches}) IS NOT NULL, ${tags}, greatest(v.counter, ${floor})
-  INTO _present, _tags, _counter
+  INTO _present, _tags, _answer.counter
   FROM (SELECT) one LEFT JOIN (SELECT epoch, counter FROM ${state}.versions t WHERE ${versionMatches}) v ON true;
-  _outcome := ${outcome};
-  IF _outcome = 'NOT_FOUND' THEN
+  _answer.outcome := ${outcome};
+  IF _answer.outcome = 'NOT_FOUND' THEN
     -- A refusal may tell a retry that its first try went through. A row lock is logged, so the commit waits for the standbys.
     PERFORM FROM ${state}.versions t WHERE ${versionMatches} FOR KEY SHARE;
-  ELSIF _outcome = 'PRECONDITION_FAILED' AND current_setting('synchronous_standby_names') <> '' THEN
+  ELSIF _answer.outcome = 'PRECONDITION_FAILED' AND current_setting('synchronous_standby_names') <> '' THEN
     PERFORM ${code}.require_confirmed(ARRAY[k]);
   END IF;
+  RETURN _answer;
 END $switchback$;
 
 CREATE FUNCTION ${code}.write_one(
   _kind text, _parts text[], _epoch bigint, _body text, _if_match text[], _if_none_match text[], _row_wait_ms integer, _allowed_bytes bigint)
-RETURNS ${code}.answer LANGUAGE plpgsql ${pinned} SET lock_timeout = '2s' AS $switchback$
+RETURNS ${code}.answer LANGUAGE plpgsql AS $switchback$
 #variable_conflict use_column
 DECLARE
+  _pinned text := ${pinSession};
   k ${code}.key := ${code}.one_key_of(_parts);
-  _ignored text := pg_advisory_xact_lock_shared(${structureLock})::text || pg_advisory_xact_lock_shared(${fenceLock})::text;
+  _json jsonb := _body::jsonb;
+  _ignored text := concat(pg_advisory_xact_lock_shared(${structureLock}), pg_advisory_xact_lock_shared(${fenceLock}),
+                          set_config('lock_timeout', _row_wait_ms::text, true));
   _answer ${code}.answer;
   _fence bigint;
   _quiet boolean;
-  _seen bigint;
   _given ${code}.record;
   _after ${code}.record;
   _stored boolean;
-  _outer text;
+  _found record;
 BEGIN
-  SELECT f.epoch, f.mark, ${isQuiet} INTO _fence, _answer.mark, _quiet FROM (${fenceOfK}) f;
+  SELECT f.epoch, f.mark, ${writesOneRow} INTO _fence, _answer.mark, _quiet FROM (${fenceOfK}) f;
   IF ${writeIsStale} THEN
     _ignored := ${code}.epochs();
     _answer.outcome := 'STALE';
     RETURN _answer;
   END IF;
-  _ignored := set_config('lock_timeout', _row_wait_ms::text, true);
 ${beforeWrite}
 
-  -- A PUT with no condition needs nothing of the old record. Its UPDATE takes the lock, and tells whether there was one.
-  IF NOT (_quiet AND _kind = 'PUT' AND _if_match IS NULL AND _if_none_match IS NULL) THEN
+  -- Where the record is one row, a write with no condition needs nothing of its version. A PUT's UPDATE takes the lock.
+  IF NOT (${isOneRow} AND _quiet AND _kind = 'PUT' AND _if_match IS NULL AND _if_none_match IS NULL) THEN
+${lockAndLoadRow}
+    IF _given.${firstKeyField} IS NULL THEN
 ${decide}
-    IF _answer.outcome IN ('NOT_FOUND', 'PRECONDITION_FAILED') THEN
-      RETURN _answer;
-    END IF;
+      IF _answer.outcome IN ('NOT_FOUND', 'PRECONDITION_FAILED') THEN
+        RETURN _answer;
+      END IF;
 ${respell}
-    IF _kind = 'PATCH' THEN
-      _given := ${loadOld};
+      IF _kind = 'PATCH' THEN
+        _given := ${loadOld};
+      END IF;
     END IF;
   END IF;
-  _given := CASE WHEN _kind <> 'DELETE' THEN ${code}.requested(k, _given, _body::jsonb) END;
+  _given := CASE WHEN _kind <> 'DELETE' THEN ${code}.requested(k, _given, _json) END;
 ${updateRow}
 
   -- A record with no root row to lock, or one whose other tables plain SQL wrote, can have changed since it was looked at.
   -- Every writer raises the counter, so this compare-and-set notices.
-  INSERT INTO ${state}.versions AS v VALUES (${keyOfK}, _fence, coalesce(_seen, ${floor}) + 1, ${mirror})
+  INSERT INTO ${state}.versions AS v VALUES (${keyOfK}, _fence, coalesce(_answer.counter, ${floor}) + 1, ${mirror})
   ON CONFLICT (${keyNames}) DO UPDATE SET epoch = _fence, counter = greatest(v.counter + 1, excluded.counter), mirrored = ${mirror}
 ${keepSpelling}
-  WHERE _seen IS NULL OR greatest(v.counter, ${floor}) = _seen
+  WHERE _answer.counter IS NULL OR greatest(v.counter, ${floor}) = _answer.counter
   RETURNING epoch, counter INTO _answer.epoch, _answer.counter;
   IF NOT FOUND THEN
     RAISE serialization_failure USING MESSAGE = 'another writer came first';
@@ -107,8 +115,10 @@ ${insertOrDeleteRow}
         _ignored := ${code}.store_old_one(k, _given);
       END IF;
       -- The version is read again because a user's trigger that writes the record raises it too.
-      SELECT epoch, counter INTO _answer.epoch, _answer.counter FROM ${state}.versions t WHERE ${versionMatches};
-      _after := (${code}.load_old(ARRAY[k]))[1];
+      SELECT epoch, counter, ${loadOld} AS record INTO _found FROM ${state}.versions t WHERE ${versionMatches} AND ${typesHold};
+      _answer.epoch := _found.epoch;
+      _answer.counter := _found.counter;
+      _after := _found.record;
       _ignored := ${code}.require_kept(ARRAY[k], ARRAY[_given], ARRAY[_after]);
     END IF;
   END IF;
@@ -124,9 +134,10 @@ END $switchback$;
 -- One statement, so the fence, the version and the record come from one snapshot, without the fence lock. The function is
 -- volatile, so that this snapshot is taken once the tables are locked, and no rewrite can overtake it.
 CREATE FUNCTION ${code}.read_one(_parts text[], _epoch bigint, _allowed_bytes bigint)
-RETURNS ${code}.answer LANGUAGE plpgsql ${pinned} SET lock_timeout = '2s' AS $switchback$
+RETURNS ${code}.answer LANGUAGE plpgsql AS $switchback$
 #variable_conflict use_column
 DECLARE
+  _pinned text := ${pinSession};
   k ${code}.key := ${code}.one_key_of(_parts);
   _ignored text := pg_advisory_xact_lock_shared(${structureLock});
   _answer ${code}.answer;
@@ -166,7 +177,7 @@ EXISTS (SELECT FROM ${move}.outbox t WHERE t.link = ${linkOfK} AND ${versionMatc
   _ignored := ${code}.mirror_one(k, _after);
 
 -- name: decide
-    SELECT * INTO _answer.outcome, _seen FROM ${code}.decide(k, _kind, _if_match, _if_none_match);
+    _answer := ${code}.decide(_answer, k, _kind, _if_match, _if_none_match);
 
 -- name: require_room
   IF octet_length(_answer.record) > _allowed_bytes THEN
@@ -174,17 +185,26 @@ EXISTS (SELECT FROM ${move}.outbox t WHERE t.link = ${linkOfK} AND ${versionMatc
   END IF;
 
 -- name: is_quiet
--- The scan is planned away, but its lock stays and keeps new rules out.
-${code}.is_quiet(${rootName}) AND ${typesHold} AND NOT EXISTS (SELECT FROM ${root} WHERE false)
+-- The scan is planned away. What stays is its lock, which keeps new rules out, and that the plan depends on the table.
+${code}.is_quiet(${rootName}) AND ${typesHold} AND (true OR EXISTS (SELECT FROM ${root}))
+
+-- name: patches_only_the_root
+${isQuiet} AND _kind = 'PATCH' AND NOT _json ?| ${wholeFields}
+
+-- name: lock_and_load_row
+    IF _quiet AND _kind = 'PATCH' AND _if_match IS NULL AND _if_none_match IS NULL THEN
+      SELECT ${fields} INTO _given FROM ${root} t WHERE ${rootMatches} FOR NO KEY UPDATE;
+    END IF;
 
 -- name: update_row
--- Where the record is one row, these take the place of store_old. _stored is null until the row has been written, and false if it
+-- Where only the root row is to be written, these take the place of store_old. _stored is null until the row has been written, and false if it
 -- must be read back: a trigger has come since the fence was read, or a delete may have set off those of other tables.
   IF _quiet AND _kind <> 'DELETE' AND _answer.outcome IS DISTINCT FROM 'CREATED' THEN
+${keepFurtherRows}
 ${update}
     IF FOUND THEN
       _answer.outcome := 'UPDATED';
-    ELSIF _seen IS NULL THEN
+    ELSIF _answer.counter IS NULL THEN
 ${decide}
     END IF;
   END IF;
@@ -212,10 +232,10 @@ ${endStoring}
 ${code}.is_quiet(${rootName}), ${fields} INTO _stored, ${targets}
 
 -- name: begin_storing
-    _outer := current_setting('switchback.storing', true);
+-- Only an agent's own call comes here, so no storing is under way around it.
     _ignored := concat(set_config('switchback.storing', pg_trigger_depth()::text, true),
                        CASE WHEN ${state}.zone() IS NOT NULL THEN set_config('TimeZone', ${state}.zone(), true) END);
 
 -- name: end_storing
-    _ignored := concat(set_config('switchback.storing', coalesce(_outer, ''), true),
+    _ignored := concat(set_config('switchback.storing', '', true),
                        CASE WHEN ${state}.zone() IS NOT NULL THEN set_config('TimeZone', 'UTC', true) END);

@@ -223,8 +223,8 @@ CASE WHEN NOT ${found}present AND ${asked}kind <> 'PUT' THEN 'NOT_FOUND'
      ELSE 'CREATED' END
 
 -- name: leave
-  -- The zone is for the user's deferred triggers, which fire after this call.
-  _ignored := concat(CASE WHEN ${state}.zone() IS NOT NULL THEN set_config('TimeZone', ${state}.zone(), false) END,
+  -- The zone is for the user's deferred triggers, which fire after this call. A SET clause would undo a local setting before that.
+  _ignored := concat(CASE WHEN ${state}.zone() IS NOT NULL THEN set_config('TimeZone', ${state}.zone(), ${hasNoSetClause}) END,
 ${hearWarnings});
 
 -- name: default
