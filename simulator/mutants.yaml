@@ -311,3 +311,15 @@
   text: 'if (attached.isEmpty()) {'
   replacement: 'if (true) {'
   test: lab SearchRaceIT#aWriteWhoseItemKeepsFailingIsNotAcknowledged
+- name: search-posted-more
+  rule: A write's own documents suffice only if it posted nothing else
+  file: postgres/shard/HandedDocuments.java
+  text: 'array == null || hasPostedMore(row)'
+  replacement: 'array == null'
+  test: stores/postgres HandedDocumentsTest#aWriteWhoseTriggerWritesAnotherRecordHandsOverNothing
+- name: search-handed-only
+  rule: They answer nobody but their writers
+  file: agent/index/IndexCourier.java
+  text: 'load.writers().forEach(writer -> writer.complete(new Done()));'
+  replacement: 'round.answer(new Done());'
+  test: agent IndexCourierTest#aDrainIsAnsweredOnlyOnceABacklogHasGone

@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** What a courier does with documents that writers hand to it. */
@@ -62,6 +63,16 @@ class IndexCourierTest {
     }
 
     @Test
+    void aDrainIsAnsweredOnlyOnceABacklogHasGone() {
+        IntStream.rangeClosed(0, 1_000).forEach(key -> outbox.add(entry("plain" + key, OPEN_DOOR)));
+        hold = new CompletableFuture<>();
+        CompletableFuture<Integer> sentByThen =
+                drain().thenApply(_ -> bulks.stream().mapToInt(List::size).sum());
+        hold.complete(null);
+        assertThat(sentByThen.join()).isEqualTo(1_001);
+    }
+
+    @Test
     void aDocumentWhoseDoorHasClosedIsReadAgain() {
         write("a", OPEN_DOOR - 1).join();
         assertThat(takes).hasValue(1);
@@ -81,7 +92,10 @@ class IndexCourierTest {
     private Object take(Object[] arguments) {
         takes.incrementAndGet();
         List<?> held = (List<?>) arguments[2];
-        return outbox.stream().filter(entry -> !held.contains(entry.stamp())).toList();
+        return outbox.stream()
+                .filter(entry -> !held.contains(entry.stamp()))
+                .limit((int) arguments[1])
+                .toList();
     }
 
     private Object clear(Object[] arguments) {
