@@ -11,6 +11,7 @@ import java.util.concurrent.Executor;
 /** Whether this agent finds every shard of a layout running, which it cannot tell from writes while there are none. */
 final class IndexPulse {
     private static final Duration BETWEEN = Duration.ofMillis(350);
+    private static final Duration SLACK = Duration.ofMillis(100);
 
     private final Index index;
     private final IndexLayout layout;
@@ -35,6 +36,13 @@ final class IndexPulse {
         if (!asking && System.nanoTime() - dueNanos >= 0) {
             threads.execute(this::ask);
             asking = true;
+        }
+    }
+
+    /** Somebody else has just had the answer, and will ask again after this pause. */
+    synchronized void skip(Duration pause) {
+        if (answers && !outage.hasFailed() && !index.orders().suspends(layout.id())) {
+            dueNanos = System.nanoTime() + pause.plus(SLACK).toNanos();
         }
     }
 

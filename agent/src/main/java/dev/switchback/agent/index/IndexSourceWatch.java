@@ -1,5 +1,8 @@
 package dev.switchback.agent.index;
 
+import dev.switchback.agent.worker.Chores;
+import dev.switchback.agent.worker.Rest;
+import dev.switchback.agent.worker.Signal;
 import dev.switchback.protocol.Blocker;
 import dev.switchback.protocol.Route;
 import dev.switchback.protocol.search.IndexLayout;
@@ -15,23 +18,27 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Catches one layout up with the shards whose records have changed with no write. The agent of shard 0 runs it. */
-final class IndexSourceWatch {
-
-    static final Duration LOOK_INTERVAL = Duration.ofMillis(500);
+final class IndexSourceWatch implements AutoCloseable {
 
     private static final Logger LOG = LoggerFactory.getLogger(IndexSourceWatch.class);
 
     /** The documents of about this long are compared again after a shard's restart. */
     private static final Duration MARK_INTERVAL = Duration.ofSeconds(5);
 
+    /** Each search asks the shards for itself, and each mark compares them too. */
+    private static final Duration BACKSTOP = Duration.ofMinutes(1);
+
     private final Index index;
     private final IndexLayout layout;
     private final IndexDoors doors;
+    private final Chores chores;
+    private volatile List<Integer> changed = List.of();
     private long markDueNanos = System.nanoTime();
     private volatile @Nullable String behind;
     private volatile @Nullable String obstacle;
@@ -40,6 +47,31 @@ final class IndexSourceWatch {
         this.index = index;
         this.layout = layout;
         this.doors = doors;
+        this.chores = new Chores(layout.concreteIndex() + " sources", () -> layout);
+    }
+
+    void start() {
+        chores.startLooking(
+                this::look,
+                () -> IntStream.range(0, index.slicing().shards())
+                        .mapToObj(shard -> index.feed(shard).watch())
+                        .toList(),
+                new Signal());
+        chores.afterEachLook(
+                "follow",
+                chores.newTrouble(),
+                () -> Duration.ofNanos(markDueNanos - System.nanoTime()),
+                this::followOrMark);
+    }
+
+    /** Whether every shard answers, and none has restarted or changed since it was last asked. */
+    boolean isResting() {
+        return chores.isResting();
+    }
+
+    @Override
+    public void close() {
+        chores.close();
     }
 
     /** Why its searches are refused, if they are. */
@@ -55,19 +87,33 @@ final class IndexSourceWatch {
                                 : "it goes on by itself once nothing holds it up"));
     }
 
-    void look() throws InterruptedException {
-        List<Integer> changed = index.sources().changed(layout.id()).join();
+    /** A silent shard is not watched, since that would hold up the looks at the others. */
+    private Optional<Rest.Settled> look() {
+        changed = index.sources().changed(layout.id()).join();
+        chores.looked();
+        return changed.isEmpty()
+                        && index.sources().answering(layout.id()).size()
+                                == index.slicing().shards()
+                ? Optional.of(new Rest.Settled(changed, BACKSTOP))
+                : Optional.empty();
+    }
+
+    private void followOrMark() throws InterruptedException {
+        List<Integer> seen = changed;
         boolean due = System.nanoTime() - markDueNanos >= 0;
-        if (changed.isEmpty()) {
+        if (seen.isEmpty()) {
             behind = null;
         }
         if (due) {
             markDueNanos = System.nanoTime() + MARK_INTERVAL.toNanos();
         }
         try {
-            follow(statesOf(due ? index.sources().answering(layout.id()) : changed));
+            follow(statesOf(due ? index.sources().answering(layout.id()) : seen));
         } catch (StoreException e) {
             obstacle = e.getMessage();
+        }
+        if (behind != null && chores.isResting()) {
+            chores.lookNow();
         }
     }
 

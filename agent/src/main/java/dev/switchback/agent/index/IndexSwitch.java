@@ -42,6 +42,7 @@ final class IndexSwitch {
     private final Feed fence;
     private final Set<LayoutId> removed = ConcurrentHashMap.newKeySet();
     private volatile @Nullable Route serving;
+    private volatile boolean underWay;
     private Duration hold = FIRST_HOLD;
     private long aliasDueNanos;
     private long shutDueNanos = System.nanoTime();
@@ -56,6 +57,11 @@ final class IndexSwitch {
         return serving;
     }
 
+    /** Whether the fence was last seen other than open on the layout that should serve. */
+    boolean isUnderWay() {
+        return underWay;
+    }
+
     List<LayoutId> removed(IndexOrders orders) {
         return Stream.concat(orders.dropped().stream(), orders.kept().stream())
                 .map(IndexLayout::id)
@@ -68,10 +74,12 @@ final class IndexSwitch {
         IndexLayout target =
                 wanted == null ? null : index.layout(wanted.authority()).orElse(null);
         if (wanted == null || target == null) {
+            underWay = false;
             return;
         }
         Feed.Fence found = fence.fence();
-        if (!isOpenAt(found, wanted)) {
+        underWay = !isOpenAt(found, wanted);
+        if (underWay) {
             reopen(found, wanted);
             if (found.barred().contains(target.id())) {
                 // Searches are off the other layout, and will be back on this one with no further switch.
@@ -86,7 +94,7 @@ final class IndexSwitch {
                 handOver(wanted, target, index.layout(found.serving()).orElse(null));
             }
         }
-        if (isOpenAt(fence.fence(), wanted) && (!wanted.equals(serving) || System.nanoTime() - aliasDueNanos > 0)) {
+        if ((!wanted.equals(serving) || System.nanoTime() - aliasDueNanos > 0) && isOpenAt(fence.fence(), wanted)) {
             index.store().pointAlias(target);
             serving = wanted;
             aliasDueNanos = System.nanoTime() + ALIAS_INTERVAL.toNanos();

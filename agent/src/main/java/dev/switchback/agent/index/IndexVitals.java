@@ -73,6 +73,11 @@ final class IndexVitals {
                 suspended && index.pulse(layout).isTrusted());
     }
 
+    /** To be asked several times a second while {@link #condition} is not. It does not ask the shard. */
+    boolean isLost() {
+        return vitals.loss(LOST_AFTER, courier.outage(), looks(false)).isPresent();
+    }
+
     /** An agent that has nothing to write suspends nothing by being cut off, unless it keeps the layout trusted. */
     private Outage looks(boolean suspended) {
         if (!suspended && (shard > 0 || !index.orders().maySuspend(layout.id()))) {

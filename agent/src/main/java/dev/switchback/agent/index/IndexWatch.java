@@ -25,7 +25,7 @@ import org.slf4j.LoggerFactory;
 final class IndexWatch implements AutoCloseable {
 
     private static final Logger LOG = LoggerFactory.getLogger(IndexWatch.class);
-    private static final Duration LOOK_INTERVAL = Duration.ofMillis(250);
+    private static final Duration LOOK_INTERVAL = Duration.ofMillis(500);
 
     /** About as much is sent again after a restart. */
     private static final Duration CHECKPOINT_INTERVAL = Duration.ofSeconds(5);
@@ -46,6 +46,7 @@ final class IndexWatch implements AutoCloseable {
     private final Loops loops = new Loops();
     private long checkpointDueNanos = System.nanoTime();
     private @Nullable Runs lastRuns;
+    private @Nullable Runs trustedRuns;
     private long door;
     private volatile @Nullable String behind;
     private volatile @Nullable String failure;
@@ -86,7 +87,7 @@ final class IndexWatch implements AutoCloseable {
                 failure = e.getMessage();
             }
         });
-        loops.start(layout.concreteIndex() + " sources", new Signal(), IndexSourceWatch.LOOK_INTERVAL, sources::look);
+        sources.start();
         return this;
     }
 
@@ -104,7 +105,13 @@ final class IndexWatch implements AutoCloseable {
 
     private void look() throws InterruptedException {
         Runs runs = runsOfIndex();
+        index.pulse(layout).skip(LOOK_INTERVAL);
         boolean due = System.nanoTime() - checkpointDueNanos >= 0;
+        // Only a restore of shard 0 takes its trust back, and that stirs the sources.
+        if (!due && runs.equals(trustedRuns) && sources.isResting()) {
+            return;
+        }
+        trustedRuns = null;
         // Before anything that needs shard 0, since the other shards' writes need only their doors.
         if (due || !runs.equals(lastRuns)) {
             door = doors.keepOpen();
@@ -119,6 +126,7 @@ final class IndexWatch implements AutoCloseable {
             if (due) {
                 checkpoint(runs, trust);
             }
+            trustedRuns = runs;
         } else if (catchUp(runs, trust)) {
             // A search that is waiting may have had its refresh already.
             index.store().refresh(layout);
@@ -194,5 +202,6 @@ final class IndexWatch implements AutoCloseable {
     @Override
     public void close() {
         loops.close();
+        sources.close();
     }
 }

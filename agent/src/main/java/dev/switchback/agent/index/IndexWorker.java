@@ -7,6 +7,7 @@ import dev.switchback.agent.throttle.Streams;
 import dev.switchback.agent.throttle.WriteLatency;
 import dev.switchback.agent.worker.Chores;
 import dev.switchback.agent.worker.PatientStep;
+import dev.switchback.agent.worker.Rest;
 import dev.switchback.agent.worker.Signal;
 import dev.switchback.agent.worker.Trouble;
 import dev.switchback.protocol.Blocker;
@@ -20,7 +21,6 @@ import dev.switchback.protocol.search.IndexOrders;
 import dev.switchback.protocol.search.IndexReport;
 import dev.switchback.stores.api.Feed;
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -34,6 +34,10 @@ import org.jspecify.annotations.Nullable;
 final class IndexWorker implements AutoCloseable {
 
     private static final Duration TEND_INTERVAL = Duration.ofMillis(25);
+    private static final Duration LONGEST_TEND_INTERVAL = Duration.ofMillis(200);
+
+    /** For what no watch notices, such as a change to our own tables by hand. The alias is put right as often. */
+    private static final Duration BACKSTOP = Duration.ofSeconds(10);
 
     private record Sighting(Epoch ordersEpoch, Feed.Seen seen, IndexReport.Facts facts) {}
 
@@ -49,9 +53,10 @@ final class IndexWorker implements AutoCloseable {
     private final Streams streams = new Streams();
     private final Rate rate = new Rate();
     private final Map<LayoutId, IndexWatch> watches = new ConcurrentHashMap<>();
-    private final Map<LayoutId, IndexVitals> vitals = new HashMap<>();
+    private final Map<LayoutId, IndexVitals> vitals = new ConcurrentHashMap<>();
     private final Trouble applying;
     private final Trouble filling;
+    private @Nullable IndexOrders obeyed;
     private volatile @Nullable Sighting sighting;
 
     IndexWorker(Index index, int shard, WriteLatency writes, Signal news) {
@@ -69,12 +74,13 @@ final class IndexWorker implements AutoCloseable {
     }
 
     IndexWorker start() {
-        chores.startLooking(this::look);
+        chores.startLooking(this::look, () -> List.of(feed.watch()), news);
         chores.afterEachLook("apply", applying, this::apply);
         chores.afterEachLook("fill", filling, this::fill);
-        chores.every(TEND_INTERVAL, "tend", chores.newTrouble(), this::tend);
+        chores.afterEachLook("tend", chores.newTrouble(), this::tendPause, this::tend);
+        chores.every(AgentReport.INTERVAL, "tick", chores.newTrouble(), this::tick);
         chores.feedThrottle(
-                sampler, streams, () -> seen().map(Feed.Seen::replicaLag).orElse(Duration.ZERO));
+                sampler, streams, () -> seen().map(Feed.Seen::replicaLag).orElse(Duration.ZERO), this::mayRunChunks);
         chores.afterEachLook("suspend", chores.newTrouble(), this::takeSuspensions);
         if (switcher != null) {
             chores.afterEachLook("return", chores.newTrouble(), () -> IndexReturn.advanceAll(index));
@@ -91,7 +97,12 @@ final class IndexWorker implements AutoCloseable {
         return this;
     }
 
+    /** Orders also come for the sake of other indexes and datasets. One thread gives them. */
     void ordersChanged() {
+        if (index.orders().equals(obeyed)) {
+            return;
+        }
+        obeyed = index.orders();
         seen().flatMap(this::due)
                 .ifPresent(due -> streams.limit(due.throttle(), index.slicing().shards()));
         chores.ordersChanged();
@@ -138,7 +149,7 @@ final class IndexWorker implements AutoCloseable {
                                 progress));
     }
 
-    private void look() {
+    private Optional<Rest.Settled> look() {
         IndexOrders orders = index.orders();
         Route serving = switcher == null ? null : switcher.serving();
         List<LayoutId> removed = switcher == null ? List.of() : switcher.removed(orders);
@@ -158,6 +169,63 @@ final class IndexWorker implements AutoCloseable {
         if (before == null || !before.facts().equals(facts)) {
             news.raise();
         }
+        return isSettled(seen, facts) && isWell()
+                ? Optional.of(new Rest.Settled(List.of(orders, facts), BACKSTOP))
+                : Optional.empty();
+    }
+
+    /** Whether the shard has carried out the orders, and has no fault that a write could mend. */
+    private boolean isSettled(Feed.Seen seen, IndexReport.Facts facts) {
+        IndexOrders orders = index.orders();
+        return !orders.releasing()
+                && seen.epoch().equals(orders.epoch())
+                && !seen.outdated()
+                && due(seen).isEmpty()
+                && facts.layouts().stream().allMatch(layout -> layout.faults().isEmpty())
+                && facts.conditions().stream().allMatch(now -> isAttached(orders, now))
+                && (switcher == null
+                        || (Objects.equals(facts.serving(), orders.serving())
+                                && facts.removed().size()
+                                        == orders.dropped().size()
+                                                + orders.kept().size()));
+    }
+
+    private static boolean isAttached(IndexOrders orders, IndexReport.Condition now) {
+        return now.failure() == null
+                && !now.barred()
+                && orders.suspension(now.layout())
+                        .map(step -> step.lifted() && step.epoch().equals(now.epoch()))
+                        .orElse(true);
+    }
+
+    /** What this agent can tell without asking the shard. */
+    private boolean isWell() {
+        return vitals.values().stream().noneMatch(IndexVitals::isLost)
+                && chores.trouble().isEmpty()
+                && (switcher == null || !switcher.isUnderWay());
+    }
+
+    /** Stands in for the looks while they rest. */
+    private void tick() {
+        if (chores.isResting() && !isWell()) {
+            chores.lookNow();
+        }
+        if (!mayRunChunks()) {
+            sampler.sampleSoFar(streams);
+        }
+    }
+
+    private boolean mayRunChunks() {
+        return streams.working() || !chores.isResting();
+    }
+
+    /** It grows for as long as the outbox has held nothing but what routed writes brought with them. */
+    private Duration tendPause() {
+        Duration quiet = index.couriers(shard)
+                .map(IndexCourier::quiet)
+                .min(Duration::compareTo)
+                .orElse(LONGEST_TEND_INTERVAL);
+        return Duration.ofNanos(Math.clamp(quiet.toNanos(), TEND_INTERVAL.toNanos(), LONGEST_TEND_INTERVAL.toNanos()));
     }
 
     private List<IndexReport.Condition> conditions(Feed.Seen seen) {

@@ -71,6 +71,8 @@ final class Satchel {
     }
 
     synchronized Load unload() {
+        // A writer that has given up may have left its document long ago, and a closed door would fail the whole bulk.
+        handed.keySet().removeIf(CompletableFuture::isDone);
         Load load = new Load(handed, takeSent());
         handed = new LinkedHashMap<>();
         return load;
