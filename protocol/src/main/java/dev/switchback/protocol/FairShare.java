@@ -20,8 +20,12 @@ public final class FairShare {
         this.multiple = multiple;
     }
 
+    public synchronized boolean hasRoom(Object owner, long amount) {
+        return amount <= free && held.getOrDefault(owner, 0L) < multiple * free;
+    }
+
     public synchronized boolean tryTake(Object owner, long amount) {
-        if (amount > free || held.getOrDefault(owner, 0L) >= multiple * free) {
+        if (!hasRoom(owner, amount)) {
             return false;
         }
         add(owner, amount);

@@ -8,6 +8,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * What each shard, index or service may have waiting: a part of the budget, so that a stalled one leaves room for the
@@ -15,7 +17,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class Allowance<K> {
     static final Problem SHED =
-            Problem.of(503, Budget.OVERLOADED, "more is being asked than the store can serve; nothing was applied");
+            Problem.of(503, Budget.OVERLOADED, "too many requests are waiting for the store; nothing was applied");
+
+    private static final Logger LOG = LoggerFactory.getLogger(Allowance.class);
 
     private final Map<Line<K>, Gate> gates = new HashMap<>();
 
@@ -23,9 +27,14 @@ final class Allowance<K> {
     private record Line<K>(K owner, boolean write) {}
 
     /** For refusing a request before its body is read. It may still be refused by {@link #run}. */
-    void requireRoom(K owner, boolean write) {
+    void requireRoom(K owner, boolean write, Budget.Share share) {
         Gate gate = gates.get(new Line<>(owner, write));
-        if (gate != null && gate.refuses(System.nanoTime())) {
+        if (gate == null) {
+            return;
+        }
+        long now = System.nanoTime();
+        if (gate.refuses(now) || !share.mayWaitFor(owner)) {
+            gate.noteNoRoom(now);
             throw new ProblemException(SHED);
         }
     }
@@ -46,7 +55,14 @@ final class Allowance<K> {
         gate.enter();
         return work.get().andThen(outcome -> {
             ended.get().run();
+            boolean wasShedding = gate.isShedding();
             leave(gate, entered, outcome.cause());
+            if (gate.isShedding() && !wasShedding) {
+                LOG.warn(
+                        "shedding {} for {}, which come faster than they are served",
+                        write ? "writes" : "reads",
+                        owner);
+            }
             if (gate.isIdle()) {
                 gates.remove(line);
             }

@@ -132,6 +132,10 @@ final class Budget {
             return takeSlowly(heldBytes);
         }
 
+        boolean mayWaitFor(Object owner) {
+            return forwarded.hasRoom(owner, heldBytes);
+        }
+
         /** Counts what it holds now against what it is to wait for, until the result is run. Empty if that holds too much. */
         Optional<Runnable> waitFor(Object owner) {
             long bytes = heldBytes;

@@ -48,7 +48,7 @@ final class Exchange {
 
     /** Refuses a request for one record while its shard is shedding, before anything is spent on it. */
     void requireRoom(boolean write) {
-        forwarder.requireRoom(target.dataset(), slicing.sliceOf(target.key()).shard(), write);
+        forwarder.requireRoom(target.dataset(), slicing.sliceOf(target.key()).shard(), write, share);
     }
 
     Future<Buffer> get() {

@@ -76,7 +76,12 @@ final class Forwarder {
         }
     }
 
-    private record ShardKey(String dataset, int shard) {}
+    private record ShardKey(String dataset, int shard) {
+        @Override
+        public String toString() {
+            return "shard " + shard + " of " + dataset;
+        }
+    }
 
     Forwarder(NodeServer server, NodeConfig config, Routes routes, Limits limits) {
         this.vertx = server.vertx();
@@ -90,8 +95,8 @@ final class Forwarder {
         this.links = new AgentLinks(server, config, limits);
     }
 
-    void requireRoom(String dataset, int shard, boolean write) {
-        allowance.requireRoom(new ShardKey(dataset, shard), write);
+    void requireRoom(String dataset, int shard, boolean write, Budget.Share share) {
+        allowance.requireRoom(new ShardKey(dataset, shard), write, share);
     }
 
     /** Fails with {@link Refused}, or with a {@link ProblemException}: 503 if not applied, 504 if it may have been. */

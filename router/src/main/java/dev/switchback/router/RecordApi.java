@@ -36,6 +36,7 @@ final class RecordApi implements Handler<HttpServerRequest> {
     private final Forwarder forwarder;
     private final ServiceProxy services;
     private final SlowClients slowClients;
+    private final Turnstile turnstile;
     private final MeterRegistry metrics;
     private final Map<Integer, Timer> timersByStatus = new HashMap<>();
 
@@ -46,6 +47,7 @@ final class RecordApi implements Handler<HttpServerRequest> {
             Forwarder forwarder,
             ServiceProxy services,
             SlowClients slowClients,
+            Turnstile turnstile,
             MeterRegistry metrics) {
         this.roll = roll;
         this.routes = routes;
@@ -53,6 +55,7 @@ final class RecordApi implements Handler<HttpServerRequest> {
         this.forwarder = forwarder;
         this.services = services;
         this.slowClients = slowClients;
+        this.turnstile = turnstile;
         this.metrics = metrics;
     }
 
@@ -61,9 +64,10 @@ final class RecordApi implements Handler<HttpServerRequest> {
         long startNanos = System.nanoTime();
         Budget.Share share;
         try {
+            turnstile.requireFresh(request);
             share = budget.admit(request.response()::closed);
         } catch (ProblemException overloaded) {
-            var _ = send(request.response(), problem(request.response(), overloaded), startNanos);
+            var _ = send(request.response(), problem(request, overloaded), startNanos);
             return;
         }
         Future<Buffer> reply;
@@ -75,10 +79,7 @@ final class RecordApi implements Handler<HttpServerRequest> {
         reply.transform((body, failure) -> watched(
                         request,
                         share,
-                        send(
-                                request.response(),
-                                failure == null ? body : problem(request.response(), failure),
-                                startNanos)))
+                        send(request.response(), failure == null ? body : problem(request, failure), startNanos)))
                 .onComplete((_, _) -> share.release());
     }
 
@@ -146,7 +147,8 @@ final class RecordApi implements Handler<HttpServerRequest> {
         return Upload.read(request, share, slowClients);
     }
 
-    private static Buffer problem(HttpServerResponse response, Throwable failure) {
+    private Buffer problem(HttpServerRequest request, Throwable failure) {
+        HttpServerResponse response = request.response();
         Problem problem = switch (failure) {
             case ProblemException known -> known.problem();
             case Forwarder.Refused refused -> refused.problem;
@@ -155,6 +157,9 @@ final class RecordApi implements Handler<HttpServerRequest> {
                 yield Problem.of(504, "outcome_unknown", "the router failed; see its log");
             }
         };
+        if (problem.code().equals(Budget.OVERLOADED)) {
+            turnstile.noteRefused(request);
+        }
         if (problem.status() == 503) {
             response.putHeader(HttpHeaders.RETRY_AFTER, "1");
         }

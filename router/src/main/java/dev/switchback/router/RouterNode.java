@@ -49,7 +49,10 @@ public final class RouterNode implements AutoCloseable {
                 Forwarder forwarder = new Forwarder(server, config, routes, limits);
                 ServiceProxy services = new ServiceProxy(server, routes, limits);
                 SlowClients slowClients = new SlowClients(server.vertx(), limits);
-                RecordApi api = new RecordApi(roll, routes, budget, forwarder, services, slowClients, server.metrics());
+                Turnstile turnstile =
+                        new Turnstile(server.vertx(), server.metrics().counter("switchback.router.connection.pauses"));
+                RecordApi api = new RecordApi(
+                        roll, routes, budget, forwarder, services, slowClients, turnstile, server.metrics());
                 Connections connections = new Connections(budget, config.tls() != null, limits.clientTimeout());
                 return request -> {
                     connections.noteUsed(request.connection());

@@ -6,7 +6,9 @@ import dev.switchback.protocol.data.DataReply;
 import dev.switchback.protocol.data.RecordResult;
 import dev.switchback.protocol.data.RecordResult.Outcome;
 import io.vertx.core.http.HttpServerRequest;
+import java.io.BufferedReader;
 import java.io.IOException;
+import java.io.InputStreamReader;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.net.http.HttpResponse;
@@ -175,6 +177,28 @@ class OverloadTest extends RouterFixture {
         }
     }
 
+    @Test
+    void aConnectionThatIsPausedAfterItsRefusalsIsReadAgain() throws IOException {
+        start(limits(LONG, LONG, 64 << 10));
+        CompletableFuture<HttpServerRequest> held = agent.willHold();
+        try (var _ = open("PUT", 16_000, "{}" + " ".repeat(15_998));
+                Socket eager = connect()) {
+            held.join();
+            BufferedReader replies =
+                    new BufferedReader(new InputStreamReader(eager.getInputStream(), StandardCharsets.UTF_8));
+            for (int round = 0; round < 2 || metric("switchback_router_connection_pauses_total") == 0; round++) {
+                eager.getOutputStream().write(head("GET", 0).repeat(300).getBytes(StandardCharsets.UTF_8));
+                assertThat(replies.lines()
+                                .filter(line -> line.contains("HTTP/1.1 "))
+                                .limit(300)
+                                .toList())
+                        .hasSize(300)
+                        .allMatch(line -> line.contains("HTTP/1.1 503"));
+            }
+            FakeServer.reply(held.join(), FakeAgent.echo(agent.requests.getFirst()));
+        }
+    }
+
     private static Limits limits(Duration slowAfter, Duration clientTimeout, long budgetBytes) {
         return new Limits(LONG, LONG.dividedBy(2), LONG, LONG, slowAfter, clientTimeout, budgetBytes);
     }
@@ -189,13 +213,21 @@ class OverloadTest extends RouterFixture {
     }
 
     private Socket open(String method, int declaredBytes, String sent) throws IOException {
+        Socket socket = connect();
+        socket.getOutputStream().write((head(method, declaredBytes) + sent).getBytes(StandardCharsets.UTF_8));
+        return socket;
+    }
+
+    private Socket connect() throws IOException {
         Socket socket = new Socket();
         // Or the kernel might take a whole reply on the client's behalf.
         socket.setReceiveBufferSize(4096);
         socket.connect(new InetSocketAddress(url.getHost(), url.getPort()));
-        String head = "%s %s HTTP/1.1\r\nHost: router\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n\r\n"
-                .formatted(method, KEY, FakeServer.TOKEN, declaredBytes);
-        socket.getOutputStream().write((head + sent).getBytes(StandardCharsets.UTF_8));
         return socket;
+    }
+
+    private static String head(String method, int declaredBytes) {
+        return "%s %s HTTP/1.1\r\nHost: router\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n\r\n"
+                .formatted(method, KEY, FakeServer.TOKEN, declaredBytes);
     }
 }
