@@ -68,6 +68,15 @@ class HandedDocumentsTest {
     }
 
     @Test
+    void anIndexLeavesAWriteItsShortCuts() throws SQLException {
+        try (Rig rig = orders()) {
+            Indexed.feed(rig);
+            assertThat(rig.database.texts("SELECT " + rig.site().names().code() + ".is_quiet('orders')"))
+                    .containsExactly("t");
+        }
+    }
+
+    @Test
     void itGoesOnThroughATableMigration() throws SQLException {
         try (Rig rig = orders()) {
             Feed feed = Indexed.feed(rig);

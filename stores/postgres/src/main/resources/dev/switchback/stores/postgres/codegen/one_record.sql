@@ -17,7 +17,7 @@ DECLARE
   _table regclass := to_regclass(_name);
 BEGIN
   RETURN (SELECT bool_and(p.pronamespace = to_regnamespace(${codeName})) FROM pg_trigger g JOIN pg_proc p ON p.oid = g.tgfoid
-          WHERE tgrelid = _table AND NOT tgisinternal) IS TRUE
+          WHERE tgrelid = _table AND NOT tgisinternal AND tgname <> 'switchbackix_truncate') IS TRUE
      AND NOT EXISTS (SELECT FROM pg_constraint WHERE contype = 'f' AND confrelid = _table AND confupdtype NOT IN ('a', 'r'))
      AND NOT EXISTS (SELECT FROM pg_rewrite WHERE ev_class = _table)
      AND NOT EXISTS (SELECT FROM pg_class WHERE oid = _table AND (relrowsecurity OR relhassubclass));
