@@ -121,6 +121,33 @@ class OneRecordMirrorTest {
                 .hasMessageContaining("its record would not give these rows back");
     }
 
+    @Test
+    void aRowThatGoesBreaksNoDomainThatForbidsNull() throws SQLException {
+        rig = new Rig("""
+                CREATE DOMAIN word AS text NOT NULL;
+                CREATE TABLE notes (id integer PRIMARY KEY, title word);
+                CREATE TABLE words (id integer, k integer, r word, PRIMARY KEY (id, k));
+                CREATE TABLE flags (id integer PRIMARY KEY);
+                INSERT INTO notes VALUES (1, 'a'); INSERT INTO words VALUES (1, 1, 'x'), (1, 2, 'y'); INSERT INTO flags VALUES (1)""", Json.MAPPER.readTree("{\"notes\": [\"id\"], \"words\": [\"id\"], \"flags\": [\"id\"]}"));
+        rig.adopt().migrate(Fixtures.plan(Json.MAPPER.readTree("""
+                {"keep": ["notes"],
+                 "create": "CREATE TABLE terms (id integer, k integer, r word, PRIMARY KEY (id, k)); CREATE TABLE marks (id integer PRIMARY KEY)",
+                 "tables": {
+                   "terms": {"record_key": ["id"], "rows": "SELECT id, w.* FROM record, jsonb_to_recordset(words) w(k integer, r text)"},
+                   "marks": {"record_key": ["id"], "rows": "SELECT id FROM record WHERE flags = '[{}]'"}},
+                 "record": "SELECT n.*, (SELECT coalesce(jsonb_agg(to_jsonb(t) - 'id' ORDER BY k), '[]') FROM terms t WHERE t.id = n.id) AS words, (SELECT coalesce(jsonb_agg('{}'::jsonb), '[]') FROM marks m WHERE m.id = n.id) AS flags FROM notes n"}
+                """)));
+        String left =
+                "SELECT concat_ws(' ', (SELECT string_agg(r, '') FROM words), (SELECT string_agg(r, '') FROM terms), (TABLE marks))";
+        withoutTheFormsForSets(() -> {
+            writeAlone(Kind.PATCH, "{\"words\": [{\"k\": 2, \"r\": \"z\"}, {\"k\": 3, \"r\": \"w\"}]}");
+            rig.database.write("DELETE FROM terms WHERE k = 3");
+            assertThat(rig.database.texts(left)).containsExactly("z z 1");
+            writeAlone(Kind.DELETE, null);
+            assertThat(rig.database.texts(left)).containsExactly("");
+        });
+    }
+
     private Rig start(String name) throws SQLException {
         return start(name, "");
     }
