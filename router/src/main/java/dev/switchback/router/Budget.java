@@ -20,18 +20,15 @@ final class Budget {
     // Text is held at up to two bytes a character, beside its form on the wire.
     private static final int WEIGHT_OF_TEXT = 3;
 
-    /** Connections may take twice the capacity, and at that they halve what may wait for shards. */
-    private static final int CONNECTION_ROOM = 2;
-
-    private static final int CONNECTION_BYTES_PER_WAITING_BYTE = 2 * CONNECTION_ROOM;
-
     private final long capacityBytes;
+    private final long connectionRoomBytes;
     private final AtomicLong connectionBytes = new AtomicLong();
     private final AtomicLong usedBytes = new AtomicLong();
     private final AtomicLong slowBytes = new AtomicLong();
     private final FairShare forwarded;
 
-    Budget(long capacityBytes) {
+    Budget(long capacityBytes, long connectionRoomBytes) {
+        this.connectionRoomBytes = connectionRoomBytes;
         this.capacityBytes = capacityBytes;
         this.forwarded = new FairShare(capacityBytes, 1);
     }
@@ -48,18 +45,24 @@ final class Budget {
         return connectionBytes.get();
     }
 
+    /** With all their room taken, connections halve what may wait for shards, and leave a write's reply no headroom. */
     void addConnection(int bytes) {
         connectionBytes.addAndGet(bytes);
-        forwarded.take(this, bytes / CONNECTION_BYTES_PER_WAITING_BYTE);
+        forwarded.take(this, partOfCapacity(bytes) / 2);
     }
 
     void removeConnection(int bytes) {
         connectionBytes.addAndGet(-bytes);
-        forwarded.giveBack(this, bytes / CONNECTION_BYTES_PER_WAITING_BYTE);
+        forwarded.giveBack(this, partOfCapacity(bytes) / 2);
     }
 
     boolean hasTooManyConnections() {
-        return connectionBytes.get() > CONNECTION_ROOM * capacityBytes;
+        return connectionBytes.get() > connectionRoomBytes;
+    }
+
+    /** The same share of the capacity as this is of the connections' room. */
+    private long partOfCapacity(long ofConnections) {
+        return (long) ((double) ofConnections / connectionRoomBytes * capacityBytes);
     }
 
     Share admit(BooleanSupplier clientHasGone) {
@@ -116,7 +119,7 @@ final class Budget {
 
         /** A write's reply has headroom over new work, because dropping it leaves the outcome unknown. */
         boolean takeForReply(int bytes, boolean ofWrite) {
-            long headroom = ofWrite ? Math.max(0, capacityBytes - connectionBytes.get() / CONNECTION_ROOM) : 0;
+            long headroom = ofWrite ? Math.max(0, capacityBytes - partOfCapacity(connectionBytes.get())) : 0;
             return take(WEIGHT_OF_TEXT * bytes, capacityBytes + headroom);
         }
 

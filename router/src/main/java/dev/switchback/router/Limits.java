@@ -15,6 +15,7 @@ import java.util.List;
  * @param slowAfter a client that takes this long over its body or its reply has to share with the other slow ones
  * @param clientTimeout for sending a body, for a backend's answer, and for taking the reply
  * @param budgetBytes for the bodies and replies of all requests together
+ * @param connectionBytes for the clients' open connections, which are the one thing that a larger heap allows more of
  */
 record Limits(
         Duration retryFor,
@@ -23,7 +24,8 @@ record Limits(
         Duration writeTimeout,
         Duration slowAfter,
         Duration clientTimeout,
-        long budgetBytes) {
+        long budgetBytes,
+        long connectionBytes) {
     static final Limits DEFAULT = new Limits(
             Duration.ofSeconds(5),
             Duration.ofMillis(300),
@@ -31,7 +33,8 @@ record Limits(
             Duration.ofSeconds(8),
             Duration.ofSeconds(1),
             Duration.ofSeconds(30),
-            32 << 20);
+            32 << 20,
+            Runtime.getRuntime().maxMemory() / 2);
 
     static final int BODY_BYTES = 4 << 20;
     static final int REPLY_BYTES = 9 << 20;

@@ -36,7 +36,7 @@ public final class RouterNode implements AutoCloseable {
     static RouterNode start(NodeConfig config, Limits limits) {
         Routes routes = new Routes();
         Roll roll = new Roll(config, routes);
-        Budget budget = new Budget(limits.budgetBytes());
+        Budget budget = new Budget(limits.budgetBytes(), limits.connectionBytes());
         NodeServer server = new NodeServer(config, EVENT_LOOPS);
         Gauge.builder("switchback.router.in.flight.bytes", budget::usedBytes).register(server.metrics());
         Gauge.builder("switchback.router.slow.client.bytes", budget::slowBytes).register(server.metrics());

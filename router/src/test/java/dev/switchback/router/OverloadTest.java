@@ -200,7 +200,7 @@ class OverloadTest extends RouterFixture {
     }
 
     private static Limits limits(Duration slowAfter, Duration clientTimeout, long budgetBytes) {
-        return new Limits(LONG, LONG.dividedBy(2), LONG, LONG, slowAfter, clientTimeout, budgetBytes);
+        return new Limits(LONG, LONG.dividedBy(2), LONG, LONG, slowAfter, clientTimeout, budgetBytes, 2 * budgetBytes);
     }
 
     private static String statusLine(Socket client) throws IOException {

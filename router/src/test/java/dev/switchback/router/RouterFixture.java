@@ -74,7 +74,7 @@ abstract class RouterFixture {
     }
 
     static Limits limits(Duration retryFor, Duration suspectAfter, Duration readTimeout, Duration writeTimeout) {
-        return new Limits(retryFor, suspectAfter, readTimeout, writeTimeout, LONG, LONG, 32 << 20);
+        return new Limits(retryFor, suspectAfter, readTimeout, writeTimeout, LONG, LONG, 32 << 20, 64 << 20);
     }
 
     static Limits patient() {

@@ -168,7 +168,7 @@ class ServiceRoutesTest extends RouterFixture {
 
     @Test
     void aWriteThatIsNeverAnsweredIsUnknown() throws IOException {
-        start(new Limits(LONG, LONG.dividedBy(2), LONG, LONG, LONG, SHORT.multipliedBy(10), 1 << 20));
+        start(new Limits(LONG, LONG.dividedBy(2), LONG, LONG, LONG, SHORT.multipliedBy(10), 1 << 20, 2 << 20));
         monolith.hung = true;
 
         assertProblem(send("POST", PATH, ""), 504, "outcome_unknown");
