@@ -90,6 +90,8 @@ final class Indexed {
                 ALTER TABLE ${feed}.layouts DROP source, DROP source_fields, DROP source_mark;
                 DROP FUNCTION ${feed}.source, ${feed}.source_changes, ${feed}.follow_layouts, ${feed}.made_from;
                 DROP FUNCTION IF EXISTS ${feed}.made_for_1;
+                DROP TABLE ${feed}.late_posts;
+                DROP FUNCTION ${feed}.post_late;
                 UPDATE ${feed}.format SET format = 3"""));
         if (format <= 2) {
             rig.database.alter(names.fill("""

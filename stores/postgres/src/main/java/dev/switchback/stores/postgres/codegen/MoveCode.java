@@ -84,7 +84,10 @@ public record MoveCode(Blueprint blueprint, Move move, LayoutCode layouts) {
         Scope scope = scope().with("tables", MappedTable.asOids(blueprint.tables()))
                 .with("keysWithinRecords", Sql.textArray(keysWithinRecords()))
                 .with("driftOfKeys", drift(blueprint.tables(), layouts::heldForKeys));
-        return scope.render("move/move_outbox#functions") + "\n" + scope.render("move/move_landing#functions");
+        return LatePosts.added(scope, scope.get("code"), scope.get("move"), "v")
+                        .with("entries", scope.render("move/move_outbox#entries"))
+                        .render("move/move_outbox#functions")
+                + "\n" + scope.render("move/move_landing#functions");
     }
 
     private String ownParcels() {

@@ -2,6 +2,7 @@ package dev.switchback.stores.postgres.shard;
 
 import dev.switchback.stores.postgres.catalog.Keys;
 import dev.switchback.stores.postgres.codegen.Blueprint;
+import dev.switchback.stores.postgres.codegen.LatePosts;
 import dev.switchback.stores.postgres.codegen.Partitions;
 import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.model.Installed;
@@ -52,7 +53,9 @@ public final class FeedFormat {
     }
 
     private static String writes(Scope scope, Keys keys) {
-        return scope.with("keyOfNew", Sql.columns("NEW.", keys.parts()))
+        String feed = keys.names().feed();
+        return LatePosts.added(scope, feed, feed, "NEW")
+                .with("keyOfNew", Sql.columns("NEW.", keys.parts()))
                 .with("postedMore", HandedDocuments.POSTED_MORE)
                 .with("queryOfP", scope.render("codegen/reach#query_of_p"))
                 .with(

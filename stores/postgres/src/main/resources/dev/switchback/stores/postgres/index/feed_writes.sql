@@ -2,6 +2,8 @@
 -- also hands its documents to its agent, so that nobody need read them again.
 
 -- name: to_format_4
+${latePosts}
+
 -- The layout is the trigger's argument and not a row, which a writer with an old snapshot would miss.
 -- A routed write raises its own version from outside any trigger. Whatever else its transaction posts, a trigger or a
 -- foreign key has written. A deferred one does so after the documents were handed over, so the agent is told.
@@ -10,7 +12,11 @@ CREATE OR REPLACE FUNCTION ${feed}.post() RETURNS trigger LANGUAGE plpgsql AS $w
 DECLARE
   _posted pg_catalog.text := coalesce(pg_catalog.current_setting('switchback.posted', true), '');
 BEGIN
-  INSERT INTO ${feed}.outbox VALUES (TG_ARGV[0]::bigint, ${keyOfNew}, NEW.epoch, NEW.counter);
+  IF (CASE WHEN ${inSavepoint} THEN ${manySoFar} END) THEN
+    INSERT INTO ${feed}.late_posts VALUES (TG_ARGV[0]::bigint, ${keyOfNew}, NEW.epoch, NEW.counter);
+  ELSE
+    INSERT INTO ${feed}.outbox VALUES (TG_ARGV[0]::bigint, ${keyOfNew}, NEW.epoch, NEW.counter);
+  END IF;
   IF pg_catalog.pg_trigger_depth() OPERATOR(pg_catalog.=) 1 THEN
     IF _posted OPERATOR(pg_catalog.=) '' THEN
       _posted := pg_catalog.set_config('switchback.posted', 'own', true);

@@ -30,12 +30,12 @@ BEGIN
   RETURN (SELECT (SELECT coalesce(max(id), 0) FROM ${move}.undone) FROM ${move}.fences WHERE slice = ${sliceOfK} AND NOT alone);
 END $switchback$;
 
+${latePosts}
+
 CREATE FUNCTION ${code}.post(_keys ${code}.key[], _together boolean) RETURNS void LANGUAGE plpgsql AS $switchback$
 BEGIN
   INSERT INTO ${move}.outbox
-  SELECT f.link, k.*, v.epoch, v.counter, CASE WHEN _together THEN pg_current_xact_id()::text::bigint ELSE 0 END
-  FROM unnest(_keys) k, LATERAL (SELECT link FROM ${move}.fences WHERE slice = ${sliceOfK} AND NOT alone OFFSET 0) f,
-       LATERAL (SELECT epoch, counter FROM ${state}.versions t WHERE ${versionMatches} OFFSET 0) v;
+${entries};
 END $switchback$;
 
 -- What our triggers do about a write by SQL.
@@ -45,6 +45,7 @@ DECLARE
   _wrapped text := coalesce(current_setting(${wrapped}, true), '');
   _who text;
   _lately timestamptz;
+  _together CONSTANT boolean := true;
 BEGIN
   IF _wrapped = '' THEN
     IF NOT ${isOld} AND EXISTS (SELECT FROM unnest(_open) WHERE NOT alone) THEN
@@ -60,7 +61,14 @@ BEGIN
     RAISE SQLSTATE 'SB421' USING MESSAGE = 'switchback: the transaction began for a placement value of another shard';
   END IF;
   PERFORM ${code}.bump(_keys, 1), set_config('switchback.captured', 'on', true);
-  PERFORM ${code}.post(_keys, true);
+  IF ${manySoFar} AND current_setting(${landing}, true) IS DISTINCT FROM 'on' THEN
+    IF (SELECT ${inSavepoint} FROM unnest(_keys[:1]) k, LATERAL (SELECT xmin FROM ${state}.versions t WHERE ${versionMatches} OFFSET 0) v) THEN
+      INSERT INTO ${code}.late_posts
+${entries};
+      RETURN;
+    END IF;
+  END IF;
+  PERFORM ${code}.post(_keys, _together);
 END $switchback$;
 
 -- Where the tables' rows are not exactly the ones that these records give.
@@ -314,6 +322,11 @@ BEGIN
   END IF;
   RETURN _reason;
 END $switchback$;
+
+-- name: entries
+  SELECT f.link, k.*, v.epoch, v.counter, CASE WHEN _together THEN pg_current_xact_id()::text::bigint ELSE 0 END
+  FROM unnest(_keys) k, LATERAL (SELECT link FROM ${move}.fences WHERE slice = ${sliceOfK} AND NOT alone OFFSET 0) f,
+       LATERAL (SELECT epoch, counter FROM ${state}.versions t WHERE ${versionMatches} OFFSET 0) v
 
 -- name: written
   IF _keys <> '{}' THEN
