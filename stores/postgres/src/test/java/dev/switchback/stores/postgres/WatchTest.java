@@ -9,6 +9,7 @@ import dev.switchback.stores.api.Watch;
 import dev.switchback.stores.postgres.jdbc.Pulse;
 import dev.switchback.stores.postgres.jdbc.Server;
 import dev.switchback.stores.postgres.jdbc.Session;
+import dev.switchback.stores.postgres.jdbc.SessionSettings;
 import dev.switchback.stores.postgres.shard.PostgresShard;
 import dev.switchback.stores.postgres.shard.PostgresWatch;
 import java.sql.Connection;
@@ -35,13 +36,22 @@ class WatchTest {
                     "CREATE TABLE events_1 PARTITION OF events FOR VALUES FROM (10) TO (20)",
                     "ALTER TABLE events ADD note text",
                     "ALTER TABLE events RENAME note TO remark",
-                    "ALTER TYPE mood ADD VALUE 'busy'",
-                    "CREATE OR REPLACE FUNCTION one() RETURNS integer LANGUAGE sql IMMUTABLE AS 'SELECT 2'",
-                    "CREATE VIEW sizes AS SELECT size FROM events",
+                    "CREATE INDEX ON events_0 (size)",
+                    "ALTER TABLE events ADD CHECK (size > 0)",
+                    "ALTER TABLE events DETACH PARTITION events_1",
                     "REVOKE TRUNCATE ON events FROM application",
                     "CREATE PUBLICATION chosen FOR TABLE events")) {
                 watched.rest();
                 rig.database.alter(change);
+                assertThat(watched.isStirred()).as(change).isTrue();
+            }
+            for (String change : List.of(
+                    "ALTER TYPE mood ADD VALUE 'busy'",
+                    "CREATE OR REPLACE FUNCTION one() RETURNS integer LANGUAGE sql IMMUTABLE AS 'SELECT 2'",
+                    "CREATE VIEW sizes AS SELECT size FROM events")) {
+                watched.rest();
+                rig.database.alter(change);
+                watched.passASecond();
                 assertThat(watched.isStirred()).as(change).isTrue();
             }
         }
@@ -53,12 +63,23 @@ class WatchTest {
         OwnServers.run(() -> {
             try (Rig rig = adopted();
                     Watched watched = new Watched(rig)) {
+                rig.database.alterAsSuperuser("ALTER SYSTEM SET autovacuum = off");
+                rig.database.alterAsSuperuser("SELECT pg_reload_conf()");
                 rig.migrate(PLAN);
                 rig.database.write("UPDATE events SET size = 2");
                 watched.rest();
                 rig.database.write("UPDATE events SET size = 3; INSERT INTO events VALUES (2, 2)");
                 rig.database.alter("CREATE TABLE other (id integer PRIMARY KEY); ALTER TABLE other ADD note text");
+                watched.passASecond();
                 assertThat(watched.isStirred()).isFalse();
+
+                rig.database.alter("COMMENT ON TABLE events IS 'alters no relation'");
+                assertThat(watched.isStirred())
+                        .as("the catalog is not read at each beat")
+                        .isFalse();
+                watched.passASecond();
+                assertThat(watched.isStirred()).isTrue();
+                watched.rest();
 
                 rig.database.crash();
                 // As behind a pooler, no question of the watch's meets a broken connection.
@@ -114,17 +135,26 @@ class WatchTest {
         private final Pulse pulse;
         private Watch watch;
         private boolean told;
+        private long nanos;
 
         Watched(Rig rig) {
             this.rig = rig;
             this.server = new Server(rig.database.url());
-            this.pulse = new Pulse(server);
+            this.pulse = new Pulse(server, () -> nanos);
         }
 
         void rest() {
             for (int looks = 0; !lookAndCover() || isStirred(); looks++) {
                 assertThat(looks).as("looks before it comes to rest").isLessThan(20);
             }
+            // Until the question is prepared, and no longer seems to have been parsed anew at each beat.
+            for (int beats = 0; beats < 2 * SessionSettings.RUNS_BEFORE_PREPARING; beats++) {
+                isStirred();
+            }
+        }
+
+        void passASecond() {
+            nanos += 1_000_000_000;
         }
 
         boolean lookAndCover() {

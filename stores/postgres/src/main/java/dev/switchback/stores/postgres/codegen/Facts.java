@@ -87,7 +87,9 @@ public record Facts(Blueprint blueprint) {
                                 .scope()
                                 .with("queryOfP", new Scope().render("codegen/reach#query_of_p"))
                                 .render("codegen/reach#documents"));
-        Scope scope = base.with("matters", matters(base)).with("digest", base.render("codegen/facts#digest"));
+        Scope scope = base.with("matters", matters(base))
+                .with("digest", base.render("codegen/facts#digest"))
+                .with("catalogRows", catalogRows(base));
         for (String part : List.of("objects", "attachments", "settings", "belongings", "storage", "hidden")) {
             scope = scope.with(part, base.render("codegen/fact_kinds#" + part));
         }
@@ -98,6 +100,19 @@ public record Facts(Blueprint blueprint) {
                 scope.render("codegen/facts#functions"),
                 scope.with("ruledTables", ruledTables()).render("shard/changes#views"),
                 scope.with("columns", columns()).render("codegen/facts#seal"));
+    }
+
+    /** Over the variables of {@code catalog_mark}. */
+    private static String catalogRows(Scope scope) {
+        return scope.with("top", "_top")
+                .with("objects", "_objects")
+                .with("tables", "_tables")
+                .with("withColumns", "_with_columns")
+                .with("others", "_others")
+                .with("words", "_words")
+                .with("feeds", scope.fill("ARRAY[to_regnamespace(${feedName})::oid]"))
+                .with("rolesMatter", "(SELECT bool_or(row_security_active(id)) FROM unnest(_top) id)")
+                .render("jdbc/pulse#catalog_rows");
     }
 
     private static Scope withKinds(Scope scope) {

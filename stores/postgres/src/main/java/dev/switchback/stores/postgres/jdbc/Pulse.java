@@ -11,31 +11,48 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Asks one database whether anything has changed, once for all who listen. Runs pulse.sql. */
 public final class Pulse {
-    private static final String SERVER = new Scope().render("jdbc/pulse#server");
+
     private static final String CATALOG = catalogQuery();
 
     /** A glance also depends on the time, so it is due now and then on a server where nothing happens. */
     private static final int BEATS_BETWEEN_GLANCES = 5;
 
+    /** The server tells at once of an altered relation, but it takes reading the catalog to find an altered function, type or role. */
+    private static final Duration BETWEEN_READINGS = Duration.ofSeconds(1);
+
+    private static final int RESTS_FOR_A_READING = 50;
+
     /** A quicker failure may be of one connection, and costs a look nothing to meet again. */
     private static final Duration SILENCE = Duration.ofSeconds(2);
 
     private final Server server;
+    private final LongSupplier clockNanos;
     private final Set<Listener> listeners = ConcurrentHashMap.newKeySet();
     private final AtomicBoolean asking = new AtomicBoolean();
-    private Beat last = new Beat("", 0, "");
+    private Beat last = new Beat("", "", 0, "");
     private long configuredMicros;
     private long beats;
     private List<Subjects> asked = List.of();
     private Object[] parameters = {};
+    private String question = "";
+    private Reading reading = new Reading(last, 0);
 
-    private record Beat(String snapshot, long configuredMicros, String run) {}
+    /** The last reading of the catalog, with the beat just before it. */
+    private record Reading(Beat beat, long nextNanos) {}
+
+    private record Beat(String snapshot, String parsed, long configuredMicros, String run) {}
 
     public Pulse(Server server) {
+        this(server, System::nanoTime);
+    }
+
+    public Pulse(Server server, LongSupplier clockNanos) {
+        this.clockNanos = clockNanos;
         this.server = server;
     }
 
@@ -64,11 +81,11 @@ public final class Pulse {
 
     private void askAndTell() {
         List<Listener> all = List.copyOf(listeners);
-        long began = System.nanoTime();
+        long began = clockNanos.getAsLong();
         try (Session session = server.brief()) {
             ask(session, all);
         } catch (StoreException e) {
-            boolean silent = System.nanoTime() - began > SILENCE.toNanos();
+            boolean silent = clockNanos.getAsLong() - began > SILENCE.toNanos();
             for (Listener each : all) {
                 each.silence.set(silent && each.glance == null ? e : null);
                 each.catalog = null;
@@ -81,30 +98,46 @@ public final class Pulse {
     }
 
     private void ask(Session session, List<Listener> all) {
-        Beat beat = session.query(SERVER, row -> new Beat(row.getString(1), row.getLong(2), row.getString(3)))
+        List<Subjects> subjects = all.stream().map(each -> each.subjects).toList();
+        if (!subjects.equals(asked)) {
+            asked = subjects;
+            parameters = Subjects.parameters(subjects);
+            question =
+                    new Scope().with("relations", Subjects.relations(subjects)).render("jdbc/pulse#server");
+        }
+        Beat beat = session.query(
+                        question, row -> new Beat(row.getString(1), row.getString(2), row.getLong(3), row.getString(4)))
                 .getFirst();
         // Each session gives the time at which it took in the settings itself.
         if (!beat.run().equals(last.run()) || beat.configuredMicros() > configuredMicros) {
             configuredMicros = beat.configuredMicros();
             all.forEach(each -> each.catalog = null);
         }
-        boolean stale = !beat.snapshot().equals(last.snapshot()) || all.stream().anyMatch(each -> each.catalog == null);
-        if (stale) {
-            Map<String, Long> sums = catalog(session, all);
+        boolean anew = all.stream().anyMatch(each -> each.catalog == null);
+        if (anew || isReadingDue(beat)) {
+            long began = clockNanos.getAsLong();
+            Map<String, Long> sums = catalog(session);
             all.forEach(each -> each.noteCatalog(sums));
+            reading = new Reading(
+                    beat,
+                    began
+                            + Math.max(
+                                    BETWEEN_READINGS.toNanos(),
+                                    (clockNanos.getAsLong() - began) * RESTS_FOR_A_READING));
         }
-        if (++beats % BEATS_BETWEEN_GLANCES == 0 || stale) {
+        if (++beats % BEATS_BETWEEN_GLANCES == 0 || anew || !beat.snapshot().equals(last.snapshot())) {
             all.forEach(each -> each.takeGlance(session));
         }
         last = beat;
     }
 
-    private Map<String, Long> catalog(Session session, List<Listener> all) {
-        List<Subjects> subjects = all.stream().map(each -> each.subjects).toList();
-        if (!subjects.equals(asked)) {
-            asked = subjects;
-            parameters = Subjects.parameters(subjects);
-        }
+    private boolean isReadingDue(Beat beat) {
+        return !beat.snapshot().equals(reading.beat().snapshot())
+                && (!beat.parsed().equals(reading.beat().parsed())
+                        || clockNanos.getAsLong() - reading.nextNanos() >= 0);
+    }
+
+    private Map<String, Long> catalog(Session session) {
         Map<String, Long> sums = new HashMap<>();
         session.query(CATALOG, row -> Map.entry(row.getString(1), row.getLong(2)), parameters)
                 .forEach(sum -> sums.put(sum.getKey(), sum.getValue()));

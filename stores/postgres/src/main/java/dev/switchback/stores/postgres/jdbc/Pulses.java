@@ -18,14 +18,13 @@ public final class Pulses implements AutoCloseable {
     private final ScheduledExecutorService clock = Executors.newSingleThreadScheduledExecutor(THREADS);
     private final ExecutorService askers = Executors.newCachedThreadPool(THREADS);
 
-    public Pulses() {
-        long interval = AgentReport.INTERVAL.toNanos();
-        var _ = clock.scheduleWithFixedDelay(
-                () -> byServer.values().forEach(pulse -> pulse.beat(askers)), interval, interval, TimeUnit.NANOSECONDS);
-    }
-
     public Pulse of(Server server) {
-        return byServer.computeIfAbsent(server, Pulse::new);
+        return byServer.computeIfAbsent(server, _ -> {
+            Pulse pulse = new Pulse(server);
+            long interval = AgentReport.INTERVAL.toNanos();
+            var _ = clock.scheduleWithFixedDelay(() -> pulse.beat(askers), interval, interval, TimeUnit.NANOSECONDS);
+            return pulse;
+        });
     }
 
     @Override

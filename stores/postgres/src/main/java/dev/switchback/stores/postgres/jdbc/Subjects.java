@@ -1,7 +1,9 @@
 package dev.switchback.stores.postgres.jdbc;
 
+import dev.switchback.stores.postgres.sql.Sql;
 import java.util.Collection;
 import java.util.List;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -25,6 +27,15 @@ public record Subjects(
                         .distinct()
                         .toArray(String[]::new))
                 .toArray();
+    }
+
+    /** Their tables, and what else has columns, as constants. A partition's parent counts as altered when one comes or goes. */
+    static String relations(Collection<Subjects> all) {
+        return all.stream()
+                .flatMap(each -> Stream.concat(each.tables.stream(), each.withColumns.stream()))
+                .distinct()
+                .map(id -> Sql.literal(id) + "::regclass")
+                .collect(Collectors.joining(", "));
     }
 
     /** With the empty name, of what concerns every dataset. */

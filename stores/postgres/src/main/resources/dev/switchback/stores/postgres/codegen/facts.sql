@@ -96,33 +96,8 @@ BEGIN
   RETURN (
   SELECT concat_ws(' ', _top, _relations, _run, count(*), sum(hashtextextended(version, 0)), ARRAY(SELECT row_security_active(id) FROM unnest(_top) id),
                    ARRAY(SELECT c::text FROM ${code}.circumstances c))
-  -- A row's place tells apart two changes in one transaction.
-  FROM (SELECT oid::text FROM pg_class WHERE relname = ANY (_words) AND relnamespace::regnamespace::text !~ '^"?switchback'
-        UNION ALL SELECT concat(xmin, ctid) FROM pg_attribute WHERE attrelid = ANY (_with_columns) AND attnum > 0
-        UNION ALL SELECT concat(xmin, ctid) FROM pg_attrdef WHERE adrelid = ANY (_top)
-        UNION ALL SELECT concat(xmin, ctid) FROM pg_constraint WHERE conrelid = ANY (_tables)
-        UNION ALL SELECT concat(xmin, ctid) FROM pg_constraint WHERE contypid = ANY (_others)
-        UNION ALL SELECT concat(xmin, ctid) FROM pg_index WHERE indrelid = ANY (_tables)
-        UNION ALL SELECT concat(xmin, ctid) FROM pg_trigger WHERE tgrelid = ANY (_tables)
-        UNION ALL SELECT concat(xmin, ctid) FROM pg_policy WHERE polrelid = ANY (_tables)
-        UNION ALL SELECT concat(xmin, ctid) FROM pg_rewrite WHERE ev_class = ANY (_top)
-        UNION ALL SELECT concat(xmin, ctid) FROM pg_statistic_ext WHERE stxrelid = ANY (_tables)
-        UNION ALL SELECT concat(xmin, ctid) FROM pg_inherits WHERE inhparent = ANY (_tables)
-        UNION ALL SELECT concat(xmin, ctid) FROM pg_inherits WHERE inhrelid = ANY (_top)
-        UNION ALL SELECT concat(xmin, ctid) FROM pg_sequence WHERE seqrelid = ANY (_with_columns)
-        UNION ALL SELECT concat(xmin, ctid) FROM pg_description WHERE objoid = ANY (_objects)
-        UNION ALL SELECT concat(xmin, ctid) FROM pg_proc WHERE oid = ANY (_others)
-        UNION ALL SELECT oid::text FROM pg_proc WHERE proname = ANY (_words) AND oid >= 16384 AND pronamespace::regnamespace::text !~ '^"?switchback'
-        UNION ALL SELECT concat(xmin, ctid) FROM pg_type WHERE oid = ANY (_others)
-        UNION ALL SELECT concat(xmin, ctid) FROM pg_enum WHERE enumtypid = ANY (_others)
-        UNION ALL SELECT concat(xmin, ctid, pg_collation_actual_version(oid)) FROM pg_collation WHERE oid = ANY (_others)
-        UNION ALL SELECT concat(xmin, ctid) FROM pg_namespace WHERE oid = ANY (_others)
-        UNION ALL SELECT concat(xmin, ctid) FROM pg_extension WHERE oid = ANY (_others)
-        UNION ALL SELECT concat(xmin, ctid) FROM pg_operator WHERE oid = ANY (_others)
-        UNION ALL SELECT concat(xmin, ctid) FROM pg_cast WHERE oid >= 16384
-        UNION ALL SELECT concat(xmin, ctid) FROM pg_auth_members WHERE (SELECT bool_or(row_security_active(id)) FROM unnest(_top) id)
-        UNION ALL SELECT objid::text FROM pg_depend
-                  WHERE (refclassid, refobjid, classid) = ('pg_namespace'::regclass, (SELECT to_regnamespace(${feedName})::oid), 'pg_proc'::regclass)) r(version));
+  FROM (
+${catalogRows}) r(subject, version));
 END $switchback$;
 
 -- The facts as they were last read, and the definitions that both layouts are known to have.

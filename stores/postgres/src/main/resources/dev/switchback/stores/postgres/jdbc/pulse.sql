@@ -3,7 +3,9 @@
 -- name: server
 -- While the snapshot stays the same no transaction has ended, so no table and no catalog has changed. Crash recovery keeps the
 -- start time, and a pooler hides the broken connection, but the statistics begin again.
-SELECT pg_current_snapshot()::text, (extract(epoch FROM pg_conf_load_time()) * 1000000)::bigint,
+-- The server parses a prepared statement again once a relation that it names has been altered, or any schema has, and 'now' is
+-- the time of that parsing. So this costs the same however many relations there are.
+SELECT pg_current_snapshot()::text, CASE WHEN ARRAY[${relations}]::regclass[] IS NOT NULL THEN 'now'::timestamptz::text END, (extract(epoch FROM pg_conf_load_time()) * 1000000)::bigint,
        concat_ws(' ', pg_postmaster_start_time(), pg_stat_get_bgwriter_stat_reset_time(), current_database(), current_setting('transaction_read_only'))
 
 -- name: subjects
@@ -39,6 +41,7 @@ ${catalogRows}
 GROUP BY subject
 
 -- name: catalog_rows
+-- Also for a dataset's catalog_mark. A row's place tells apart two changes in one transaction.
             SELECT relname::text, oid::text FROM pg_class WHERE relname = ANY (${words}) AND relnamespace::regnamespace::text !~ '^"?switchback'
   UNION ALL SELECT attrelid::text, concat(xmin, ctid) FROM pg_attribute WHERE attrelid = ANY (${withColumns}) AND attnum > 0
   UNION ALL SELECT adrelid::text, concat(xmin, ctid) FROM pg_attrdef WHERE adrelid = ANY (${top})
