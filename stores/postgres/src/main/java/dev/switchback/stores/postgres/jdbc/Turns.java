@@ -7,14 +7,18 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * Shares a pool among the datasets of one server. Each has a few connections of its own, so one whose calls all wait for
- * a lock leaves the others theirs.
+ * a lock leaves the others theirs. That holds for as many datasets at once as {@link #MOST_OWN} allows.
  */
 public final class Turns {
     public static final int OWN_CONNECTIONS = 2;
 
+    /** Of all datasets together, so that hundreds of them do not take all of a server's connections. */
+    public static final int MOST_OWN = 30;
+
     private final int common;
     private final Map<Object, Integer> held = new HashMap<>();
     private int heldInCommon;
+    private int heldInAll;
 
     /** {@code size} is what a lone dataset may hold. */
     Turns(int size) {
@@ -24,23 +28,26 @@ public final class Turns {
     /** False if none has come free in time. */
     synchronized boolean take(Object dataset, Duration patience) throws InterruptedException {
         long deadline = System.nanoTime() + patience.toNanos();
-        while (held.getOrDefault(dataset, 0) >= OWN_CONNECTIONS && heldInCommon == common) {
+        while (heldInAll == common + MOST_OWN
+                || (held.getOrDefault(dataset, 0) >= OWN_CONNECTIONS && heldInCommon == common)) {
             if (deadline - System.nanoTime() <= 0) {
                 return false;
             }
             TimeUnit.NANOSECONDS.timedWait(this, deadline - System.nanoTime());
         }
         heldInCommon += held.merge(dataset, 1, Integer::sum) > OWN_CONNECTIONS ? 1 : 0;
+        heldInAll++;
         return true;
     }
 
     synchronized void giveBack(Object dataset) {
         heldInCommon -= held.merge(dataset, -1, Integer::sum) >= OWN_CONNECTIONS ? 1 : 0;
+        heldInAll--;
         notifyAll();
     }
 
     /** How large the pool must be for every dataset that has asked. */
     synchronized int size() {
-        return common + OWN_CONNECTIONS * Math.max(1, held.size());
+        return common + Math.clamp(OWN_CONNECTIONS * (long) held.size(), OWN_CONNECTIONS, MOST_OWN);
     }
 }
