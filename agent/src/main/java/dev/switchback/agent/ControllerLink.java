@@ -71,7 +71,12 @@ final class ControllerLink implements AutoCloseable {
             ReportLine line = new ReportLine(client);
             loops.start("report " + controller, news, AgentReport.INTERVAL, () -> reportToListed(line));
         }
-        loops.start("report to the leader", news, AgentReport.INTERVAL, this::reportToUnlistedLeader);
+        loops.start(
+                "report to the leader",
+                news,
+                () -> unlistedLeader().isPresent() ? AgentReport.INTERVAL : Loops.UNTIL_RAISED,
+                this::reportToUnlistedLeader,
+                () -> {});
     }
 
     private void watch(ApiClient controller) throws InterruptedException {
@@ -107,18 +112,23 @@ final class ControllerLink implements AutoCloseable {
             if (reply.controller() != null) {
                 listed.add(reply.controller());
             }
-            if (reply.leader() != null) {
+            if (reply.leader() != null && !reply.leader().equals(leader)) {
                 leader = reply.leader();
+                news.raise();
             }
         });
     }
 
     /** Only the leader acts on reports, and one that has been replaced or added is not yet in this agent's flags. */
     private void reportToUnlistedLeader() {
-        URI url = leader;
-        if (url != null && !listed.contains(url)) {
+        URI url = unlistedLeader().orElse(null);
+        if (url != null) {
             var _ = report(unlisted.computeIfAbsent(url, _ -> new ReportLine(config.client(List.of(url)))));
         }
+    }
+
+    private Optional<URI> unlistedLeader() {
+        return Optional.ofNullable(leader).filter(url -> !listed.contains(url));
     }
 
     private Optional<AgentReport.Reply> report(ReportLine line) {

@@ -20,7 +20,10 @@ public final class ControllerNode implements AutoCloseable {
     private static final long MAX_BODY_BYTES = 8 << 20;
     private static final int ENTRIES_PER_SNAPSHOT = 4096;
 
-    private final ExecutorService tasks = Executors.newVirtualThreadPerTaskExecutor();
+    /** Not virtual: these wake by the clock, and each such waking of a virtual thread wakes two or three real ones. */
+    private final ExecutorService tasks = Executors.newThreadPerTaskExecutor(
+            Thread.ofPlatform().name("task-", 0).daemon().factory());
+
     private final AtomicBoolean closed = new AtomicBoolean();
     private final Seat seat;
     private final NodeServer server;

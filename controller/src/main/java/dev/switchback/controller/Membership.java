@@ -18,6 +18,9 @@ import org.slf4j.LoggerFactory;
 final class Membership {
     private static final Logger LOG = LoggerFactory.getLogger(Membership.class);
     private static final Duration WHILE_READY = Duration.ofMillis(300);
+    /** Only a follower that has gone silent takes a census to notice. */
+    private static final Duration CENSUS_WHILE_ALL_IS_WELL = Duration.ofSeconds(1);
+
     private static final Duration WHILE_NOT = Duration.ofMillis(50);
     /** Voters whose logs disagree on who votes may look like a majority, and yet elect nobody. */
     private static final int ROUNDS_FOR_AN_ELECTION = 200;
@@ -28,6 +31,7 @@ final class Membership {
     private final Consumer<Census> listener;
     private volatile Census latest;
     private volatile @Nullable Blocker refusal;
+    private long censusNanos = System.nanoTime();
     private int leaderlessRounds;
     private String logged = "";
 
@@ -46,7 +50,10 @@ final class Membership {
             while (true) {
                 try {
                     seat.stepDownIfStalled();
-                    step(fresh());
+                    if (isCensusDue()) {
+                        censusNanos = System.nanoTime();
+                        step(fresh());
+                    }
                 } catch (ProblemException notYet) {
                     LOG.debug("will try again: {}", notYet.problem().detail());
                 } catch (RuntimeException bug) {
@@ -58,6 +65,17 @@ final class Membership {
         } catch (InterruptedException stopping) {
             Thread.currentThread().interrupt();
         }
+    }
+
+    private boolean isCensusDue() {
+        Census last = latest;
+        return System.nanoTime() - censusNanos > CENSUS_WHILE_ALL_IS_WELL.toNanos()
+                || !last.self().equals(seat.presence())
+                || last.leader()
+                        .filter(leader -> leader.id().equals(seat.leaderId()))
+                        .isEmpty()
+                || !troubles().isEmpty()
+                || peers.areNotAsLastHeard();
     }
 
     Census latest() {

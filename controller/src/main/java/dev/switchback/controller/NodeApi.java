@@ -21,6 +21,7 @@ import io.vertx.ext.web.Router;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.LongFunction;
 import java.util.function.Predicate;
@@ -66,7 +67,11 @@ final class NodeApi {
         post(router, RouterCall.WATCH, RouterCall.class, this::watchRoutes);
         post(router, RouterCall.LEAVE, RouterCall.class, this::leave);
         post(router, AgentCall.WATCH, AgentCall.class, this::watchOrders);
-        post(router, AgentReport.PATH, AgentReport.class, this::report);
+        // Most reports are all but empty and none waits for anything, so a thread of its own would be most of its cost.
+        router.post(AgentReport.PATH)
+                .handler(server.door()::nodesOnly)
+                .handler(context -> NodeServer.reply(
+                        context, CompletableFuture.completedFuture(report(Bodies.read(context, AgentReport.class)))));
         post(router, AdoptionCheck.PATH, AdoptionCheck.class, this::isAdopting);
         router.get(RouterCalls.PATH)
                 .handler(server.door()::nodesOnly)

@@ -13,6 +13,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 
 /** Finds the other controllers' HTTP APIs, because Raft knows only their Raft ports. */
 final class Peers {
@@ -22,6 +23,9 @@ final class Peers {
     private final Map<String, String> configured;
     private final Set<URI> urls = ConcurrentHashMap.newKeySet();
     private final Map<String, Found> byAddress = new ConcurrentHashMap<>();
+
+    private final AtomicBoolean surprised = new AtomicBoolean();
+    private volatile List<Presence> lastHeard = List.of();
 
     private record Found(String id, ApiClient client) {}
 
@@ -36,11 +40,21 @@ final class Peers {
         if (!addressOf(caller).equals(configured.get(caller.name()))) {
             urls.add(caller.url());
         }
+        if (!lastHeard.contains(caller)) {
+            surprised.set(true);
+        }
+    }
+
+    /** Whether a caller has since said of itself what the last census did not hear. */
+    boolean areNotAsLastHeard() {
+        return surprised.get();
     }
 
     /** Asks all at once, so that paused ones cost one wait between them. */
     Census census(Presence self) {
+        surprised.set(false);
         List<CompletableFuture<Optional<Presence>>> calls = urls.stream()
+                .filter(url -> !url.equals(self.url()) || !self.ready())
                 .map(url -> CompletableFuture.supplyAsync(() -> greet(url, self), Thread::startVirtualThread))
                 .toList();
         List<Presence> all = new ArrayList<>(List.of(self));
@@ -50,6 +64,7 @@ final class Peers {
                             all.stream().noneMatch(known -> addressOf(known).equals(addressOf(other))))
                     .ifPresent(all::add);
         }
+        lastHeard = List.copyOf(all);
         return new Census(self, List.copyOf(all));
     }
 

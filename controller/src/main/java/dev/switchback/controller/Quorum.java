@@ -95,11 +95,12 @@ final class Quorum {
     void catchUp() {
         while (!Thread.currentThread().isInterrupted()) {
             try {
-                if (!seat.caughtUp()) {
-                    read(null);
-                }
+                seat.awaitNewId();
+                read(null);
             } catch (ProblemException notYet) {
                 // The next round tries again.
+            } catch (InterruptedException stopping) {
+                Thread.currentThread().interrupt();
             }
             pause();
         }

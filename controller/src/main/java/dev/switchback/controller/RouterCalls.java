@@ -3,12 +3,16 @@ package dev.switchback.controller;
 import dev.switchback.protocol.ProblemException;
 import dev.switchback.protocol.routing.RouterCall;
 import java.time.Duration;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Which routers have called lately, for {@code status} alone. Each watches one controller, so all must be asked. */
 final class RouterCalls {
@@ -20,10 +24,16 @@ final class RouterCalls {
 
     private final Peers peers;
     private final Map<String, Long> heardNanos = new ConcurrentHashMap<>();
+    private final Map<String, Long> heardByOthersNanos = new ConcurrentHashMap<>();
     private volatile long listeningSinceNanos = System.nanoTime();
     private volatile Set<String> listeners = Set.of();
 
-    record Recent(List<String> routers) {}
+    /** An earlier release gives no times. */
+    record Recent(List<String> routers, Map<String, Long> nanosAgo) {
+        Recent {
+            nanosAgo = Objects.requireNonNullElse(nanosAgo, Map.of());
+        }
+    }
 
     RouterCalls(Peers peers) {
         this.peers = peers;
@@ -34,8 +44,10 @@ final class RouterCalls {
     }
 
     Recent recent() {
-        heardNanos.values().removeIf(heard -> System.nanoTime() - heard > SILENCE.toNanos());
-        return new Recent(List.copyOf(heardNanos.keySet()));
+        heardNanos.values().removeIf(RouterCalls::isLongAgo);
+        Map<String, Long> ago = new HashMap<>();
+        heardNanos.forEach((router, heard) -> ago.put(router, System.nanoTime() - heard));
+        return new Recent(List.copyOf(ago.keySet()), ago);
     }
 
     /** A controller that comes or goes takes its record of calls with it, so nobody is blamed for a while after. */
@@ -46,20 +58,45 @@ final class RouterCalls {
         }
     }
 
+    /** It asks the other controllers only about a router whose last known call is long enough ago. */
     Predicate<String> silent(Census census) {
         if (System.nanoTime() - listeningSinceNanos < SILENCE.toNanos()) {
             return _ -> false;
         }
-        Set<String> heard = new HashSet<>(recent().routers());
+        AtomicReference<@Nullable Boolean> allAnswered = new AtomicReference<>();
+        return router -> {
+            if (!hasCalled(router) && allAnswered.get() == null) {
+                allAnswered.set(learnFromOthers(census));
+            }
+            return !hasCalled(router) && Boolean.TRUE.equals(allAnswered.get());
+        };
+    }
+
+    private boolean hasCalled(String router) {
+        return Stream.of(heardNanos, heardByOthersNanos)
+                .map(calls -> calls.get(router))
+                .anyMatch(heard -> heard != null && !isLongAgo(heard));
+    }
+
+    private static boolean isLongAgo(long nanos) {
+        return System.nanoTime() - nanos > SILENCE.toNanos();
+    }
+
+    private boolean learnFromOthers(Census census) {
+        heardByOthersNanos.values().removeIf(RouterCalls::isLongAgo);
         try {
-            census.heard().stream()
-                    .filter(other -> !other.equals(census.self()))
-                    .forEach(other -> heard.addAll(peers.withId(other.id())
-                            .get(PATH, Recent.class, ANSWER_WAIT)
-                            .routers()));
+            for (Presence other : census.heard()) {
+                if (!other.equals(census.self())) {
+                    long asked = System.nanoTime();
+                    Recent recent = peers.withId(other.id()).get(PATH, Recent.class, ANSWER_WAIT);
+                    recent.routers()
+                            .forEach(router -> heardByOthersNanos.merge(
+                                    router, asked - recent.nanosAgo().getOrDefault(router, 0L), Math::max));
+                }
+            }
+            return true;
         } catch (ProblemException justGone) {
-            return _ -> false;
+            return false;
         }
-        return router -> !heard.contains(router);
     }
 }

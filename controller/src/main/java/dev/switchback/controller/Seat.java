@@ -107,6 +107,7 @@ final class Seat implements AutoCloseable {
                 raft.close();
                 run = new Run(RaftIds.fresh(config.name()), members, folder.read(), null, null);
             });
+            notifyAll();
         }
     }
 
@@ -140,6 +141,12 @@ final class Seat implements AutoCloseable {
 
     boolean caughtUp() {
         return run.id().equals(caughtUpAs);
+    }
+
+    synchronized void awaitNewId() throws InterruptedException {
+        while (caughtUp()) {
+            wait();
+        }
     }
 
     /** Whether it has caught up and is a full voter, so that the cluster can bear the loss of another. */

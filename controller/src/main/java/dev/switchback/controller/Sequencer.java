@@ -19,6 +19,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
@@ -26,6 +27,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -36,6 +38,11 @@ import org.slf4j.LoggerFactory;
 final class Sequencer {
     private static final Logger LOG = LoggerFactory.getLogger(Sequencer.class);
     private static final Duration TICK = Duration.ofMillis(100);
+    private static final Duration TICK_OF_A_FOLLOWER = Duration.ofMillis(250);
+
+    /** How often the rules run while no migration or index could have something come due. */
+    private static final Duration WHILE_STILL = Duration.ofSeconds(1);
+
     private static final int MAX_WAITING = 8192;
     private static final int MAX_BATCH = 256;
 
@@ -46,6 +53,11 @@ final class Sequencer {
     private final Timer commits;
     private final BlockingQueue<Pending> waiting = new ArrayBlockingQueue<>(MAX_WAITING);
     private final Semaphore work = new Semaphore(0);
+
+    private @Nullable Pass lastFruitless;
+
+    /** What the rules were given when they last found nothing to do. */
+    private record Pass(State state, Map<String, Boolean> live, long nanos) {}
 
     private record Pending(Input input, CompletableFuture<Proposal.Result> result) {}
 
@@ -97,8 +109,11 @@ final class Sequencer {
     void run() {
         try {
             while (true) {
-                var _ = work.tryAcquire(waiting.isEmpty() ? TICK.toMillis() : 0, TimeUnit.MILLISECONDS);
-                work.drainPermits();
+                Duration tick = seat.leads() ? TICK : TICK_OF_A_FOLLOWER;
+                boolean woken = work.tryAcquire(waiting.isEmpty() ? tick.toMillis() : 0, TimeUnit.MILLISECONDS);
+                if (work.drainPermits() > 0 || woken) {
+                    lastFruitless = null;
+                }
                 List<Pending> batch = new ArrayList<>();
                 waiting.drainTo(batch, MAX_BATCH);
                 try {
@@ -119,22 +134,23 @@ final class Sequencer {
         // Before the state, so that a decision never reaches the log of a later generation.
         RaftMember raft = seat.raft();
         State base = replica.state();
-        inbox.keepOnly(base.datasets().keySet());
-        inbox.indexes().keepOnly(base.search().indexes().keySet());
         if (!raft.leads()) {
-            throw noLeader();
+            forgetOthers(base);
+            batch.forEach(pending -> pending.result().completeExceptionally(noLeader()));
+            return;
         }
+        Map<String, Boolean> live = liveness.of(base.agents().keySet());
+        if (batch.isEmpty() && isStill(base, live)) {
+            return;
+        }
+        forgetOthers(base);
         List<Pending> all = new ArrayList<>(batch);
         Detaches.due(base, inbox).forEach(detach -> all.add(new Pending(detach, new CompletableFuture<>())));
         Suspensions.due(base, inbox).forEach(suspend -> all.add(new Pending(suspend, new CompletableFuture<>())));
         Takeovers.due(base, inbox, inbox.trials())
                 .ifPresent(cutOff -> all.add(new Pending(cutOff, new CompletableFuture<>())));
         all.addFirst(new Pending(new Input.ObserveIndexes(inbox.indexes().looks()), new CompletableFuture<>()));
-        all.addFirst(new Pending(
-                new Input.Observe(
-                        inbox.looks(base.recovering()),
-                        liveness.of(base.agents().keySet())),
-                new CompletableFuture<>()));
+        all.addFirst(new Pending(new Input.Observe(inbox.looks(base.recovering()), live), new CompletableFuture<>()));
         State state = base;
         List<Event> events = new ArrayList<>();
         List<Runnable> answers = new ArrayList<>();
@@ -158,6 +174,25 @@ final class Sequencer {
             sample.stop(commits);
         }
         answers.forEach(Runnable::run);
+        lastFruitless = events.isEmpty() ? new Pass(base, live, inbox.nanos()) : null;
+    }
+
+    private void forgetOthers(State state) {
+        inbox.keepOnly(state.datasets().keySet());
+        inbox.indexes().keepOnly(state.search().indexes().keySet());
+    }
+
+    /** Whether the rules would again find nothing to do. Any news in a report has woken the line. */
+    private boolean isStill(State state, Map<String, Boolean> live) {
+        Pass last = lastFruitless;
+        return last != null
+                && inbox.nanos() - last.nanos() < WHILE_STILL.toNanos()
+                && last.state().revision() == state.revision()
+                && last.live().equals(live)
+                && !inbox.trials().anyReached()
+                && state.recovering().isEmpty()
+                && state.search().indexes().isEmpty()
+                && state.datasets().values().stream().allMatch(dataset -> dataset.migration() == null);
     }
 
     static ProblemException noLeader() {

@@ -36,6 +36,10 @@ final class TrialDesk implements Takeovers.Trials {
         return wanted.getOrDefault(report.agent(), List.of());
     }
 
+    synchronized boolean anyReached() {
+        return reachedSinceNanos.values().stream().anyMatch(trials -> !trials.isEmpty());
+    }
+
     @Override
     public synchronized Optional<Duration> reached(String agent, Trial trial) {
         return Optional.ofNullable(

@@ -16,7 +16,7 @@ import java.util.function.Supplier;
 /** A worker's loops: one that looks at the store, others that act on what it saw, and what each is waiting for. */
 public final class Chores implements AutoCloseable {
     /** The pause of a loop that has nothing to do before the next look. */
-    public static final Duration UNTIL_A_LOOK = Duration.ofHours(1);
+    public static final Duration UNTIL_A_LOOK = Loops.UNTIL_RAISED;
 
     private static final Object ANY_ORDERS = new Object();
 

@@ -9,6 +9,9 @@ import org.slf4j.LoggerFactory;
 
 /** Threads that each repeat one task until they are closed. */
 public final class Loops implements AutoCloseable {
+    /** The pause of a loop that has nothing to do before its signal is raised. */
+    public static final Duration UNTIL_RAISED = Duration.ofHours(1);
+
     private static final Logger LOG = LoggerFactory.getLogger(Loops.class);
 
     private static final Duration LONG_PAUSE = Duration.ofSeconds(3);
@@ -27,7 +30,7 @@ public final class Loops implements AutoCloseable {
     }
 
     /** The same, with a pause that is asked for after each run. {@code last} runs once it has been closed. */
-    void start(String name, Signal signal, Supplier<Duration> pause, Task task, Runnable last) {
+    public void start(String name, Signal signal, Supplier<Duration> pause, Task task, Runnable last) {
         new Loop(name, signal, pause, task, last).goOn(signal.raises());
     }
 
