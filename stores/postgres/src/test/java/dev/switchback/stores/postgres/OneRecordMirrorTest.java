@@ -148,6 +148,15 @@ class OneRecordMirrorTest {
         });
     }
 
+    @Test
+    void releasingARowInTheMidstOfARoutedWriteLeavesItOneWrite() throws SQLException {
+        start("column-of-kept-child");
+        writeAlone(Kind.PATCH, "{\"lines\": [{\"line\": 3, \"item\": \"z\", \"memo\": \"new\"}]}");
+        assertThat(rig.get("1").version().counter()).isEqualTo(1);
+        assertThat(rig.database.texts("SELECT memo FROM memos WHERE invoice = 1"))
+                .containsExactly("new");
+    }
+
     private Rig start(String name) throws SQLException {
         return start(name, "");
     }

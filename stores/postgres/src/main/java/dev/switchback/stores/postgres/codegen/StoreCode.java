@@ -44,6 +44,12 @@ record StoreCode(
         return new StoreCode(blueprint, layouts, blueprint.tables(), blueprint.tables(), Purpose.EXACT_MIRROR);
     }
 
+    /** Adds the statements that go around our own writes, even within another's. They need {@code _outer} and {@code _ignored}. */
+    static Scope storing(Scope scope) {
+        return scope.with("beginStoring", scope.render("codegen/store#begin_storing"))
+                .with("endStoring", scope.render("codegen/store#end_storing"));
+    }
+
     /** A function of keys and their records. */
     String ofSet(String name) {
         return function(name, "_keys ${code}.key[], _records ${code}.record[]", block(this::compareSet));
@@ -68,8 +74,7 @@ record StoreCode(
     }
 
     private String block(Function<MappedTable, String> comparison) {
-        return blueprint
-                .scope()
+        return storing(blueprint.scope())
                 .with(
                         "declarations",
                         Sql.lines(tables, table -> layouts.scopeOf(table).render("codegen/store#declare")))

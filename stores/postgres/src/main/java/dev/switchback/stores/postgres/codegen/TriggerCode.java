@@ -190,16 +190,14 @@ public final class TriggerCode {
     }
 
     private String release(LayoutCode layouts, MappedTable table) {
-        return scopeOf(table)
+        return StoreCode.storing(scopeOf(table))
                 .with("key", keyOf(table, "OLD"))
                 .with("isRoot", table.equals(blueprint.old().root()))
-                .with("beginStoring", scope.render("codegen/one_record#begin_storing"))
                 .with(
                         "deletes",
                         Sql.lines(
                                 blueprint.newTables().reversed(),
                                 each -> layouts.scopeOf(each).render("codegen/triggers#release_rows")))
-                .with("endStoring", scope.render("codegen/one_record#end_storing"))
                 .render("codegen/triggers#release");
     }
 

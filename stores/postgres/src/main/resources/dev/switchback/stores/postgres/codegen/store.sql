@@ -15,20 +15,26 @@ ${declarations}
 BEGIN
 ${comparisons}
   IF ${differs} THEN
+${beginStoring}
+${deletes}
+${updates}
+${endStoring}
+  END IF;
+END
+
+-- name: begin_storing
     _outer := current_setting('switchback.storing', true);
     -- Our own triggers skip statements at this depth. What a user's trigger writes is deeper, and is not skipped.
     _ignored := set_config('switchback.storing', pg_trigger_depth()::text, true);
     IF ${state}.zone() IS NOT NULL THEN
       _ignored := set_config('TimeZone', ${state}.zone(), true);
     END IF;
-${deletes}
-${updates}
+
+-- name: end_storing
     IF ${state}.zone() IS NOT NULL THEN
       _ignored := set_config('TimeZone', 'UTC', true);
     END IF;
     _ignored := set_config('switchback.storing', coalesce(_outer, ''), true);
-  END IF;
-END
 
 -- name: declare
   _gone${n} ${rowType}[]; _changed${n} ${rowType}[]; _added${n} ${rowType}[];
