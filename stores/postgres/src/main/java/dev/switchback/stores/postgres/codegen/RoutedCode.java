@@ -21,19 +21,7 @@ record RoutedCode(Blueprint blueprint, LayoutCode layouts) {
         boolean moving = blueprint.move() != null;
         Scope shared = shared();
         Scope scope = deciding(shared, "k.", "s.", "k.epoch", "k.asked", shared.get("epochOfK"));
-        List<String> wholeFields =
-                layouts.form().whole().stream().map(MappedTable::field).toList();
         return scope.with("leave", scope.with("hasNoSetClause", false).render("codegen/routed#leave"))
-                        .with("fieldNames", Sql.textArray(Table.names(old.fields())))
-                        .with(
-                                "keyAsJson",
-                                Sql.each(
-                                        ", ", keyFields.size(), i -> Sql.literal(keyFields.get(i)) + ", k.k" + (i + 1)))
-                        .with("recordHasKey", blueprint.keys().matches("_record.", keyFields))
-                        .with("defaults", defaults(keyFields))
-                        .with("lessWholeFields", wholeFields.isEmpty() ? "" : " - " + Sql.textArray(wholeFields))
-                        .with("requestedRows", Sql.lines(requestedRows(), RequestedRows::statements))
-                        .with("patchTargets", patchTargets())
                         .with(
                                 "keptChecks",
                                 Sql.lines(requestedRows(), RequestedRows::keptCheck) + "\n"
@@ -72,12 +60,32 @@ record RoutedCode(Blueprint blueprint, LayoutCode layouts) {
                         migration == null
                                 ? ""
                                 : layouts.loadOne(blueprint.pins().records(migration.next())))
+                .with("requesting", requesting())
                 .with("tags", scope.render("codegen/routed#tags"))
                 .with(
                         "epochOfK",
                         blueprint.move() != null
                                 ? scope.render("move/move_outbox#epoch_of_key")
                                 : scope.fill("_fences[${sliceOfK} + 1]"));
+    }
+
+    private String requesting() {
+        Mapping old = blueprint.old();
+        List<String> keyFields = blueprint.keys().slicing().keyColumns();
+        List<String> wholeFields =
+                layouts.form().whole().stream().map(MappedTable::field).toList();
+        return blueprint
+                .scope()
+                .with("fieldNames", Sql.textArray(Table.names(old.fields())))
+                .with(
+                        "keyAsJson",
+                        Sql.each(", ", keyFields.size(), i -> Sql.literal(keyFields.get(i)) + ", k.k" + (i + 1)))
+                .with("recordHasKey", blueprint.keys().matches("_record.", keyFields))
+                .with("defaults", defaults(keyFields))
+                .with("lessWholeFields", wholeFields.isEmpty() ? "" : " - " + Sql.textArray(wholeFields))
+                .with("requestedRows", Sql.lines(requestedRows(), RequestedRows::statements))
+                .with("patchTargets", patchTargets())
+                .render("codegen/routed#requesting");
     }
 
     /** Adds the rules that decide an operation. {@code asked} and {@code found} begin the names of what they look at. */

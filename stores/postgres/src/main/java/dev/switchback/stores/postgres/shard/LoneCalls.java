@@ -34,8 +34,8 @@ final class LoneCalls {
     private volatile long nextTryNanos = System.nanoTime();
 
     LoneCalls(Scope scope) {
-        read = scope.fill("SELECT * FROM ${code}.read_one(?::text[], ?, ?)");
-        write = scope.fill("SELECT * FROM ${code}.write_one(?, ?::text[], ?, ?::text, ?::text[], ?::text[], ?, ?)");
+        read = columnsOf(scope.fill("${code}.read_one(?::text[], ?, ?)"));
+        write = columnsOf(scope.fill("${code}.write_one(?, ?::text[], ?, ?::text, ?::text[], ?::text[], ?, ?)"));
     }
 
     record Answer(
@@ -101,6 +101,11 @@ final class LoneCalls {
             nextTryNanos = System.nanoTime() + BETWEEN_TRIES.toNanos();
             return Optional.empty();
         }
+    }
+
+    /** A call in FROM would have its one row stored first. Without the OFFSET, it would be made again for each column. */
+    private static String columnsOf(String call) {
+        return "SELECT (answer).* FROM (SELECT " + call + " AS answer OFFSET 0) called";
     }
 
     private static String @Nullable [] array(@Nullable List<String> texts) {

@@ -55,19 +55,21 @@ BEGIN
 END $switchback$;
 
 CREATE FUNCTION ${code}.write_one(
-  _kind text, _parts text[], _epoch bigint, _body text, _if_match text[], _if_none_match text[], _row_wait_ms integer, _allowed_bytes bigint)
+  _kind text, _parts text[], _epoch bigint, _sent text, _if_match text[], _if_none_match text[], _row_wait_ms integer, _allowed_bytes bigint)
 RETURNS ${code}.answer LANGUAGE plpgsql AS $switchback$
 #variable_conflict use_column
 DECLARE
   _pinned text := ${pinSession};
   k ${code}.key := ${code}.one_key_of(_parts);
-  _json jsonb := _body::jsonb;
+  _body jsonb := _sent::jsonb;
   _ignored text := concat(pg_advisory_xact_lock_shared(${structureLock}), pg_advisory_xact_lock_shared(${fenceLock}),
                           set_config('lock_timeout', _row_wait_ms::text, true));
   _answer ${code}.answer;
   _fence bigint;
   _quiet boolean;
   _given ${code}.record;
+  _current ALIAS FOR _given;
+  _record ALIAS FOR _given;
   _after ${code}.record;
   _stored boolean;
   _found record;
@@ -94,7 +96,9 @@ ${respell}
       END IF;
     END IF;
   END IF;
-  _given := CASE WHEN _kind <> 'DELETE' THEN ${code}.requested(k, _given, _json) END;
+  IF _kind <> 'DELETE' THEN
+${requesting}
+  END IF;
 ${updateRow}
 
   -- A record with no root row to lock, or one whose other tables plain SQL wrote, can have changed since it was looked at.
@@ -189,7 +193,7 @@ EXISTS (SELECT FROM ${move}.outbox t WHERE t.link = ${linkOfK} AND ${versionMatc
 ${code}.is_quiet(${rootName}) AND ${typesHold} AND (true OR EXISTS (SELECT FROM ${root}))
 
 -- name: patches_only_the_root
-${isQuiet} AND _kind = 'PATCH' AND NOT _json ?| ${wholeFields}
+${isQuiet} AND _kind = 'PATCH' AND NOT _body ?| ${wholeFields}
 
 -- name: lock_and_load_row
     IF _quiet AND _kind = 'PATCH' AND _if_match IS NULL AND _if_none_match IS NULL THEN

@@ -21,31 +21,9 @@ CREATE FUNCTION ${code}.requested(k ${code}.key, _current ${code}.record, _body 
 RETURNS ${code}.record LANGUAGE plpgsql AS $switchback$
 #variable_conflict use_column
 DECLARE
-  _unknown jsonb := _body - ${fieldNames};
-  _implied jsonb;
-  _elements jsonb;
   _record ${code}.record;
 BEGIN
-  IF _unknown <> '{}' THEN
-    RAISE invalid_parameter_value USING MESSAGE = format('the record has no field %s',
-      (SELECT string_agg(to_json(name)::text, ', ') FROM jsonb_object_keys(_unknown) name));
-  END IF;
-  IF _current.${firstKeyField} IS NULL THEN
-    IF NOT _body ?& ${fieldNames} THEN
-      _implied := jsonb_build_object(${keyAsJson});
-${defaults}
-      _body := _implied || _body;
-    END IF;
-  ELSIF jsonb_path_exists(_body, 'strict $.* ? (@.type() == "object")') THEN
-    _body := (SELECT jsonb_object_agg(key, ${code}.merge_patch(CASE WHEN jsonb_typeof(value) <> 'object' THEN NULL::jsonb
-${patchTargets}
-                END, value)) FROM jsonb_each(_body));
-  END IF;
-  _record := jsonb_populate_record(_current, _body${lessWholeFields});
-${requestedRows}
-  IF (${recordHasKey}) IS NOT TRUE THEN
-    RAISE invalid_parameter_value USING MESSAGE = 'the key in the body is not the key in the path';
-  END IF;
+${requesting}
   RETURN _record;
 END $switchback$;
 
@@ -204,6 +182,34 @@ ${beforeList}
     EXIT WHEN _max_bytes <= 0;
   END LOOP;
 END $switchback$;
+
+-- name: requesting
+-- From _current and _body to _record, which may be another name for _current.
+DECLARE
+  _implied jsonb;
+  _elements jsonb;
+BEGIN
+  IF _body - ${fieldNames} <> '{}' THEN
+    RAISE invalid_parameter_value USING MESSAGE = format('the record has no field %s',
+      (SELECT string_agg(to_json(name)::text, ', ') FROM jsonb_object_keys(_body - ${fieldNames}) name));
+  END IF;
+  IF _current.${firstKeyField} IS NULL THEN
+    IF NOT _body ?& ${fieldNames} THEN
+      _implied := jsonb_build_object(${keyAsJson});
+${defaults}
+      _body := _implied || _body;
+    END IF;
+  ELSIF jsonb_path_exists(_body, 'strict $.* ? (@.type() == "object")') THEN
+    _body := (SELECT jsonb_object_agg(key, ${code}.merge_patch(CASE WHEN jsonb_typeof(value) <> 'object' THEN NULL::jsonb
+${patchTargets}
+                END, value)) FROM jsonb_each(_body));
+  END IF;
+  _record := jsonb_populate_record(_current, _body${lessWholeFields});
+${requestedRows}
+  IF (${recordHasKey}) IS NOT TRUE THEN
+    RAISE invalid_parameter_value USING MESSAGE = 'the key in the body is not the key in the path';
+  END IF;
+END;
 
 -- name: write_is_stale
 ${writersEpoch} IS DISTINCT FROM ${fence}

@@ -20,6 +20,10 @@ BEGIN
   IF NOT ${isOld} THEN
     PERFORM ${code}.is_verified(_link), ${code}.holds_every_record(_link);
   END IF;
+  -- Last, because these bring their own lock_timeout.
+  IF (_records[1]).${firstKeyField} IS NOT NULL THEN
+    PERFORM ${code}.read_one(_parts, -1, 0), ${code}.write_one('PATCH', _parts, -1, '{}', NULL, NULL, 100, 0);
+  END IF;
 END $switchback$;
 
 CREATE FUNCTION ${code}.warm_courier(_link integer) RETURNS void LANGUAGE plpgsql ${pinned} SET lock_timeout = '100ms' AS $switchback$
