@@ -3,11 +3,15 @@ package dev.switchback.agent.index;
 import static dev.switchback.agent.index.IndexOutageTest.fake;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.switchback.agent.traffic.Pending;
 import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.LayoutId;
 import dev.switchback.protocol.Version;
+import dev.switchback.protocol.data.DataReply;
+import dev.switchback.protocol.data.Operation;
 import dev.switchback.protocol.search.IndexDesign;
 import dev.switchback.protocol.search.IndexLayout;
+import dev.switchback.stores.api.Answers;
 import dev.switchback.stores.api.Feed;
 import dev.switchback.stores.api.SearchStore;
 import dev.switchback.stores.api.StoreException;
@@ -24,6 +28,7 @@ import org.junit.jupiter.api.Test;
 class IndexCourierTest {
     private static final IndexLayout LAYOUT = new IndexLayout(new LayoutId(5), null, new IndexDesign("staff", 0));
     private static final Duration PATIENCE = Duration.ofMinutes(1);
+    private static final DataReply SERVED = new DataReply.Served(List.of());
     private static final long OPEN_DOOR = 1;
 
     private final List<Feed.Entry> outbox = new CopyOnWriteArrayList<>();
@@ -51,10 +56,10 @@ class IndexCourierTest {
     @Test
     void aDrainInARoundWithHandedDocumentsGetsThoseAndTheOutbox() {
         hold = new CompletableFuture<>();
-        CompletableFuture<Void> first = write("a", OPEN_DOOR);
+        CompletableFuture<DataReply> first = write("a", OPEN_DOOR);
         sending.join();
         outbox.add(entry("plain", OPEN_DOOR));
-        CompletableFuture<Void> second = write("b", OPEN_DOOR);
+        CompletableFuture<DataReply> second = write("b", OPEN_DOOR);
         CompletableFuture<Void> drained = drain();
 
         hold.complete(null);
@@ -79,10 +84,14 @@ class IndexCourierTest {
         assertThat(bulks).containsExactly(List.of("a"));
     }
 
-    private CompletableFuture<Void> write(String key, long door) {
+    private CompletableFuture<DataReply> write(String key, long door) {
         outbox.add(entry(key, OPEN_DOOR));
-        return IndexCourier.settleAll(
-                index.couriers(0), List.of(List.of(key)), Map.of(LAYOUT.id(), entry(key, door)), PATIENCE);
+        Operation put = new Operation(Operation.Kind.PUT, List.of(key), new Epoch(1), "{}", null, null);
+        Answers answers = new Answers(List.of(SERVED), null, Map.of(LAYOUT.id(), entry(key, door)));
+        return new IndexConfirmer(() -> index.couriers(0).toList())
+                .confirm(List.of(Pending.of(List.of(put))), answers)
+                .getFirst()
+                .whenComplete((reply, _) -> assertThat(reply).isEqualTo(SERVED));
     }
 
     private CompletableFuture<Void> drain() {
