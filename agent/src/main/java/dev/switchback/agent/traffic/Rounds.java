@@ -88,6 +88,7 @@ public final class Rounds<T> {
             return parcels.size() == members.size() ? parcels : List.of();
         }
 
+        @SuppressWarnings("UndefinedEquals") // A future equals only itself.
         public boolean hasOthersThan(Set<CompletableFuture<T>> these) {
             return members.stream().anyMatch(waiter -> !these.contains(waiter.done()));
         }
