@@ -19,6 +19,7 @@ import java.util.stream.Stream;
  * What a courier has in hand: documents that writers were handed, and the versions that it has sent and has yet to clear.
  * All of it is in the outbox too, so to forget any only has it read and sent again. Whatever a failed call had is forgotten.
  */
+@SuppressWarnings("UndefinedEquals") // A writer equals only itself.
 final class Satchel {
     /** Each take is told of them, and each holds a checkpoint back. */
     private static final int MOST_UNCLEARED = 200;
