@@ -61,8 +61,13 @@ public record Blueprint(
                         + " SET lc_monetary FROM CURRENT SET lc_numeric FROM CURRENT SET lc_time FROM CURRENT SET default_text_search_config FROM CURRENT";
     }
 
-    /** The second layout. It is {@code attached} once its foreign keys and its own triggers are on. */
-    public record Migration(Mapping next, Expansion expansion, boolean attached) {}
+    /**
+     * The second layout.
+     *
+     * @param attached once its foreign keys and its own triggers are on
+     * @param mapsNothing neither layout has SQL of a plan's, and both have the same tables but for their definitions
+     */
+    public record Migration(Mapping next, Expansion expansion, boolean attached, boolean mapsNothing) {}
 
     public static Blueprint single(
             Session session, Keys keys, long generation, Layout layout, List<Field> remembered, List<Doomed> doomed) {
@@ -97,7 +102,12 @@ public record Blueprint(
             // Staging has spelled out the old layout's arrays for the tables that replace its own.
             next = next.giving(next.fields(), old.wholeFields());
         }
-        return new Blueprint(keys, generation, old, fields, new Migration(next, expansion, attached), null);
+        boolean mapsNothing = old.adopted()
+                && layout.record() == null
+                && layout.tables().equals(old.layout().tables())
+                && layout.tables().stream().allMatch(table -> table.rows() == null);
+        return new Blueprint(
+                keys, generation, old, fields, new Migration(next, expansion, attached, mapsNothing), null);
     }
 
     public Blueprint in(Move part) {

@@ -22,6 +22,11 @@ record MirrorCode(Blueprint blueprint, LayoutCode layouts) {
         return String.join(
                 "\n",
                 mirroring(),
+                Sql.lines(
+                        blueprint.old().tables(),
+                        table -> MirrorRowCode.of(blueprint, layouts, table)
+                                .map(MirrorRowCode::function)
+                                .orElse("")),
                 backfill(),
                 verification(),
                 blueprint.scope().render("codegen/shadow_read#functions"));

@@ -6,6 +6,7 @@ import dev.switchback.stores.postgres.catalog.Table.Column;
 import dev.switchback.stores.postgres.sql.Scope;
 import dev.switchback.stores.postgres.sql.Sql;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 
@@ -91,7 +92,10 @@ final class WrittenCode {
             return "";
         }
         List<String> oldOnly = Table.names(blueprint.oldOnlyColumns(table));
-        return old.with("newKey", blueprint.keys().of("n.", table.key()))
+        Optional<MirrorRowCode> alone = MirrorRowCode.of(blueprint, layouts, table);
+        return old.with("rowIdentity", alone.map(code -> code.identity("n.")).orElse(""))
+                .with("mirrorsRowAlone", alone.map(code -> code.call("_found")).orElse("false"))
+                .with("newKey", blueprint.keys().of("n.", table.key()))
                 .with("sameIdentity", identical(table.identity()))
                 .with("changesOldSide", blueprint.isDropped(table) ? "true" : "NOT " + identical(oldOnly))
                 .with("onConflict", scope.render("codegen/sole_layout#on_conflict"))

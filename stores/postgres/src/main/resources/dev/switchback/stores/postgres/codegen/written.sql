@@ -83,7 +83,7 @@ ${statements}
       _found record;
       k ${code}.key;
     BEGIN
-      SELECT ${newKey} AS _key, f.epoch AS _epoch, f.open AND ${changesOldSide} AS _old_side INTO _found
+      SELECT ${newKey} AS _key, f.epoch AS _epoch, f.open AND ${changesOldSide} AS _old_side${rowIdentity} INTO _found
       FROM (SELECT * FROM ${oldRows} t LIMIT 1) o, (SELECT * FROM ${newRows} t LIMIT 1) n,
            LATERAL (SELECT (${newKey}).*) k, LATERAL (SELECT epoch, open FROM ${state}.fences WHERE slice = ${sliceOfK} OFFSET 0) f
       WHERE ${sameIdentity} AND (${keyOfK}) IS NOT NULL AND NOT EXISTS (SELECT FROM new_rows OFFSET 1) AND NOT (${unadmitted});
@@ -93,7 +93,9 @@ ${statements}
 ${noteOldSide}
         INSERT INTO ${state}.versions AS v VALUES (${keyOfK}, _found._epoch, 1, ${mirror})
         ${onConflict};
-        _ignored := ${code}.mirror_one(k, ${loadOld});
+        IF NOT ${mirrorsRowAlone} THEN
+          _ignored := ${code}.mirror_one(k, ${loadOld});
+        END IF;
         RETURN NULL;
       END IF;
     END;

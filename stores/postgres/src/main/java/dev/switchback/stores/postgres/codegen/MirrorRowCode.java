@@ -1,0 +1,92 @@
+package dev.switchback.stores.postgres.codegen;
+
+import dev.switchback.stores.postgres.catalog.MappedTable;
+import dev.switchback.stores.postgres.catalog.Table;
+import dev.switchback.stores.postgres.catalog.Table.Column;
+import dev.switchback.stores.postgres.sql.Sql;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+
+/** Fills in mirror_row.sql, for an old table and the one that replaces it row for row. */
+record MirrorRowCode(Blueprint blueprint, LayoutCode layouts, MappedTable old, MappedTable next) {
+    static Optional<MirrorRowCode> of(Blueprint blueprint, LayoutCode layouts, MappedTable old) {
+        Blueprint.Migration migration = blueprint.migration();
+        if (migration == null || !migration.mapsNothing()) {
+            return Optional.empty();
+        }
+        return migration.expansion().replacements().stream()
+                .filter(replacement -> replacement.table().equals(old.name()))
+                .flatMap(replacement -> blueprint.newTables().stream()
+                        .filter(table -> table.name().equals(replacement.staged())))
+                .map(next -> new MirrorRowCode(blueprint, layouts, old, next))
+                .filter(MirrorRowCode::isRowForRow)
+                .findFirst();
+    }
+
+    /** Under another identity, a changed row could be taken for one of its neighbours. */
+    private boolean isRowForRow() {
+        List<String> columns = Pins.namesOf(old);
+        return Set.copyOf(old.identity()).equals(Set.copyOf(next.identity()))
+                && columns.containsAll(next.storedNames())
+                && Pins.namesOf(next).containsAll(columns)
+                && !assigned().isEmpty();
+    }
+
+    String function() {
+        List<String> identity = old.identity();
+        return StoreCode.storing(layouts.scopeOf(next))
+                .with("oldTable", blueprint.pins().table(old))
+                .with(
+                        "parameters",
+                        Sql.list(
+                                identity,
+                                name -> old.table()
+                                        .exactColumn(name)
+                                        .orElseThrow()
+                                        .type()))
+                .with(
+                        "isTheRow",
+                        Sql.each(
+                                " AND ",
+                                identity.size(),
+                                i -> "o." + Sql.identifier(identity.get(i)) + " = $" + (i + 1)))
+                .with("converted", converted("o.", next.stored()))
+                .with("assignments", Sql.list(assigned(), name -> "%s = r.%1$s".formatted(Sql.identifier(name))))
+                .with("heldColumns", Sql.columns("t.", assigned()))
+                .with("wantedColumns", Sql.columns("r.", assigned()))
+                .with("convertedBack", converted("t.", old.table().columns()))
+                .with("oldColumns", Sql.columns("o.", Pins.namesOf(old)))
+                .render("codegen/mirror_row#function");
+    }
+
+    /** More items for a select list: the identity of the row with this prefix. */
+    String identity(String prefix) {
+        List<String> identity = old.identity();
+        return Sql.each("", identity.size(), i -> ", " + prefix + Sql.identifier(identity.get(i)) + " AS " + part(i));
+    }
+
+    /** A call of the function, with the identity that was selected into a variable. */
+    String call(String variable) {
+        return layouts.scopeOf(next)
+                .with("arguments", Sql.each(", ", old.identity().size(), i -> variable + "." + part(i)))
+                .fill("${code}.mirror_row_${n}(${arguments})");
+    }
+
+    private List<String> assigned() {
+        return Table.names(next.stored().stream()
+                .filter(column -> !column.alwaysIdentity() && !next.identity().contains(column.name()))
+                .toList());
+    }
+
+    private String converted(String prefix, List<Column> targets) {
+        return Sql.list(
+                targets,
+                column -> layouts.form().conversions().convert(next.name(), column, prefix + column.quoted()) + "::"
+                        + column.type());
+    }
+
+    private static String part(int index) {
+        return "_identity" + index;
+    }
+}
