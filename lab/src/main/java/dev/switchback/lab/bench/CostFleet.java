@@ -99,8 +99,8 @@ final class CostFleet {
         }
     }
 
-    void cutOverSplit() {
-        command("cutover", Job.MIGRATION, "--wait");
+    void cutOver() {
+        command("cutover", migration == Migration.MOVE ? "move" : Job.MIGRATION, "--wait");
     }
 
     Shards twin() {

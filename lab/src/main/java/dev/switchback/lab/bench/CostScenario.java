@@ -137,13 +137,15 @@ final class CostScenario implements Callable<Integer> {
                 fleet.upWithTwin(Migration.SPLIT);
                 lone.routedWrites("mirrored_write");
                 lone.sqlWrites("sql_mirrored_write");
-                fleet.cutOverSplit();
+                fleet.cutOver();
                 lone.routedWrites("cut_over_write");
                 lone.routedReads("cut_over_read");
             }
             case MOVE -> {
                 fleet.upWithTwin(Migration.MOVE);
                 lone.routedWrites("moved_write");
+                fleet.cutOver();
+                lone.routedWrites("cut_over_moved_write");
             }
             case INDEX -> {
                 fleet.upWithTwin(Migration.INDEX);
