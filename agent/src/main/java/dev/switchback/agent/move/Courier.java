@@ -73,13 +73,13 @@ public final class Courier {
         return rounds.next(keys, own, patience);
     }
 
-    /** Settles what nobody waits for: SQL's writes at once, and the rest now and then. */
+    /** Settles what nobody waits for: unwrapped SQL at once, which only the old store takes, and the rest now and then. */
     CompletableFuture<?> tend(Duration patience) {
-        return System.nanoTime() - takeDueNanos >= 0
-                ? settle(patience)
-                : glances.next(patience)
-                        .thenCompose(
-                                found -> found ? settle(patience) : CompletableFuture.completedFuture(NOTHING_TAKEN));
+        if (System.nanoTime() - takeDueNanos >= 0) {
+            return settle(patience);
+        }
+        return (mayBeUndone ? CompletableFuture.completedFuture(false) : glances.next(patience))
+                .thenCompose(found -> found ? settle(patience) : CompletableFuture.completedFuture(NOTHING_TAKEN));
     }
 
     /** Whether this version is settled, though its entry may still be in the outbox. */

@@ -57,7 +57,7 @@ record Cargo(
                 .map(each -> new Item(Items.id(each.getKey()), each.getValue(), null))
                 .toList();
         items.forEach(item ->
-                stamps.merge(side.disk().bucketOf(item.key()), item.version().epoch(), (a, b) -> a.isAfter(b) ? b : a));
+                stamps.put(side.disk().bucketOf(item.key()), item.version().epoch()));
         return new Cargo(stamps, items, Map.of(), Map.of(), 0, Epoch.NONE, List.of());
     }
 

@@ -101,7 +101,17 @@ record MemoryOutbox(MemorySide side) implements Outbox {
 
     @Override
     public boolean clearOwn(Map<List<String>, Version> landed) {
-        return side.disk().move != null && clear(Cargo.ofVersions(side, landed).parcel());
+        if (side.disk().move == null) {
+            return false;
+        }
+        if (side.isOld()) {
+            return clear(Cargo.ofVersions(side, landed).parcel());
+        }
+        return landed.entrySet().stream().allMatch(own -> {
+            int entries = side.link().outbox.size();
+            return clear(Cargo.ofVersions(side, Map.ofEntries(own)).parcel())
+                    && side.link().outbox.size() < entries;
+        });
     }
 
     @Override

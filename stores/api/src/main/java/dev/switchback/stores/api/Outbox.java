@@ -44,7 +44,7 @@ public interface Outbox {
      */
     boolean landOwn(List<OwnParcel> parcels);
 
-    /** As {@link #clear}, for the versions of own parcels. */
+    /** As {@link #clear}, for own parcels. The new store stops, with false, at one that it has no entry for at its stamp. */
     boolean clearOwn(Map<List<String>, Version> landed);
 
     /** Whether SQL or a batch may have left an entry. It costs far less than a take. */

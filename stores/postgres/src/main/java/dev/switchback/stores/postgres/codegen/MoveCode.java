@@ -92,9 +92,13 @@ public record MoveCode(Blueprint blueprint, Move move, LayoutCode layouts) {
 
     private String ownParcels() {
         Scope scope = scope();
+        boolean exact = layouts.form().exact();
         return StoreCode.exact(blueprint, layouts).ofOne("store_exactly_one") + "\n"
                 + new OneRecordCode(blueprint, layouts.form())
                         .withUpdate(scope)
+                        .with("pinSession", new SessionPins(blueprint.scope()).ensure())
+                        .with("moneyClause", exact ? "SET " + RecordForm.MONEY : "")
+                        .with("pinMoney", exact ? "set_config('lc_monetary', 'C', true)" : "NULL")
                         .with("loadOld", layouts.loadOne(blueprint.pins().records(blueprint.old())))
                         .with("isUsual", scope.render("move/move_own#usual_in_" + (move.isOld() ? "old" : "new")))
                         .render("move/move_own#functions");

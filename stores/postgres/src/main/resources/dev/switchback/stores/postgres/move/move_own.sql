@@ -2,27 +2,47 @@
 -- changed nothing, and the entry in the outbox then goes the way of move_outbox.sql, which has the last word on everything unusual.
 
 -- name: functions
+-- Null for a record that is large, or whose rows hold more than it can tell. _record will do if it _is_its_row: anything else may
+-- depend on how money is spelled.
+CREATE FUNCTION ${code}.pack_own(k ${code}.key, _record ${code}.record, _is_its_row boolean) RETURNS text[] LANGUAGE plpgsql ${moneyClause} AS $switchback$
+DECLARE
+  _read record;
+  _written text;
+BEGIN
+  IF pg_column_size(_record) > ${ownBytes} THEN
+    RETURN NULL;
+  END IF;
+  IF _is_its_row IS NOT TRUE THEN
+    _read := ${code}.read_out(ARRAY[k]);
+    IF _read._unfit <> '{}' THEN
+      RETURN NULL;
+    END IF;
+    _record := _read._records[1];
+  END IF;
+  _written := _record;
+  RETURN CASE WHEN coalesce(octet_length(_written), 0) <= ${ownBytes}
+    THEN ARRAY[k::text, _written, ${code}.amendment()::text, CASE WHEN ${hasSequences} THEN ${code}.sequences()::text END] END;
+END $switchback$;
+
 -- Whether it has stored the record, as a version that it did not have. The stamp is the version's epoch, so no first mark is later.
 CREATE FUNCTION ${code}.land_own(_link integer, _epoch bigint, _counter bigint, _key text, _written text, _amendment text, _sequences text)
-RETURNS boolean LANGUAGE plpgsql ${pinned} SET lock_timeout = '2s' AS $switchback$
+RETURNS boolean LANGUAGE plpgsql AS $switchback$
 #variable_conflict use_column
 DECLARE
+  _pinned text := ${pinSession};
   k ${code}.key;
   _given ${code}.record;
   _after ${code}.record;
   _quiet boolean;
   _stored boolean;
-  _outer text;
-  _ignored text;
+  _ignored text := concat(pg_advisory_xact_lock_shared(${structureLock}), pg_advisory_xact_lock_shared(${fenceLock}),
+                          set_config(${landing}, 'on', true), ${pinMoney});
 BEGIN
-  _ignored := pg_advisory_xact_lock_shared(${structureLock});
-  _ignored := pg_advisory_xact_lock_shared(${fenceLock});
   IF _amendment::integer <> ${code}.amendment() OR ${code}.owes() THEN
     RETURN false;
   END IF;
   k := _key;
   _given := _written;
-  _ignored := set_config(${landing}, 'on', true);
   _ignored := ${code}.lock_link(_link);
   IF NOT ${isOld} THEN
     _ignored := set_config('lock_timeout', '1ms', true);
@@ -62,27 +82,36 @@ EXCEPTION WHEN OTHERS THEN
   RETURN false;
 END $switchback$;
 
+-- The old store clears many at a time. In the new one a client waits, so it is one statement for each, which locks the stamp that it checks.
 CREATE FUNCTION ${code}.clear_own(_link integer, _parts text[], _epochs bigint[], _counters bigint[])
-RETURNS boolean LANGUAGE plpgsql ${pinned} SET lock_timeout = '2s' AS $switchback$
+RETURNS boolean LANGUAGE plpgsql AS $switchback$
+#variable_conflict use_column
 DECLARE
-  _keys ${code}.key[] := ${code}.keys_of(_parts);
-  _stamps bigint[];
-  _place integer;
+  _pinned text := ${pinSession};
+  _keys ${code}.key[] := CASE WHEN cardinality(_epochs) = 1 THEN ARRAY[${code}.one_key_of(_parts)] ELSE ${code}.keys_of(_parts) END;
+  _ignored text := ${pinMoney};
   k ${code}.key;
 BEGIN
-  IF NOT ${isOld} THEN
-    FOR _i IN 1 .. cardinality(_keys) LOOP
-      k := _keys[_i];
-      _place := (${sliceOfK}) % ${buckets} + 1;
-      _stamps[_place] := least(_stamps[_place], _epochs[_i]);
-    END LOOP;
+  IF ${isOld} THEN
+    RETURN ${code}.clear_entries(_link, NULL, _keys, _epochs, _counters);
   END IF;
-  RETURN ${code}.clear_entries(_link, _stamps, _keys, _epochs, _counters);
+  _ignored := concat(set_config('synchronous_commit', 'off', true), pg_advisory_xact_lock_shared(${structureLock}));
+  FOR _i IN 1 .. cardinality(_keys) LOOP
+    k := _keys[_i];
+    DELETE FROM ${move}.outbox t
+    WHERE t.link = _link AND ${versionMatches} AND (t.epoch, t.counter) <= (_epochs[_i], _counters[_i])
+      AND EXISTS (SELECT FROM ${move}.fences f WHERE f.slice = ${sliceOfK} AND f.stamp = _epochs[_i] FOR SHARE);
+    IF NOT FOUND THEN
+      RETURN false;
+    END IF;
+    _ignored := ${code}.note_changed(_link, ARRAY[k]);
+  END LOOP;
+  RETURN true;
 END $switchback$;
 
-CREATE FUNCTION ${code}.holds_transactions(_link integer) RETURNS boolean
-LANGUAGE plpgsql STABLE SET enable_seqscan = off SET enable_bitmapscan = off SET plan_cache_mode = force_generic_plan SET lock_timeout = '2s' AS $switchback$
+CREATE FUNCTION ${code}.holds_transactions(_link integer) RETURNS boolean LANGUAGE plpgsql AS $switchback$
 DECLARE
+  _pinned text := ${pinSession};
   _ignored text := pg_advisory_xact_lock_shared(${structureLock});
 BEGIN
   RETURN EXISTS (SELECT FROM ${move}.outbox WHERE link = _link AND xid <> 0);
@@ -119,12 +148,8 @@ FROM ${move}.fences f, ${state}.state WHERE f.slice = ${sliceOfK} AND generation
         SET CONSTRAINTS ALL IMMEDIATE;
         _ignored := CASE WHEN ${state}.zone() IS NOT NULL THEN set_config('TimeZone', 'UTC', true) END;
       END IF;
-      IF _apart AND current_setting('switchback.captured', true) IS DISTINCT FROM 'on' AND coalesce(pg_column_size(_after), 0) <= ${ownBytes}
-         AND (${rowsAreRecords} OR (${code}.read_out(ARRAY[k]))._unfit = '{}') THEN
-        _answer.parcel := ARRAY[k::text, _after::text, ${code}.amendment()::text, CASE WHEN ${hasSequences} THEN ${code}.sequences()::text END];
-        IF octet_length(_answer.parcel[2]) > ${ownBytes} THEN
-          _answer.parcel := NULL;
-        END IF;
+      IF _apart AND current_setting('switchback.captured', true) IS DISTINCT FROM 'on' THEN
+        _answer.parcel := ${code}.pack_own(k, _after, ${rowsAreRecords} AND _stored);
       END IF;
     END;
   END IF;
