@@ -102,11 +102,13 @@ final class Network {
         crashAtUnsynced = true;
     }
 
+    /** It gives no watches, so the looks never stop. */
     StoreDriver driverOf(String agent) {
         return Calls.intercept(
                 StoreDriver.class,
-                (method, arguments) ->
-                        remote(agent, machineOf(method, arguments), method, Calls.invoke(stores, method, arguments)));
+                (method, arguments) -> method.getName().equals("watch")
+                        ? List.of()
+                        : remote(agent, machineOf(method, arguments), method, Calls.invoke(stores, method, arguments)));
     }
 
     private Machine machineOf(Method opening, Object[] arguments) {

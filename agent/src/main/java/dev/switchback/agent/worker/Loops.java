@@ -74,20 +74,21 @@ public final class Loops implements AutoCloseable {
         }
 
         private void handOver(Thread.Builder kind, Task part) {
-            Thread thread = kind.name(name).unstarted(() -> {
+            Runnable body = () -> {
                 try {
                     part.run();
                 } catch (InterruptedException stopped) {
                     LOG.debug("{} stopped", name);
                     last.run();
                 } finally {
-                    threads.remove(Thread.currentThread());
+                    synchronized (Loops.this) {
+                        threads.remove(Thread.currentThread());
+                    }
                 }
-            });
+            };
             synchronized (Loops.this) {
                 if (!closed) {
-                    threads.add(thread);
-                    thread.start();
+                    threads.add(kind.name(name).start(body));
                     return;
                 }
             }
