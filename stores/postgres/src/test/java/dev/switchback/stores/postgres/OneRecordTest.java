@@ -73,7 +73,7 @@ class OneRecordTest {
             lone.database.alter("DROP FUNCTION " + CODE + "write, " + CODE + "read");
             // As an earlier release left it.
             set.database.alter("DROP FUNCTION " + CODE + "write_one, " + CODE + "read_one");
-            Random random = new Random(shape.ordinal());
+            Random random = new Random(shape.name().hashCode());
             Set<String> met = new TreeSet<>();
             for (int step = 0; step < 250; step++) {
                 Operation write = someWrite(lone, random);
@@ -142,6 +142,30 @@ class OneRecordTest {
                     CREATE CONSTRAINT TRIGGER meddle AFTER INSERT ON docs INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION meddle()""");
             rig.put("2", "{}");
             assertThat(rig.get("1").record()).isEqualTo(record);
+        }
+    }
+
+    @Test
+    void norDoesItReachTheTriggersOfATableWhoseOwnColumnsIgnoreIt() throws SQLException {
+        String schema = """
+                CREATE TABLE docs (id integer PRIMARY KEY, title text);
+                CREATE FUNCTION meddle() RETURNS trigger LANGUAGE plpgsql AS $$
+                  BEGIN NEW.title := 'a'::bytea::text; SET bytea_output = escape; RETURN NEW; END $$;
+                CREATE TRIGGER meddle BEFORE INSERT ON docs FOR EACH ROW EXECUTE FUNCTION meddle()""";
+        try (Rig rig = new Rig(schema, Json.MAPPER.readTree(Shape.ONE_ROW.tables)).adopt()) {
+            rig.put("1", "{}");
+            assertThat(rig.put("2", "{}").record()).contains("x61");
+        }
+    }
+
+    @Test
+    void aPatchOfTheRootsFieldsLeavesFurtherTablesUncompared() throws SQLException {
+        try (Rig rig = Shape.WITH_A_FURTHER_TABLE.adopt()) {
+            rig.put("1", "{\"parts\": [{\"n\": 1}]}");
+            rig.database.alter("DROP FUNCTION " + CODE + "store_old_one");
+            assertThat(rig.patch("1", "{\"score\": 2}"))
+                    .extracting(RecordResult::record)
+                    .isEqualTo(rig.get("1").record());
         }
     }
 

@@ -96,7 +96,7 @@ public record MoveCode(Blueprint blueprint, Move move, LayoutCode layouts) {
         return StoreCode.exact(blueprint, layouts).ofOne("store_exactly_one") + "\n"
                 + new OneRecordCode(blueprint, layouts.form())
                         .withUpdate(scope)
-                        .with("pinSession", new SessionPins(blueprint.scope()).ensure())
+                        .with("pinSession", new SessionPins(blueprint).ensure())
                         .with("moneyClause", exact ? "SET " + RecordForm.MONEY : "")
                         .with("pinMoney", exact ? "set_config('lc_monetary', 'C', true)" : "NULL")
                         .with("loadOld", layouts.loadOne(blueprint.pins().records(blueprint.old())))

@@ -20,9 +20,10 @@ record OneRecordCode(Blueprint blueprint, RecordForm form) {
         Keys keys = blueprint.keys();
         boolean moving = blueprint.move() != null;
         boolean splitting = blueprint.migration() != null;
-        SessionPins pins = new SessionPins(shared);
+        SessionPins pins = new SessionPins(blueprint);
         Scope scope = RoutedCode.deciding(shared, "_", "_", "_epoch", "_epoch", "_fence")
                 .with("pinSession", pins.ensure())
+                .with("pinTheRest", pins.ensureTheRest())
                 .with("leave", shared.with("hasNoSetClause", true).render("codegen/routed#leave"))
                 .with("typesHold", typesHold(shared))
                 .with("marker", ReplyLimit.MARKER)

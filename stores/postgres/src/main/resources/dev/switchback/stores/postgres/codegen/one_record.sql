@@ -113,6 +113,7 @@ ${keepSpelling}
   END IF;
 
   IF _stored IS NOT TRUE THEN
+    ${pinTheRest}
 ${insertOrDeleteRow}
     IF _stored IS NOT TRUE THEN
       IF _stored IS NULL THEN

@@ -5,7 +5,7 @@
 -- name: functions
 CREATE FUNCTION ${code}.pinned_settings() RETURNS text[] LANGUAGE plpgsql IMMUTABLE ${pinned} SET lock_timeout = '2s' AS $switchback$
 BEGIN
-  RETURN ${current};
+  RETURN ARRAY[${current}];
 END $switchback$;
 
 CREATE FUNCTION ${code}.pin_settings(_values text[]) RETURNS text LANGUAGE plpgsql AS $switchback$
@@ -16,4 +16,5 @@ BEGIN
 END $switchback$;
 
 -- name: ensure
-CASE WHEN ${current} OPERATOR(pg_catalog.<>) ${code}.pinned_settings() THEN ${code}.pin_settings(${code}.pinned_settings()) END
+CASE WHEN ARRAY[${current}] OPERATOR(pg_catalog.<>) ARRAY[${wanted}]
+     THEN ${code}.pin_settings(${code}.pinned_settings()) END
