@@ -13,7 +13,7 @@ import java.time.Duration;
 final class Gate {
     private static final long ROUND = Duration.ofMillis(100).toNanos();
     private static final long STALL = Duration.ofSeconds(1).toNanos();
-    private static final long SHORT_DELAY = Duration.ofMillis(40).toNanos();
+    private static final long SHORT_DELAY = Duration.ofMillis(100).toNanos();
 
     /** An agent gives a request up after 4 s, and a router stops trying after 5. */
     private static final long FATAL_DELAY = Duration.ofSeconds(3).toNanos();

@@ -22,7 +22,7 @@ import java.util.Set;
  * no cost. One for each event loop.
  */
 final class Turnstile {
-    private static final int REFUSALS_AT_A_TURN = 64;
+    private static final int REFUSALS_AT_A_TURN = 32;
 
     /** A request that has waited this long may well have lost its client, which only a further read would show. */
     private static final long STALE_NANOS = Duration.ofSeconds(1).toNanos();
