@@ -95,7 +95,8 @@ final class JavaNodes implements Launcher {
         if (Runtime.getRuntime().availableProcessors() < FEWEST_CORES_TO_OPTIMISE) {
             options.add("-XX:TieredStopAtLevel=1");
         } else if (role != Role.CONTROLLER) {
-            options.addAll(STEADY_CODE);
+            String trial = System.getenv().getOrDefault("TRIAL", "");
+            options.addAll(trial.equals("steady") ? STEADY_CODE : List.of(trial.split(" ")));
         }
         ManagementFactory.getRuntimeMXBean().getInputArguments().stream()
                 .filter(option -> option.startsWith("-XX:AOTCache="))

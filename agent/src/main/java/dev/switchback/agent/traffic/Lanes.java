@@ -47,6 +47,8 @@ public final class Lanes {
     private final Deque<Pending> queue = new ArrayDeque<>();
     private final Set<List<String>> busyKeys = new HashSet<>();
     private int running;
+    private boolean company;
+    private static final long GAP = 1000L * Integer.getInteger("x.gap", 0);
     private int groupsInStore;
     private long lastGroupBeganNanos;
 
@@ -63,6 +65,7 @@ public final class Lanes {
 
     /** If this throws, as it does while the agent stops, the router sends the request elsewhere, so it must not be queued. */
     public synchronized void submit(Pending pending) {
+        company |= groupsInStore > 0;
         if (isFree(pending)) {
             openLane();
         }
@@ -96,7 +99,7 @@ public final class Lanes {
     /** Waking a thread costs more than all else here, so none is woken while a lane is on its way to the queue. */
     private void openLane() {
         if (running > groupsInStore) {
-            if (groupsInStore == 0) {
+            if (groupsInStore == 0 && !(company && GAP > 0)) {
                 notifyAll();
             }
         } else if (running < width) {
@@ -157,6 +160,7 @@ public final class Lanes {
     private synchronized List<Pending> take() {
         awaitHeadStart();
         List<Pending> group = queue.isEmpty() ? List.of() : nextGroup();
+        company = group.size() > 1;
         if (group.isEmpty()) {
             running--;
             return group;
@@ -194,8 +198,10 @@ public final class Lanes {
 
     /** A group's end wakes nobody, because its own lane goes on to take whatever waits. */
     private synchronized void awaitHeadStart() {
-        while (groupsInStore > 0 && !queue.isEmpty() && queue.size() < ENOUGH_FOR_A_GROUP) {
-            long left = lastGroupBeganNanos + headStart.toNanos() - System.nanoTime();
+        company |= !queue.isEmpty() && groupsInStore > 0;
+        while (queue.size() < ENOUGH_FOR_A_GROUP) {
+            long wait = groupsInStore > 0 ? (queue.isEmpty() ? 0 : headStart.toNanos()) : company ? GAP : 0;
+            long left = lastGroupBeganNanos + wait - System.nanoTime();
             if (left <= 0) {
                 return;
             }
