@@ -1,10 +1,20 @@
 #!/bin/bash
-# Eight variants of the nodes, four at a time on eight cores each, in turn with each call.
-H=-Dx.head=2000
-V=(steady -Dx=0 "$H" "$H -Dx.gap=1500" "$H -Dx.epoll=true" "$H -XX:+UseTransparentHugePages -Dvertx.disableContextTimings=true -Dio.netty.allocator.type=pooled" "$H -Dx.linger=1000" "$H -Dx.gap=1500 -Dx.loops=1")
+# Variants of the nodes, three at a time on eight cores each, in turn with each call. The first call trains a cache.
+cd ../candidate
 n=$(cat ../turn 2>/dev/null || echo 0); echo $((n+1)) >../turn
-for slot in 0 1 2 3; do
-  v=$(( (n % 2) * 4 + (slot + n / 2) % 4 ))
-  (TRIAL=${V[$v]} timeout 62 taskset -c $((slot*8))-$((slot*8+7)) bin/bench cost --only nodes >../out.$slot 2>&1; echo "$v $(grep TRIAL ../out.$slot || tail -c 400 ../out.$slot)") &
+A=-Dx=0 T=-XX:+UseTransparentHugePages L=-Dx.loops=2
+TURNS=("$A steady record" "steady-agent $L $A" "trained steady $A" "steady-agent trained steady" "$A $T trained" "steady steady-agent $T")
+slot=0
+for v in ${TURNS[$n]}; do
+  (TRIAL=$v timeout 68 taskset -c $((slot*10))-$((slot*10+7)) bin/bench cost --only nodes >../out.$slot 2>&1; echo "$v $(grep TRIAL ../out.$slot || tail -c 400 ../out.$slot)") &
+  slot=$((slot+1))
 done
 wait
+if ((n == 0)); then
+  source bin/setup.sh; ROOT=$PWD; need_java
+  for args in trained-*.args; do
+    "$JAVA_HOME/bin/java" $(<"$args") -XX:AOTMode=create -XX:AOTConfiguration="${args%.args}.conf" -XX:AOTCache="${args%.args}.aot" >/dev/null 2>&1 &
+  done
+  wait
+  du -m trained-*.aot
+fi

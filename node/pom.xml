@@ -11,12 +11,6 @@
   <description>The HTTP server, tokens and metrics that every node has</description>
   <dependencies>
     <dependency>
-      <groupId>io.netty</groupId>
-      <artifactId>netty-transport-native-epoll</artifactId>
-      <version>4.2.20.Final</version>
-      <classifier>linux-x86_64</classifier>
-    </dependency>
-    <dependency>
       <groupId>dev.switchback</groupId>
       <artifactId>switchback-protocol</artifactId>
       <version>${project.version}</version>

@@ -76,13 +76,6 @@ public final class Channel {
 
     /** From any thread. A frame is dropped if the connection closes, of which the other end learns by itself. */
     public void send(Frame frame) {
-        send(frame, false);
-    }
-
-    private static final long LINGER = 1000L * Integer.getInteger("x.linger", 0);
-    private long flushedNanos;
-
-    public void send(Frame frame, boolean company) {
         if (frame.payload().length > PIECE_BYTES) {
             var _ = sendInPieces(frame);
             return;
@@ -93,12 +86,7 @@ public final class Channel {
             unwritten.add(frame);
         }
         if (first) {
-            long left = company ? flushedNanos + LINGER - System.nanoTime() : 0;
-            if (left > 0) {
-                var _ = socket.executor().schedule(flush, left, java.util.concurrent.TimeUnit.NANOSECONDS);
-            } else {
-                socket.executor().execute(flush);
-            }
+            socket.executor().execute(flush);
         }
     }
 
@@ -135,7 +123,6 @@ public final class Channel {
     }
 
     private void flush() {
-        flushedNanos = System.nanoTime();
         List<Frame> frames;
         synchronized (this) {
             frames = unwritten;

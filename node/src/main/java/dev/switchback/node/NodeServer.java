@@ -56,7 +56,7 @@ public final class NodeServer implements AutoCloseable {
     public NodeServer(NodeConfig config, int eventLoops) {
         this.config = config;
         this.eventLoops = eventLoops;
-        this.vertx = Vertx.vertx(new VertxOptions().setPreferNativeTransport(Boolean.getBoolean("x.epoll")).setEventLoopPoolSize(eventLoops));
+        this.vertx = Vertx.vertx(new VertxOptions().setEventLoopPoolSize(eventLoops));
         this.door = new Door(config);
         if (config.tls() != null) {
             long expires = config.tls().expires().getEpochSecond();

@@ -43,7 +43,7 @@ final class AgentChannel implements Channel.Receiver {
     int call(byte[] request, int hopMicros, Channel.Receiver caller) {
         lastCall = lastCall == Integer.MAX_VALUE ? PING + 1 : lastCall + 1;
         calls.put(lastCall, caller);
-        channel.send(new Frame(lastCall, Channel.ASKS, hopMicros, request), calls.size() > 1);
+        channel.send(new Frame(lastCall, Channel.ASKS, hopMicros, request));
         return lastCall;
     }
 
