@@ -38,7 +38,7 @@ final class JavaNodes implements Launcher {
     public ProcessBuilder command(Member node) {
         List<String> words = new ArrayList<>();
         words.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
-        words.addAll(javaOptions(node.role(), node.name()));
+        words.addAll(javaOptions(node.role()));
         words.addAll(List.of("-cp", classPath(), MAIN_CLASS, node.role().label()));
         words.addAll(List.of("--name", node.name(), "--listen", node.httpUrl()));
         words.addAll(List.of("--controllers", String.join(",", fleet.httpUrls(Role.CONTROLLER))));
@@ -70,7 +70,7 @@ final class JavaNodes implements Launcher {
         return Launcher.answers(node.httpUrl() + "/readyz");
     }
 
-    private static List<String> javaOptions(Role role, String name) {
+    private static List<String> javaOptions(Role role) {
         List<String> options = new ArrayList<>(List.of(
                 "-XX:+ExitOnOutOfMemoryError",
                 // The JVM's counters live in a mapped file, and a busy disk can stall a collection that writes to it.
@@ -95,23 +95,7 @@ final class JavaNodes implements Launcher {
         if (Runtime.getRuntime().availableProcessors() < FEWEST_CORES_TO_OPTIMISE) {
             options.add("-XX:TieredStopAtLevel=1");
         } else if (role != Role.CONTROLLER) {
-            String trial = System.getenv().getOrDefault("TRIAL", "");
-            String aot = Path.of("trained-" + name).toAbsolutePath().toString();
-            options.addAll(switch (trial) {
-                case "steady" -> STEADY_CODE;
-                case "steady-agent" -> role == Role.AGENT ? STEADY_CODE : List.of();
-                case "record" -> List.of("-XX:AOTMode=record", "-XX:AOTConfiguration=" + aot + ".conf");
-                case "trained" -> List.of("-XX:AOTCache=" + aot + ".aot");
-                default -> List.of(trial.split(" "));
-            });
-            if (trial.equals("record") || trial.equals("trained")) {
-                try {
-                    java.nio.file.Files.writeString(Path.of(aot + ".args"), String.join(" ", options.stream().filter(o -> !o.contains("AOT")).toList()) + " -cp " + classPath());
-                } catch (java.io.IOException e) {
-                    throw new IllegalStateException(e);
-                }
-                return options;
-            }
+            options.addAll(STEADY_CODE);
         }
         ManagementFactory.getRuntimeMXBean().getInputArguments().stream()
                 .filter(option -> option.startsWith("-XX:AOTCache="))

@@ -22,8 +22,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Group commit. A lone request starts at once. Others join the next group, as {@link Gathering} decides, so groups grow
- * with the load. No record is in two lanes at a time, so lanes never wait for each other's locks.
+ * Group commit. A request starts at once if a lane is free; otherwise it joins the next group, so groups grow with the
+ * load. No record is in two lanes at a time, so lanes never wait for each other's locks.
  */
 public final class Lanes {
     private static final Logger LOG = LoggerFactory.getLogger(Lanes.class);
@@ -38,13 +38,17 @@ public final class Lanes {
 
     private static final int WRITES_TO_A_RECORD_ALONE = 32;
 
+    private static final int ENOUGH_FOR_A_GROUP = 12;
+
     private final int width;
-    private final Gathering gathering;
+    private final Duration headStart;
     private final Executor threads;
     private final Consumer<List<Pending>> run;
     private final Deque<Pending> queue = new ArrayDeque<>();
     private final Set<List<String>> busyKeys = new HashSet<>();
     private int running;
+    private int groupsInStore;
+    private long lastGroupBeganNanos;
 
     /**
      * @param headStart how long a running group has the store to itself, unless many are waiting
@@ -52,7 +56,7 @@ public final class Lanes {
      */
     public Lanes(int width, Duration headStart, Executor threads, Consumer<List<Pending>> run) {
         this.width = width;
-        this.gathering = new Gathering(headStart);
+        this.headStart = headStart;
         this.threads = threads;
         this.run = run;
     }
@@ -63,7 +67,7 @@ public final class Lanes {
             openLane();
         }
         queue.add(pending);
-        if (gathering.isEnough(queue.size()) || pending.isBatch()) {
+        if (queue.size() == ENOUGH_FOR_A_GROUP) {
             notifyAll();
         }
     }
@@ -91,7 +95,11 @@ public final class Lanes {
 
     /** Waking a thread costs more than all else here, so none is woken while a lane is on its way to the queue. */
     private void openLane() {
-        if (running == gathering.groupsInStore() && running < width) {
+        if (running > groupsInStore) {
+            if (groupsInStore == 0) {
+                notifyAll();
+            }
+        } else if (running < width) {
             threads.execute(this::drain);
             running++;
         }
@@ -111,7 +119,7 @@ public final class Lanes {
     }
 
     private synchronized void release(List<Pending> group) {
-        gathering.ended(group.size(), queue.size());
+        groupsInStore--;
         List<Pending> held = new ArrayList<>();
         for (Pending pending : group) {
             setBusy(pending, false);
@@ -128,7 +136,6 @@ public final class Lanes {
     private synchronized void releaseLate(Pending pending) {
         setBusy(pending, false);
         openLane();
-        notifyAll();
     }
 
     private void setBusy(Pending pending, boolean busy) {
@@ -148,7 +155,7 @@ public final class Lanes {
 
     /** The next group. With none, the lane has closed. */
     private synchronized List<Pending> take() {
-        gather();
+        awaitHeadStart();
         List<Pending> group = queue.isEmpty() ? List.of() : nextGroup();
         if (group.isEmpty()) {
             running--;
@@ -162,7 +169,8 @@ public final class Lanes {
             queue.removeIf(taken::contains);
         }
         group.forEach(pending -> setBusy(pending, true));
-        gathering.began(System.nanoTime());
+        groupsInStore++;
+        lastGroupBeganNanos = System.nanoTime();
         if (!queue.isEmpty() && queue.stream().anyMatch(this::isFree)) {
             try {
                 openLane();
@@ -185,11 +193,10 @@ public final class Lanes {
     }
 
     /** A group's end wakes nobody, because its own lane goes on to take whatever waits. */
-    private synchronized void gather() {
-        // A batch goes alone, so it has nobody to wait for.
-        while (queue.isEmpty() || !queue.getFirst().isBatch()) {
-            long left = gathering.nanosLeft(queue.size(), System.nanoTime());
-            if (left == 0) {
+    private synchronized void awaitHeadStart() {
+        while (groupsInStore > 0 && !queue.isEmpty() && queue.size() < ENOUGH_FOR_A_GROUP) {
+            long left = lastGroupBeganNanos + headStart.toNanos() - System.nanoTime();
+            if (left <= 0) {
                 return;
             }
             try {

@@ -37,15 +37,7 @@ final class NodeCosts {
             Waiting.sleep(WATCH);
             long until = System.nanoTime();
             Map<String, Double> seconds = usage.seconds();
-            long started = System.nanoTime();
-            fleet.command("start", rig.file("plan.yaml", dev.switchback.lab.data.Resources.example("quillmark/" + dev.switchback.lab.job.Job.MIGRATION + ".yaml")));
-            Waiting.sleep(Duration.ofSeconds(3));
-            load.stop();
-            long[] writes = load.exchanges().stream().filter(c -> c.acknowledgedWrite() && c.done() > from && c.done() < until).mapToLong(c -> (c.done() - c.scheduled()) / 1000).sorted().toArray();
-            long[] reads = load.exchanges().stream().filter(c -> c.kind().name().equals("GET") && c.done() > from && c.done() < until).mapToLong(c -> (c.done() - c.scheduled()) / 1000).sorted().toArray();
-            long[] after = load.exchanges().stream().filter(c -> c.scheduled() > started).mapToLong(c -> (c.done() - c.scheduled()) / 1000000).filter(ms -> ms >= 20).sorted().toArray();
-            long n = load.exchanges().stream().filter(c -> c.done() > from && c.done() < until).count();
-            System.out.printf("TRIAL router %.0f agent %.0f pg %.0f n %d w50 %d w99 %d r50 %d r99 %d slow %d max %d%n", seconds.get("router") * 1e6 / n, seconds.get("agent") * 1e6 / n, seconds.get("postgres") * 1e6 / n, n, writes[writes.length / 2], writes[writes.length * 99 / 100], reads[reads.length / 2], reads[reads.length * 99 / 100], after.length, after.length == 0 ? 0 : after[after.length - 1]);
+            CostFleet.require(Setup.show(load.check(Layouts.OLD), load) == 0, "the history breaks a promise");
             // Not those that were due: a fleet that falls behind or refuses would look cheap.
             long served = load.exchanges().stream()
                     .filter(call -> call.done() - from >= 0 && call.done() - until < 0)
