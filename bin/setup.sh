@@ -20,7 +20,7 @@ NEWEST_POSTGRES=18
 # Netty uses both, and without these flags Java warns about them at every start.
 JAVA_FLAGS=(--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow)
 # By default Java compiles only the paths that traffic has taken, in large pieces, and throws a piece away when another is
-# taken. A migration's first step takes many at once, and stalls clients meanwhile. These compile all paths, in small pieces.
+# taken. A migration's first step takes many at once in an agent, and stalls clients. These compile all paths, in small pieces.
 STEADY_CODE=(-XX:PerMethodTrapLimit=0 -XX:PerBytecodeTrapLimit=0 -XX:MaxInlineLevel=3 -XX:FreqInlineSize=80 -XX:InlineSmallCode=600)
 
 say() { echo "switchback: $*" >&2; }
@@ -249,8 +249,9 @@ exec_cli() {
   local flags=()
   need_build
   case ${1:-} in
-    controller) ;;
-    router | agent) flags=("${STEADY_CODE[@]}") ;;
+    controller | router) ;;
+    # A thread that wakes for one request finds little in the processor's caches, and huge pages make that cheaper.
+    agent) flags=("${STEADY_CODE[@]}" -XX:+UseTransparentHugePages) ;;
     # A command that ends in a second is quicker without the optimising compiler and a parallel collector.
     *) flags=(-XX:TieredStopAtLevel=1 -XX:+UseSerialGC) ;;
   esac

@@ -94,8 +94,9 @@ final class JavaNodes implements Launcher {
                 });
         if (Runtime.getRuntime().availableProcessors() < FEWEST_CORES_TO_OPTIMISE) {
             options.add("-XX:TieredStopAtLevel=1");
-        } else if (role != Role.CONTROLLER) {
+        } else if (role == Role.AGENT) {
             options.addAll(STEADY_CODE);
+            options.add("-XX:+UseTransparentHugePages");
         }
         ManagementFactory.getRuntimeMXBean().getInputArguments().stream()
                 .filter(option -> option.startsWith("-XX:AOTCache="))

@@ -13,8 +13,10 @@ import java.util.concurrent.atomic.AtomicBoolean;
 
 /** A running router. It listens at once, and answers 503 until it is on the roll. */
 public final class RouterNode implements AutoCloseable {
-    // A router is scaled by running more of them, and each loop costs every agent a connection.
-    private static final int EVENT_LOOPS = 2;
+    // A router is scaled by running more of them. Each loop costs every agent two connections, and splits what would
+    // share
+    // a write and a wake-up, so there is a second only where it has cores of its own.
+    private static final int EVENT_LOOPS = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 2);
     private static final Duration DRAIN_PATIENCE = Duration.ofSeconds(10);
     private static final Duration DRAIN_POLL = Duration.ofMillis(5);
 

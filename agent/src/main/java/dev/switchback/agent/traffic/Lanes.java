@@ -22,8 +22,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Group commit. A request starts at once if a lane is free; otherwise it joins the next group, so groups grow with the
- * load. No record is in two lanes at a time, so lanes never wait for each other's locks.
+ * Group commit. A lone request starts at once. Others join the next group, as {@link Gathering} decides, so groups grow
+ * with the load. No record is in two lanes at a time, so lanes never wait for each other's locks.
  */
 public final class Lanes {
     private static final Logger LOG = LoggerFactory.getLogger(Lanes.class);
@@ -38,17 +38,13 @@ public final class Lanes {
 
     private static final int WRITES_TO_A_RECORD_ALONE = 32;
 
-    private static final int ENOUGH_FOR_A_GROUP = 12;
-
     private final int width;
-    private final Duration headStart;
+    private final Gathering gathering;
     private final Executor threads;
     private final Consumer<List<Pending>> run;
     private final Deque<Pending> queue = new ArrayDeque<>();
     private final Set<List<String>> busyKeys = new HashSet<>();
     private int running;
-    private int groupsInStore;
-    private long lastGroupBeganNanos;
 
     /**
      * @param headStart how long a running group has the store to itself, unless many are waiting
@@ -56,7 +52,7 @@ public final class Lanes {
      */
     public Lanes(int width, Duration headStart, Executor threads, Consumer<List<Pending>> run) {
         this.width = width;
-        this.headStart = headStart;
+        this.gathering = new Gathering(headStart);
         this.threads = threads;
         this.run = run;
     }
@@ -67,7 +63,7 @@ public final class Lanes {
             openLane();
         }
         queue.add(pending);
-        if (queue.size() == ENOUGH_FOR_A_GROUP) {
+        if (gathering.isEnough(queue.size()) || pending.isBatch()) {
             notifyAll();
         }
     }
@@ -95,11 +91,7 @@ public final class Lanes {
 
     /** Waking a thread costs more than all else here, so none is woken while a lane is on its way to the queue. */
     private void openLane() {
-        if (running > groupsInStore) {
-            if (groupsInStore == 0) {
-                notifyAll();
-            }
-        } else if (running < width) {
+        if (running == gathering.groupsInStore() && running < width) {
             threads.execute(this::drain);
             running++;
         }
@@ -119,7 +111,7 @@ public final class Lanes {
     }
 
     private synchronized void release(List<Pending> group) {
-        groupsInStore--;
+        gathering.ended(group.size(), queue.size());
         List<Pending> held = new ArrayList<>();
         for (Pending pending : group) {
             setBusy(pending, false);
@@ -136,6 +128,7 @@ public final class Lanes {
     private synchronized void releaseLate(Pending pending) {
         setBusy(pending, false);
         openLane();
+        notifyAll();
     }
 
     private void setBusy(Pending pending, boolean busy) {
@@ -155,7 +148,7 @@ public final class Lanes {
 
     /** The next group. With none, the lane has closed. */
     private synchronized List<Pending> take() {
-        awaitHeadStart();
+        gather();
         List<Pending> group = queue.isEmpty() ? List.of() : nextGroup();
         if (group.isEmpty()) {
             running--;
@@ -169,8 +162,7 @@ public final class Lanes {
             queue.removeIf(taken::contains);
         }
         group.forEach(pending -> setBusy(pending, true));
-        groupsInStore++;
-        lastGroupBeganNanos = System.nanoTime();
+        gathering.began(System.nanoTime());
         if (!queue.isEmpty() && queue.stream().anyMatch(this::isFree)) {
             try {
                 openLane();
@@ -193,10 +185,11 @@ public final class Lanes {
     }
 
     /** A group's end wakes nobody, because its own lane goes on to take whatever waits. */
-    private synchronized void awaitHeadStart() {
-        while (groupsInStore > 0 && !queue.isEmpty() && queue.size() < ENOUGH_FOR_A_GROUP) {
-            long left = lastGroupBeganNanos + headStart.toNanos() - System.nanoTime();
-            if (left <= 0) {
+    private synchronized void gather() {
+        // A batch goes alone, so it has nobody to wait for.
+        while (queue.isEmpty() || !queue.getFirst().isBatch()) {
+            long left = gathering.nanosLeft(queue.size(), System.nanoTime());
+            if (left == 0) {
                 return;
             }
             try {

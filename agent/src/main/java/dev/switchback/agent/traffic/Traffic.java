@@ -77,7 +77,7 @@ public final class Traffic {
         this.staleRejections = shared.staleRejections();
         this.latency = shared.latency();
         this.shadowReads = shared.shadowReads();
-        Duration headStart = slicing.target() == null ? Duration.ZERO : HEAD_START_IN_A_MOVE;
+        Duration headStart = slicing.target() == null ? Gathering.USUAL : HEAD_START_IN_A_MOVE;
         this.writes = new Lanes(WRITE_LANES, headStart, shared.threads(), this::write);
         this.reads = new Lanes(READ_LANES, headStart, shared.threads(), this::read);
     }

@@ -1,0 +1,54 @@
+package dev.switchback.agent.traffic;
+
+import java.time.Duration;
+
+/**
+ * How long requests wait for each other before they go to the store as a group. A call costs the store and both nodes
+ * far more than a record in it. A lone client never waits, and clients that each await their reply wait only until all
+ * of them are back. Its owner guards it.
+ */
+final class Gathering {
+    /** The longest from one group's start to the next, while the store is idle and a request waits. */
+    static final Duration USUAL = Duration.ofMillis(1).plusNanos(500_000);
+
+    private static final int ENOUGH_FOR_A_GROUP = 12;
+
+    private final long headStartNanos;
+    private int groupsInStore;
+    private long lastBeganNanos;
+
+    /** How many requests were about when the last group ended, in it or waiting. */
+    private int company = 1;
+
+    /** @param headStart how long a running group has the store to itself, unless many are waiting */
+    Gathering(Duration headStart) {
+        this.headStartNanos = headStart.toNanos();
+    }
+
+    int groupsInStore() {
+        return groupsInStore;
+    }
+
+    void began(long nowNanos) {
+        groupsInStore++;
+        lastBeganNanos = nowNanos;
+    }
+
+    void ended(int requests, int waiting) {
+        groupsInStore--;
+        company = Math.min(requests + waiting, ENOUGH_FOR_A_GROUP);
+    }
+
+    boolean isEnough(int waiting) {
+        return waiting >= (groupsInStore > 0 ? ENOUGH_FOR_A_GROUP : company);
+    }
+
+    /** How much longer a free lane should wait. With nobody waiting, it stays only if others are likely to come. */
+    long nanosLeft(int waiting, long nowNanos) {
+        if (isEnough(waiting) || (waiting == 0 && (groupsInStore > 0 || company == 1))) {
+            return 0;
+        }
+        long longest = groupsInStore > 0 ? headStartNanos : Math.min(headStartNanos, USUAL.toNanos());
+        return Math.max(0, lastBeganNanos + longest - nowNanos);
+    }
+}
