@@ -67,11 +67,12 @@ public final class Pulse {
 
     /** Begins the next question, unless the last is unanswered. */
     public void beat(Executor threads) {
-        if (listeners.isEmpty()) {
+        List<Listener> all = List.copyOf(listeners);
+        if (all.isEmpty()) {
             return;
         }
         if (asking.compareAndSet(false, true)) {
-            threads.execute(this::askAndTell);
+            threads.execute(() -> askAndTell(all));
         } else {
             // Writers may come to depend on how soon a migration's own look finds its store silent.
             listeners.stream().filter(each -> each.glance != null).forEach(each -> each.stirred.set(true));
@@ -79,8 +80,7 @@ public final class Pulse {
         }
     }
 
-    private void askAndTell() {
-        List<Listener> all = List.copyOf(listeners);
+    private void askAndTell(List<Listener> all) {
         long began = clockNanos.getAsLong();
         try (Session session = server.brief()) {
             ask(session, all);

@@ -38,6 +38,8 @@ public final class Server implements AutoCloseable {
     private static final int BACKGROUND_CONNECTIONS = 16;
     private static final int COURIER_CONNECTIONS = 8;
     private static final int PING_CONNECTIONS = 1;
+    private static final int ROUTINE_WORK_AT_ONCE = 3;
+    private static final Duration LONGEST_ROUTINE_TURN = Duration.ofSeconds(1);
     public static final int MOST_CONNECTIONS =
             FOREGROUND_CONNECTIONS + BACKGROUND_CONNECTIONS + COURIER_CONNECTIONS + PING_CONNECTIONS;
     private static final int WAITS_FOR_A_CONNECTION = 12;
@@ -53,6 +55,8 @@ public final class Server implements AutoCloseable {
     private final Pool courier;
     private final Pool background;
     private final Pings pings;
+    private final WorkQueue looks;
+    private final WorkQueue steps;
     private final Connections connections;
     private final Standbys standbys;
     private final Warming warming;
@@ -71,6 +75,8 @@ public final class Server implements AutoCloseable {
         byPlace = new ConcurrentHashMap<>();
         connections = new Connections();
         standbys = new Standbys();
+        looks = new WorkQueue(ROUTINE_WORK_AT_ONCE, LONGEST_ROUTINE_TURN);
+        steps = new WorkQueue(ROUTINE_WORK_AT_ONCE, LONGEST_ROUTINE_TURN);
         warming = new Warming();
         refusing = new AtomicBoolean();
         byDataset = new ConcurrentHashMap<>();
@@ -88,6 +94,8 @@ public final class Server implements AutoCloseable {
         courier = whole.courier;
         background = whole.background;
         pings = whole.pings;
+        looks = whole.looks;
+        steps = whole.steps;
         connections = whole.connections;
         standbys = whole.standbys;
         warming = whole.warming;
@@ -138,6 +146,16 @@ public final class Server implements AutoCloseable {
     /** How its sessions connect. */
     public HikariConfig login() {
         return background.config();
+    }
+
+    /** For datasets with no migration. After a restart hundreds want a look at once, and most would give up waiting for a connection. */
+    public WorkQueue routineLooks() {
+        return looks;
+    }
+
+    /** Likewise, and apart from the looks, so that a readmit does not wait for all of those. */
+    public WorkQueue routineSteps() {
+        return steps;
     }
 
     public Standbys standbys() {

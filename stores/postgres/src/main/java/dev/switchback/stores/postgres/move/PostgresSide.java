@@ -13,6 +13,7 @@ import dev.switchback.stores.api.SideLook;
 import dev.switchback.stores.api.Tombstones;
 import dev.switchback.stores.postgres.codegen.Facts;
 import dev.switchback.stores.postgres.jdbc.Session;
+import dev.switchback.stores.postgres.jdbc.WorkQueue;
 import dev.switchback.stores.postgres.model.Alteration;
 import dev.switchback.stores.postgres.model.CarriedRule;
 import dev.switchback.stores.postgres.model.Installed;
@@ -23,11 +24,15 @@ import dev.switchback.stores.postgres.shard.PostgresShard;
 import dev.switchback.stores.postgres.shard.Refit;
 import dev.switchback.stores.postgres.shard.Site;
 import dev.switchback.stores.postgres.sql.Scope;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 
 /** One end of a link, on one PostgreSQL server. */
 public record PostgresSide(Site site, Move move, int link) implements Side {
+    /** All links of a move begin at the same moment, and on a small machine would together leave no processor for the clients. */
+    private static final WorkQueue INSTALLS =
+            new WorkQueue(Math.max(1, Runtime.getRuntime().availableProcessors() / 4), Duration.ofSeconds(5));
 
     @Override
     public Shard shard() {
@@ -67,7 +72,7 @@ public record PostgresSide(Site site, Move move, int link) implements Side {
 
     @Override
     public void install(DatasetOrders orders, LockAttempt attempt) {
-        InstallQueue.OF_THIS_PROCESS.inTurn(() -> new MoveInstaller(site, asOrdered(orders), attempt).install(orders));
+        INSTALLS.inTurn(() -> new MoveInstaller(site, asOrdered(orders), attempt).install(orders));
     }
 
     @Override

@@ -33,6 +33,12 @@ public record PostgresShard(Site site) implements Shard {
 
     @Override
     public Optional<Look> look(DatasetOrders orders) {
+        return orders.migration() == null
+                ? site.server().routineLooks().inTurn(() -> lookNow(orders))
+                : lookNow(orders);
+    }
+
+    private Optional<Look> lookNow(DatasetOrders orders) {
         site.server().standbys().notesOf(site.names()).clearIfDue(site.server(), site.names());
         Optional<Look> look = new Looker(site).look(orders);
         if (look.isEmpty() && orders.stage() == DatasetOrders.Stage.RELEASING) {
@@ -46,7 +52,12 @@ public record PostgresShard(Site site) implements Shard {
 
     @Override
     public void apply(DatasetOrders orders, LockAttempt attempt) {
-        new Installer(site, orders, attempt).apply();
+        Runnable step = () -> new Installer(site, orders, attempt).apply();
+        if (orders.migration() == null) {
+            site.server().routineSteps().inTurn(step);
+        } else {
+            step.run();
+        }
     }
 
     @Override

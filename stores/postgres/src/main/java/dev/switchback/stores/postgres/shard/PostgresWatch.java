@@ -46,7 +46,7 @@ public final class PostgresWatch implements Watch {
 
     @Override
     public boolean cover(Runnable changed) {
-        Optional<Subjects> found = subjects();
+        Optional<Subjects> found = glance == null ? site.server().routineLooks().inTurn(this::subjects) : subjects();
         if (found.isPresent() && (listener == null || !listener.subjects().equals(found.get()))) {
             close();
             listener = pulse.listen(found.get(), glance, changed);

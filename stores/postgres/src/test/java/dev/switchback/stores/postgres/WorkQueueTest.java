@@ -2,18 +2,18 @@ package dev.switchback.stores.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.switchback.stores.postgres.move.InstallQueue;
+import dev.switchback.stores.postgres.jdbc.WorkQueue;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.Test;
 
-class InstallQueueTest {
+class WorkQueueTest {
     private final List<String> done = new CopyOnWriteArrayList<>();
 
     @Test
     void theSecondWaitsForTheFirst() throws InterruptedException {
-        InstallQueue queue = new InstallQueue(1, Duration.ofMinutes(2));
+        WorkQueue queue = new WorkQueue(1, Duration.ofMinutes(2));
         Thread second = new Thread(() -> queue.inTurn(() -> done.add("second")));
         queue.inTurn(() -> {
             second.start();
@@ -28,7 +28,7 @@ class InstallQueueTest {
 
     @Test
     void oneThatHangsDoesNotStopTheOthers() {
-        InstallQueue queue = new InstallQueue(1, Duration.ofMillis(1));
+        WorkQueue queue = new WorkQueue(1, Duration.ofMillis(1));
         queue.inTurn(() -> queue.inTurn(() -> done.add("second")));
         assertThat(done).containsExactly("second");
     }
