@@ -55,6 +55,23 @@ class ServerTest {
     }
 
     @Test
+    void manyDatasetsTogetherHoldNoMoreThanFortyConnections() throws Throwable {
+        OwnServers.run(() -> {
+            List<Session> held = new ArrayList<>();
+            try (Database database = new Database("");
+                    Server server = new Server(database.url())) {
+                while (held.size() < 40) {
+                    held.add(server.of(Names.of("dataset_" + held.size())).foreground());
+                }
+                assertThatThrownBy(server.of(Names.of("another"))::foreground).hasMessageContaining("busy");
+
+                held.removeLast().close();
+                server.of(Names.of("another")).foreground().close();
+            }
+        });
+    }
+
+    @Test
     void backgroundWorkThatQueuesForAConnectionOutwaitsARequest() throws Exception {
         List<Session> held = new ArrayList<>();
         try (Database database = new Database("");
