@@ -37,6 +37,7 @@ class WatchTest {
                     "ALTER TABLE events ADD note text",
                     "ALTER TABLE events RENAME note TO remark",
                     "CREATE INDEX ON events_0 (size)",
+                    "CREATE OR REPLACE FUNCTION one() RETURNS integer LANGUAGE sql IMMUTABLE AS 'SELECT 2'",
                     "ALTER TABLE events ADD CHECK (size > 0)",
                     "ALTER TABLE events DETACH PARTITION events_1",
                     "REVOKE TRUNCATE ON events FROM application",
@@ -45,10 +46,9 @@ class WatchTest {
                 rig.database.alter(change);
                 assertThat(watched.isStirred()).as(change).isTrue();
             }
-            for (String change : List.of(
-                    "ALTER TYPE mood ADD VALUE 'busy'",
-                    "CREATE OR REPLACE FUNCTION one() RETURNS integer LANGUAGE sql IMMUTABLE AS 'SELECT 2'",
-                    "CREATE VIEW sizes AS SELECT size FROM events")) {
+            for (String change :
+                    List.of("ALTER TYPE mood ADD VALUE 'busy'", "CREATE VIEW sizes AS SELECT size FROM events")) {
+
                 watched.rest();
                 rig.database.alter(change);
                 watched.passASecond();

@@ -22,7 +22,7 @@ public final class Pulse {
     /** A glance also depends on the time, so it is due now and then on a server where nothing happens. */
     private static final int BEATS_BETWEEN_GLANCES = 5;
 
-    /** The server tells at once of an altered relation, but it takes reading the catalog to find an altered function, type or role. */
+    /** The server tells at once of an altered relation or function, but it takes reading the catalog to find an altered type or role. */
     private static final Duration BETWEEN_READINGS = Duration.ofSeconds(1);
 
     private static final int RESTS_FOR_A_READING = 50;
@@ -57,6 +57,8 @@ public final class Pulse {
     }
 
     /**
+     * Adds a part to the question.
+     *
      * @param glance a query for one text that changes with the rows that the looks read, if any can change without new orders
      */
     public Listener listen(Subjects subjects, @Nullable String glance, Runnable changed) {
@@ -102,8 +104,10 @@ public final class Pulse {
         if (!subjects.equals(asked)) {
             asked = subjects;
             parameters = Subjects.parameters(subjects);
-            question =
-                    new Scope().with("relations", Subjects.relations(subjects)).render("jdbc/pulse#server");
+            question = new Scope()
+                    .with("relations", Subjects.relations(subjects))
+                    .with("functions", Subjects.functionsOf(subjects))
+                    .render("jdbc/pulse#server");
         }
         Beat beat = session.query(
                         question, row -> new Beat(row.getString(1), row.getString(2), row.getLong(3), row.getString(4)))

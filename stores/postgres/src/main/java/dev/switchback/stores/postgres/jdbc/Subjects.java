@@ -16,12 +16,12 @@ public record Subjects(
         List<String> others,
         List<String> words,
         List<String> schemas,
-        List<String> feeds) {
-    private static final int KINDS = Subjects.class.getRecordComponents().length;
+        List<String> feeds,
+        List<String> functions) {
 
     /** Those of several datasets together, as the parameters of the question. */
-    static Object[] parameters(Collection<Subjects> all) {
-        return IntStream.range(0, KINDS)
+    static Object[] parameters(List<Subjects> all) {
+        return IntStream.range(0, all.getFirst().kinds().size())
                 .mapToObj(kind -> all.stream()
                         .flatMap(each -> each.kinds().get(kind).stream())
                         .distinct()
@@ -36,6 +36,14 @@ public record Subjects(
                 .distinct()
                 .map(id -> Sql.literal(id) + "::regclass")
                 .collect(Collectors.joining(", "));
+    }
+
+    /** Their functions, as a constant. */
+    static String functionsOf(Collection<Subjects> all) {
+        return Sql.literal(all.stream()
+                .flatMap(each -> each.functions.stream())
+                .distinct()
+                .collect(Collectors.joining(",", "{", "}")));
     }
 
     /** With the empty name, of what concerns every dataset. */

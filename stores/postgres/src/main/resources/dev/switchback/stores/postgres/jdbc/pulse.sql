@@ -4,14 +4,17 @@
 -- While the snapshot stays the same no transaction has ended, so no table and no catalog has changed. Crash recovery keeps the
 -- start time, and a pooler hides the broken connection, but the statistics begin again.
 -- The server parses a prepared statement again once a relation that it names has been altered, or any schema has, and 'now' is
--- the time of that parsing. So this costs the same however many relations there are.
-SELECT pg_current_snapshot()::text, CASE WHEN ARRAY[${relations}]::regclass[] IS NOT NULL THEN 'now'::timestamptz::text END, (extract(epoch FROM pg_conf_load_time()) * 1000000)::bigint,
+-- the time of that parsing. So this costs the same however many relations there are. Functions are few, and are read.
+SELECT pg_current_snapshot()::text,
+       concat_ws(' ', CASE WHEN ARRAY[${relations}]::regclass[] IS NOT NULL THEN 'now'::timestamptz END,
+                 (SELECT sum(hashtext(concat(xmin, ctid))) FROM pg_proc WHERE oid = ANY (${functions}::oid[]))), (extract(epoch FROM pg_conf_load_time()) * 1000000)::bigint,
        concat_ws(' ', pg_postmaster_start_time(), pg_stat_get_bgwriter_stat_reset_time(), current_database(), current_setting('transaction_read_only'))
 
 -- name: subjects
 -- A row if the facts have been read to the end, and no table is missing.
 SELECT top::text[] AS top, objects::text[] AS objects, tables::text[] AS tables, (with_columns || top)::text[] AS with_columns, others::text[] AS others,
-       words::text[] AS words, ARRAY(SELECT (parse_ident(name))[1] FROM unnest(${schemas}) name) AS schemas, array_remove(ARRAY[to_regnamespace(${feedName})::oid], NULL)::text[] AS feeds
+       words::text[] AS words, ARRAY(SELECT (parse_ident(name))[1] FROM unnest(${schemas}) name) AS schemas, array_remove(ARRAY[to_regnamespace(${feedName})::oid], NULL)::text[] AS feeds,
+       ARRAY(SELECT oid::text FROM pg_proc WHERE oid = ANY (others) AND pronamespace::regnamespace::text !~ '^"?switchback' ORDER BY oid) AS functions
 FROM ${code}.reading r,
      LATERAL (SELECT ARRAY(SELECT to_regclass(name)::oid FROM ${state}.state, unnest(tables) name) AS top) t,
      LATERAL (SELECT coalesce(array_agg(id) FILTER (WHERE relkind IN ('r', 'p')), '{}') AS tables,
