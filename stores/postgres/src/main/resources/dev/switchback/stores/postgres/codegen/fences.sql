@@ -62,8 +62,9 @@ RETURNS void LANGUAGE plpgsql AS $switchback$
 DECLARE
   _old bigint := (SELECT layout FROM ${state}.state);
   _new bigint := (SELECT layout FROM ${state}.mirror);
-  -- Asked once before the lock, so that writers do not wait while it is planned.
-  _fit boolean := _new = ANY (_authorities) AND ${code}.verdict_stands();
+  -- Asked once before the lock, so that writers do not wait while it is planned. A null would not spare the call, and a step that
+  -- ends the mirror has the tables locked already.
+  _fit boolean := coalesce(_new = ANY (_authorities), false) AND ${code}.verdict_stands();
 BEGIN
   PERFORM pg_advisory_xact_lock(${fenceLock});
   _fit := _fit AND ${code}.verdict_stands();
