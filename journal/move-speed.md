@@ -94,9 +94,9 @@ The one good run at 6 ms is too little to choose by, as the row after it shows, 
 ## What would close the gap
 
 The peer has no mirror to wait for and no p99 to keep. Half of its time is 24 core-seconds, of which the load takes 15, so the goal needs a
-cheaper live write before it needs a cheaper copy. In the order of their likely gain, and all untried:
+cheaper live write before it needs a cheaper copy. In the order of their likely gain, and at the time all untried:
 
-1. A write that returns its own parcel, with the clear riding on the next one. That makes a round one call where it is three.
+1. A write that returns its own parcel, with the clear riding on the next one. That makes a round one call where it is three. [Since built](a-writes-own-parcel.md).
 2. A throttle that gives up sooner where slowing down does not help. Its fast stretches run at 60,000 to 100,000 rows a second, which would end in 20 to 35 s.
 3. Binary `COPY`, and verification in larger chunks than the copy's.
 4. At expand, the table is locked for about 35 ms, and each session then compiles for up to 20. The functions could change without that lock.

@@ -10,7 +10,7 @@ in both. Plain SQL, wrapped SQL, a crashed agent's leftovers and a handoff's dra
 | 2 | One courier for each link takes the whole outbox in one snapshot. **Chosen.** | A write waits for the round under way, then for its own. A backlog holds up everyone. |
 
 A snapshot of the outbox is always whole transactions, and every waiter has one rule: a round that began after I came. The same class
-later served search indexes, their refreshes and their fence checks.
+later served search indexes, their refreshes and their fence checks. A lone write has since got [a short cut](a-writes-own-parcel.md) within those rounds.
 
 ## A write that the mirror rejects
 The first design had the authority check each record against the mirror's mapping, and undo only what slipped through. The undo is needed

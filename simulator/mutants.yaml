@@ -73,8 +73,8 @@
 - name: run-token
   rule: A fence is valid only in the run that recorded it
   file: postgres/move/move_fences.sql
-  text: 'WHERE boot = (SELECT token FROM ${code}.running);'
-  replacement: "WHERE boot <> '';"
+  text: 'boot = (SELECT token FROM ${code}.running)'
+  replacement: "boot <> ''"
   model: {file: stores/Disk.java, text: 'link.boot.equals(boot)', replacement: '!link.boot.isEmpty()'}
 - name: named-run
   rule: A readmit or detach takes only the run that it names
@@ -218,6 +218,30 @@
   file: agent/move/Courier.java
   text: 'latest.fence().getAsBoolean()'
   replacement: 'true'
+- name: own-tied
+  rule: A write brings no parcel of its own if its transaction wrote other records
+  file: postgres/move/move_own.sql
+  text: 'current_setting(''switchback.captured'', true) IS DISTINCT FROM ''on'''
+  replacement: 'true'
+  test: stores/postgres OwnParcelTest#aRecordThatMustTravelWithOthersOrIsLargeGetsNoParcel
+- name: own-stamp
+  rule: An own parcel lands only where the fence is (stamp, mirror)
+  file: postgres/move/move_own.sql
+  text: 'f.epoch = _epoch AND NOT f.authority'
+  replacement: 'true'
+  test: stores/postgres OwnParcelTest#theNewStoreDeclinesWhatIsUnusualAndChangesNothing
+- name: own-clear-stamp
+  rule: The new store clears it only at that stamp
+  file: postgres/move/move_own.sql
+  text: 'f.stamp = _epochs[_i]'
+  replacement: 'true'
+  test: stores/postgres OwnParcelTest#theOldStoreDeclinesWhatItHasRefusedAndTheNewOneClearsOnlyAtItsStamp
+- name: own-only
+  rule: Own parcels answer nobody but their writers
+  file: agent/traffic/Rounds.java
+  text: 'parcels.size() == members.size()'
+  replacement: 'true'
+  test: agent CourierTest#anOwnParcelDoesNotAnswerForAWaiterThatHasNone
 - name: reconcile-old
   rule: A readmit brings the old store what it lost
   file: agent/move/LinkSteps.java

@@ -34,6 +34,7 @@ public record MoveCode(Blueprint blueprint, Move move, LayoutCode layouts) {
                 .toList();
         return withFloor(base, keys.names())
                 .with("fences", keys.names().move() + ".fences")
+                .with("fenceIsValid", base.render("move/move_fences#is_valid"))
                 .with("sliceOfK", move.sliceOf(placement))
                 .with("linkOfK", move.ownLinkOf(placement))
                 .with("buckets", move.links().bucketsPerShard())

@@ -4,7 +4,7 @@
 -- Empty after a restart, until an agent has looked.
 CREATE VIEW ${code}.running AS SELECT token FROM ${state}.boot WHERE started_at = pg_postmaster_start_time();
 
-CREATE VIEW ${code}.valid_fences AS SELECT * FROM ${move}.fences WHERE boot = (SELECT token FROM ${code}.running);
+CREATE VIEW ${code}.valid_fences AS SELECT * FROM ${move}.fences WHERE ${fenceIsValid};
 
 -- Routed traffic reads its fences row by row, so this only turns away a call that is still running replaced functions.
 CREATE FUNCTION ${code}.epochs() RETURNS bigint[] LANGUAGE plpgsql STABLE AS $switchback$
@@ -229,6 +229,9 @@ BEGIN
   RETURN true;
 END $switchback$;
 GRANT EXECUTE ON FUNCTION ${sql}.reads_stand TO PUBLIC;
+
+-- name: is_valid
+boot = (SELECT token FROM ${code}.running)
 
 -- name: standing
 SELECT l.readmit, l.reconciling,

@@ -14,8 +14,10 @@ END $switchback$;
 
 -- Whoever changes the mirror's versions holds this until commit.
 CREATE FUNCTION ${code}.lock_link(_link integer) RETURNS void LANGUAGE plpgsql AS $switchback$
+DECLARE
+  _ignored text;
 BEGIN
-  PERFORM pg_advisory_xact_lock(${linkLocks} + _link);
+  _ignored := pg_advisory_xact_lock(${linkLocks} + _link);
 END $switchback$;
 
 CREATE FUNCTION ${code}.set_versions(_items ${code}.item[]) RETURNS void LANGUAGE plpgsql AS $switchback$

@@ -69,7 +69,7 @@ ${update}
     SET CONSTRAINTS ALL IMMEDIATE;
     _after := ${loadOld};
   END IF;
-  IF NOT ${code}.same(_given, _after) THEN
+  IF (_given *= _after OR ${code}.same(_given, _after)) IS NOT TRUE THEN
     RAISE check_violation;
   END IF;
   _ignored := ${code}.note_changed(_link, ARRAY[k]);
@@ -127,7 +127,7 @@ NOT EXISTS (SELECT FROM ${move}.misfits t WHERE ${versionMatches})
 
 -- name: fence
 -- For one_record.sql. Only the new store undoes writes.
-SELECT CASE WHEN f.authority AND f.boot = (SELECT token FROM ${code}.running) THEN f.epoch END AS epoch,
+SELECT CASE WHEN f.authority AND ${fenceIsValid} THEN f.epoch END AS epoch,
        CASE WHEN f.alone THEN NULL WHEN ${isOld} THEN 0 ELSE (SELECT coalesce(max(id), 0) FROM ${move}.undone) END AS mark,
        NULL::boolean AS misfits_refused
 FROM ${move}.fences f, ${state}.state WHERE f.slice = ${sliceOfK} AND generation = ${generation}
