@@ -54,7 +54,7 @@ So I took the cost for small, and it is not. Timed alternately on the slower mac
 | With them, in the load generator too | 7,780; 7,135; 7,135 | 6,542; 7,135; 7,135 |
 
 **They cost about 29% of the highest rate.** They stay, because holding the p99 through a migration matters most, and routers and agents can be added. No speculation
-alone did nearly as well against the stall, and its highest rate has not been measured: try that next.
+alone did nearly as well against the stall, and its highest rate has not been measured. [Routers have since done without the flags](cost-of-the-nodes.md#the-compiler-flags).
 
 ## Not built
 - **Rehearsing the rare paths at start-up.** The recording named over a hundred places, most of them in libraries, and a profile

@@ -18,6 +18,9 @@ agent and all three controllers killed, the next writes took 15 ms. Writes that 
 
 A call that is given up is not reset, because an HTTP/2 server closes a connection that sends many resets, and every write on it would be lost.
 
+Since [the channel](cost-of-the-nodes.md), a probe also pings that, and anything heard from the agent meanwhile counts as its answer: on a starved machine a late `/livez`
+could put an agent out of use that was answering calls. Either connection can die alone, so a channel that leaves its ping unanswered gets no calls and is replaced.
+
 ## Learned routes
 
 A rejection's newer routes are used until the next routing table, which replaces them even if it is older for that slice. Keeping the higher

@@ -44,6 +44,8 @@ public final class Channel {
     private List<Frame> unwritten = new ArrayList<>();
 
     /**
+     * A request, a reply, or a piece of one.
+     *
      * @param call chosen by the router
      * @param micros of a request, the router's last hop; of a reply, how long the agent had the request
      */
@@ -170,7 +172,7 @@ public final class Channel {
             chunk.readBytes(bytes, unread.length, chunk.readableBytes()).release();
             ContextInternal before = context.beginDispatch();
             try {
-                read(ByteBuffer.wrap(bytes));
+                read(bytes);
             } catch (RuntimeException failure) {
                 close();
                 context.reportException(failure);
@@ -179,7 +181,8 @@ public final class Channel {
             }
         }
 
-        private void read(ByteBuffer in) {
+        private void read(byte[] bytes) {
+            ByteBuffer in = ByteBuffer.wrap(bytes);
             while (in.remaining() >= HEADER_BYTES && socket.channel().isOpen()) {
                 int length = in.getInt(in.position());
                 if (length < 0 || length > (answers ? REQUEST_BYTES : PIECE_BYTES)) {
@@ -193,7 +196,7 @@ public final class Channel {
                 in.get(payload);
                 receiver.receive(frame);
             }
-            unread = in.hasRemaining() ? Arrays.copyOfRange(in.array(), in.position(), in.limit()) : NOTHING;
+            unread = in.hasRemaining() ? Arrays.copyOfRange(bytes, in.position(), bytes.length) : NOTHING;
         }
 
         @Override

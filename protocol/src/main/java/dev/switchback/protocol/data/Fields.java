@@ -104,7 +104,8 @@ final class Fields {
             if (length == NONE) {
                 return null;
             }
-            String text = new String(bytes.array(), bytes.position(), length, StandardCharsets.UTF_8);
+            String text =
+                    new String(bytes.array(), bytes.arrayOffset() + bytes.position(), length, StandardCharsets.UTF_8);
             bytes.position(bytes.position() + length);
             return text;
         }

@@ -12,6 +12,7 @@ import dev.switchback.protocol.Version;
  * escaped. Fields have no names, so any change here, or to the order of an enum's constants, needs a new {@link #FORMAT}.
  * Reading fails with an {@link IllegalArgumentException} for what is not exactly one message.
  */
+@SuppressWarnings("EnumOrdinal") // A test ties the order to the format.
 public final class Packed {
     /** A router and an agent that name different formats talk in JSON. */
     public static final String FORMAT = "switchback/1";
