@@ -7,8 +7,8 @@ All figures are CPU time on PostgreSQL 15, on four cores of a shared machine wit
 
 | | Before | After | Target |
 |---|---|---|---|
-| `sql_write_ratio` | 2.9, 3.0 | 1.70, 1.58, 1.80 | 1.7 |
-| `bulk_ratio` | 2.6, 2.4 | 1.84 (one run) | 2 |
+| `sql_write_ratio` | 2.9, 3.0 | 1.70, 1.58, 1.80; later, at a lower load, 1.59, 1.52, 1.64 | 1.7 |
+| `bulk_ratio` | 2.6, 2.4 | 1.84; later 1.74, 2.23, 1.70 | 2 |
 | `bulk_mirrored_ratio` | 13.9, 18.3 | 10.0 (one run, 40,000 rows) | 5, **missed** |
 | The same statements on an adopted table of two integers, by a backend's own time | not measured | 3.8, 6.0 | |
 
