@@ -25,7 +25,7 @@ figure is one run of 200 to 2,000 calls, from before rows were compared column b
 | Plain `UPDATE` | 209 µs | 531 µs |
 
 A profile of the lone write was flat: no symbol over 4%, and mostly executor start-up. So the fixed cost of about a dozen statements
-dominates, and grouping is what pays. Fewer statements for a lone write is the next thing to try.
+dominates, and grouping is what pays. A lone write has since been given [fewer statements](mirroring-one-record.md).
 
 ## Details that took thought
 - **One statement can write both layouts** (`WITH ... INSERT`), and its AFTER triggers fire in any order. Collecting keys and mirroring

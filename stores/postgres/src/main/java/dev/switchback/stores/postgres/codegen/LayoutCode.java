@@ -154,7 +154,7 @@ final class LayoutCode {
         List<String> inexact = Table.names(compared(table).stream()
                 .filter(column -> !column.equalsExactly())
                 .toList());
-        String orDiffers = isHeldAsElements(table) && !exactly || inexact.isEmpty()
+        String orDiffers = (isHeldAsElements(table) && !exactly) || inexact.isEmpty()
                 ? orDiffers(compared(table), true)
                 : orDiffers(
                                 compared(table).stream()
