@@ -62,7 +62,7 @@ of 20 ms or more from then until 3 s after the command returned. The first round
 
 The flags now cost a router a fifth, and buy little, since its path no longer shares Jackson or HTTP/2 with anything rare. In an agent the copy shares the driver with
 the lanes, so it keeps them. It also gets huge pages, which saved it about 15 µs; a router does not, because hundreds may share a machine's memory. **That
-combination was not timed as such.**
+combination was not timed on a quiet machine.** On four cores of a shared one, at a load of 55, one run with the optimising compiler gave 261.
 
 The trained cache had the longest stalls. Its training run was stopped at about the time of `start`, so it may have seen little of the migration, and this is no verdict on a
 better one. It would also need a fleet to be run in every build.
