@@ -27,6 +27,12 @@ final class Turnstile {
     /** A request that has waited this long may well have lost its client, which only a further read would show. */
     private static final long STALE_NANOS = Duration.ofSeconds(1).toNanos();
 
+    /** A client that gives up waiting cannot know that its write was refused. */
+    private static final long LONGEST_PAUSE_NANOS = Duration.ofSeconds(4).toNanos();
+
+    /** Few enough to be read within the next turn, after which their requests would pass for fresh ones. */
+    private static final int OVERDUE_AT_A_TURN = 256;
+
     private final Vertx vertx;
     private final Counter pauses;
     private final SequencedMap<HttpConnection, Long> pausedAt = new LinkedHashMap<>();
@@ -80,10 +86,18 @@ final class Turnstile {
         refusalsInTurn = 0;
         resumedLate.clear();
         if (!pausedAt.isEmpty()) {
+            resumeSome();
+            // Only now, or it could fall due before the sockets have been read.
             setTimer();
         }
+    }
+
+    private void resumeSome() {
         long now = System.nanoTime();
-        for (int left = REFUSALS_AT_A_TURN; left > 0 && !pausedAt.isEmpty(); left--) {
+        for (int resumed = 0; resumed < OVERDUE_AT_A_TURN && !pausedAt.isEmpty(); resumed++) {
+            if (resumed >= REFUSALS_AT_A_TURN && now - pausedAt.firstEntry().getValue() < LONGEST_PAUSE_NANOS) {
+                return;
+            }
             Map.Entry<HttpConnection, Long> first = pausedAt.pollFirstEntry();
             socketOf(first.getKey()).setAutoRead(true);
             if (now - first.getValue() > STALE_NANOS) {
