@@ -68,7 +68,11 @@ The same command as above, in turn, on 32 cores that ran nothing else. One run o
 | `bf7bdb2` | 6.0, 13.5 | 17, 19 | 18, 21 | 18, 21 |
 | With that step mended | 15.9, 6.7, 6.8 | 18, 25, 22 | 60, 56, 41 | 23, 23, 33 |
 
-**It still misses 20 ms in two runs of three, and the job's worst window is two to three times the release's.** We have not found which later step has that window, nor looked at the move's.
+**It still misses 20 ms in two runs of three, and the job's worst window is two to three times the release's.** We have not looked at the move's.
+
+**The later step was contract.** By one shard's log on a shared machine, it held its lock for 84 ms, and 50 of those were in raising the fences. With the mirror gone, the test
+for a cutover was null, so the verdict was asked for all the same, from new functions that had to read the whole catalog. That call now takes 1 ms, and the locked part 47 ms, with
+38 of CPU time. Most of the rest is dropping the old functions, the triggers and the commit. A cutover takes 5 ms of CPU time and a rollback 2. The window itself was not timed again.
 
 ### In CPU time
 `bin/bench cost --checkout`, in turn, with all parts side by side on 32 cores that ran nothing else (`nodes` had 8 to itself). The first run of each side was stopped at our limit of 130 s, which leaves two.
