@@ -16,13 +16,15 @@ import java.util.Deque;
  * the few that it needs. It belongs to one event loop.
  */
 final class Crowd {
-    private static final RuntimeException ALL_BUSY = new AllBusy();
-
     private final HttpClientAgent client;
     private final Deque<HttpClientConnection> idle = new ArrayDeque<>();
 
     private static final class AllBusy extends RuntimeException {
         private static final long serialVersionUID = 1;
+
+        AllBusy() {
+            super(null, null, false, false);
+        }
     }
 
     Crowd(HttpClientAgent client) {
@@ -51,7 +53,7 @@ final class Crowd {
     Future<HttpClientRequest> request(RequestOptions options) {
         HttpClientConnection connection = idle.pollFirst();
         if (connection == null) {
-            return Future.failedFuture(ALL_BUSY);
+            return Future.failedFuture(new AllBusy());
         }
         return connection
                 .request(options)
