@@ -64,7 +64,7 @@ final class OverloadScenario implements Callable<Integer> {
 
     /** The requests that ended in some seconds. */
     private record Span(List<Exchange> calls, long from, int seconds) {
-        static Span watch(Load load, int seconds) {
+        static Span watch(int seconds) {
             long from = System.nanoTime();
             Waiting.sleep(Duration.ofSeconds(seconds));
             return new Span(List.of(), from, seconds);
@@ -156,11 +156,11 @@ final class OverloadScenario implements Callable<Integer> {
         load.mark("overload");
         Usage usage = new Usage(fleet.rig().fleet().processes());
         load.setRate((int) (times * capacity / 2));
-        Span flood = Span.watch(load, seconds);
+        Span flood = Span.watch(seconds);
         report.put("cores_used", usage.cores());
         load.mark("after");
         load.setRate((int) (capacity / 4));
-        Span after = Span.watch(load, WATCH_SECONDS).in(load);
+        Span after = Span.watch(WATCH_SECONDS).in(load);
         load.drain();
         flood = flood.in(load);
         long[] served = flood.eachSecond(OverloadScenario::isServed);
@@ -187,10 +187,10 @@ final class OverloadScenario implements Callable<Integer> {
         load.connect(SATURATING_CONNECTIONS);
         load.setRate(FIRST_RATE);
         for (int second = 0; second < warmUpSeconds; second++) {
-            double served = Span.watch(load, 1).in(load).perSecond(OverloadScenario::isServed);
+            double served = Span.watch(1).in(load).perSecond(OverloadScenario::isServed);
             load.setRate(Math.max(FIRST_RATE, (int) served));
         }
-        Span saturated = Span.watch(load, WATCH_SECONDS);
+        Span saturated = Span.watch(WATCH_SECONDS);
         load.drain();
         return saturated.in(load).perSecond(OverloadScenario::isServed);
     }
