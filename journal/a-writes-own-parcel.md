@@ -45,4 +45,5 @@ and pays for our triggers' `WHEN` clauses. Untried: one journal row in the mirro
 
 ## Found on the way
 - The first version spelled `money` in the sender's locale, and the mirror reads parcels in `C`. It was found by reading, and has no test, since the tests' machine has no other locale.
+- A review found that a user's trigger could leave `SET LOCAL extra_float_digits` or `IntervalStyle` behind, and the mirror then stored another value with no error. A time zone did the same to a handed document. The settings are now looked at again after the triggers.
 - The simulator's quick set reached a restore during a suspension by luck, and any change to the agent could lose that. Some restores are now aimed there.

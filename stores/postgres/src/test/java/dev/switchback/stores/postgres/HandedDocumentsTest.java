@@ -68,6 +68,18 @@ class HandedDocumentsTest {
     }
 
     @Test
+    void aSettingThatATriggerLeavesBehindDoesNotChangeTheDocument() throws SQLException {
+        try (Rig rig = new Rig("""
+                CREATE TABLE things (id integer PRIMARY KEY, at timestamptz);
+                CREATE FUNCTION go_east() RETURNS trigger LANGUAGE plpgsql AS $$
+                BEGIN SET LOCAL timezone = 'Asia/Tokyo'; RETURN NULL; END $$;
+                CREATE TRIGGER going AFTER INSERT ON things FOR EACH ROW EXECUTE FUNCTION go_east()""", Json.MAPPER.readTree("{\"things\": [\"id\"]}")).adopt()) {
+            Feed feed = Indexed.feed(rig, "SELECT at::date AS day FROM record");
+            assertAsTaken(feed, write(rig, PUT, "{\"at\": \"2020-01-01T23:00:00Z\"}", "1"), LAYOUT);
+        }
+    }
+
+    @Test
     void anIndexLeavesAWriteItsShortCuts() throws SQLException {
         try (Rig rig = orders()) {
             Indexed.feed(rig);

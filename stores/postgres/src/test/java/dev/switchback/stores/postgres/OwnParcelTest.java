@@ -85,6 +85,22 @@ class OwnParcelTest {
         assertThat(write(Kind.PATCH, "4", "{\"price\": 3}")).isNotNull();
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"", "DEFERRABLE INITIALLY DEFERRED"})
+    void aSettingThatATriggerLeavesBehindDoesNotChangeTheParcel(String timing) throws SQLException {
+        move("""
+                ALTER TABLE boxes ADD weight float8, ADD took interval;
+                CREATE FUNCTION restyle() RETURNS trigger LANGUAGE plpgsql AS $$
+                  BEGIN SET LOCAL extra_float_digits = 0; SET LOCAL intervalstyle = sql_standard; RETURN NULL; END $$;
+                CREATE CONSTRAINT TRIGGER restyling AFTER UPDATE ON boxes %s FOR EACH ROW EXECUTE FUNCTION restyle()
+                """.formatted(timing), false, false).stopAgent();
+
+        OwnParcel own = write(Kind.PATCH, "1", "{\"weight\": 0.30000000000000004, \"took\": \"-1 day -2 hours\"}");
+
+        assertThat(receiver().landOwn(List.of(own))).isTrue();
+        assertStoresAgree();
+    }
+
     @Test
     void theNewStoreDeclinesWhatIsUnusualAndChangesNothing() throws SQLException {
         move("", false, false).stopAgent();

@@ -24,6 +24,7 @@ record OneRecordCode(Blueprint blueprint, RecordForm form) {
         Scope scope = RoutedCode.deciding(shared, "_", "_", "_epoch", "_epoch", "_fence")
                 .with("pinSession", pins.ensure())
                 .with("pinTheRest", pins.ensureTheRest())
+                .with("pinAgain", pins.ensureAgain())
                 .with("leave", shared.with("hasNoSetClause", true).render("codegen/routed#leave"))
                 .with("typesHold", typesHold(shared))
                 .with("marker", ReplyLimit.MARKER)

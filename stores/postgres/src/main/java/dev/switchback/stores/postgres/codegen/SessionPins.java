@@ -13,6 +13,7 @@ import java.util.stream.Stream;
 /** Fills in session_pins.sql, from the blueprint's SET clauses. */
 record SessionPins(Blueprint blueprint) {
     private static final Pattern CLAUSE = Pattern.compile("\\bSET (\\w+)");
+    private static final String LOCK_WAIT = "lock_timeout";
 
     /** These change no answer. They are set with the others, and not looked at. */
     private static final Set<String> OF_THE_PLANNER =
@@ -50,9 +51,17 @@ record SessionPins(Blueprint blueprint) {
         return ensure(name -> !OF_THE_PLANNER.contains(name) && (all || !OF_RARER_FORMS.contains(name)));
     }
 
-    /** A statement for the settings that {@link #ensure} left out, which must come before the user's triggers or an index's query. */
+    /** A statement for the settings that {@link #ensure} left out, which must come before the user's triggers. */
     String ensureTheRest() {
         return hasOnlyCommonForms() ? "_pinned := " + ensure(OF_RARER_FORMS::contains) + ";" : "";
+    }
+
+    /**
+     * A statement for after the user's triggers, which may have changed any. It passes over the wait for locks, which a write sets
+     * for itself.
+     */
+    String ensureAgain() {
+        return "_pinned := " + ensure(name -> !OF_THE_PLANNER.contains(name) && !name.equals(LOCK_WAIT)) + ";";
     }
 
     private String ensure(Predicate<String> looked) {
@@ -89,7 +98,7 @@ record SessionPins(Blueprint blueprint) {
                         CLAUSE.matcher(blueprint.scope().get("pinned"))
                                 .results()
                                 .map(clause -> clause.group(1)),
-                        Stream.of("lock_timeout"))
+                        Stream.of(LOCK_WAIT))
                 .toList();
     }
 }

@@ -119,6 +119,7 @@ ${insertOrDeleteRow}
       IF _stored IS NULL THEN
         _ignored := ${code}.store_old_one(k, _given);
       END IF;
+      ${pinAgain}
       -- The version is read again because a user's trigger that writes the record raises it too.
       SELECT epoch, counter, ${loadOld} AS record INTO _found FROM ${state}.versions t WHERE ${versionMatches} AND ${typesHold};
       _answer.epoch := _found.epoch;

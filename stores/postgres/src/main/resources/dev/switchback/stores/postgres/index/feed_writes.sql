@@ -87,6 +87,6 @@ END $switchback$;
 -- name: after_write
   -- An agent keeps what it is handed for as long as the index takes, so a large record waits in the outbox instead.
   IF current_setting('switchback.posted', true) = 'own' AND coalesce(octet_length(_answer.record), 0) <= 32768 THEN
-    ${pinTheRest}
+    ${pinAgain}
     _answer.documents := ${code}.hand_over(k, ${stored});
   END IF;

@@ -147,6 +147,7 @@ FROM ${move}.fences f, ${state}.state WHERE f.slice = ${sliceOfK} AND generation
         _ignored := CASE WHEN ${state}.zone() IS NOT NULL THEN set_config('TimeZone', ${state}.zone(), true) END;
         SET CONSTRAINTS ALL IMMEDIATE;
         _ignored := CASE WHEN ${state}.zone() IS NOT NULL THEN set_config('TimeZone', 'UTC', true) END;
+        ${pinAgain}
       END IF;
       IF _apart AND current_setting('switchback.captured', true) IS DISTINCT FROM 'on' THEN
         _answer.parcel := ${code}.pack_own(k, _after, ${rowsAreRecords} AND _stored);
