@@ -78,6 +78,21 @@ class OneRowMirrorTest {
         assertThat(rig.faultyKeys("misfits")).containsExactly("1");
     }
 
+    @Test
+    void norForTheRowOfAnotherRecordThatHasItsKeyOnceItIsCut() throws SQLException {
+        String schema = """
+                CREATE TABLE items (code varchar(9) PRIMARY KEY, note text);
+                INSERT INTO items VALUES ('abc', 'short'), ('abcd', 'long')""";
+        try (Rig items = new Rig(schema, Json.MAPPER.readTree("{\"items\": [\"code\"]}")).adopt()) {
+            items.expand(items.draft("ALTER TABLE items ALTER code TYPE varchar(3)"))
+                    .copy()
+                    .verify();
+            items.database.write("UPDATE items SET note = 'changed' WHERE code = 'abcd'");
+            items.database.write("DELETE FROM items WHERE code = 'abcd'");
+            assertThat(items.cutOver().get("abc").record()).contains("short");
+        }
+    }
+
     private void setPrice(String price) throws SQLException {
         rig.database.write("UPDATE lines SET price = " + price + " WHERE (id, line) = (1, 2)");
     }

@@ -22,8 +22,12 @@ BEGIN
 ${beginStoring}
   UPDATE ${table} t SET ${assignments} WHERE ${sameRow} AND NOT record_image_eq(ROW(${heldColumns}), ROW(${wantedColumns}));
 ${endStoring}
-  RETURN record_image_eq((SELECT ROW(${convertedBack}) FROM ${table} t WHERE ${sameRow}),
-                         (SELECT ROW(${oldColumns}) FROM ${oldTable} o WHERE ${isTheRow})) IS TRUE;
+  IF record_image_eq((SELECT ROW(${convertedBack}) FROM ${table} t WHERE ${sameRow}),
+                     (SELECT ROW(${oldColumns}) FROM ${oldTable} o WHERE ${isTheRow})) THEN
+    RETURN true;
+  END IF;
+  -- This undoes the UPDATE. A key that its new type cuts or rounds may have led it to another record's row.
+  RAISE check_violation;
 EXCEPTION WHEN ${dataErrors} THEN
   RETURN false;
 END $switchback$;
