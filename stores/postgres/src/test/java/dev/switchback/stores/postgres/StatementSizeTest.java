@@ -7,6 +7,7 @@ import java.sql.SQLException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** During a migration, the triggers have a way for one row and a way for many. Each gives what the ordinary way does. */
@@ -83,6 +84,29 @@ class StatementSizeTest {
             assertThat(database.texts("""
                             SELECT concat_ws(' ', k1, counter, v.epoch = f.epoch, mirrored = f.authority)
                             FROM switchback_things.versions v JOIN switchback_things.fences f ON slice = k1 ORDER BY k1""")).containsExactly("0 3 t t", "5 1 t t");
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, 2", "false, 600", "true, 2", "true, 600"})
+    void rowsThatLeaveTheirPartitionAndAreNotTakenInCountToo(boolean splitting, int size) throws SQLException {
+        String schema = """
+                CREATE TABLE items (id integer PRIMARY KEY, name text, code text) PARTITION BY RANGE (id);
+                CREATE TABLE kept PARTITION OF items FOR VALUES FROM (1) TO (1000);
+                CREATE TABLE discarded PARTITION OF items DEFAULT;
+                CREATE FUNCTION discard() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NULL; END';
+                CREATE TRIGGER discard BEFORE INSERT ON discarded FOR EACH ROW EXECUTE FUNCTION discard();
+                INSERT INTO items SELECT i, 'n', i FROM generate_series(1, %d) i""".formatted(size);
+        try (Migrating run = Way.SPLIT.adopt(schema, SPLIT.replace(" REFERENCES items", ""))) {
+            if (splitting) {
+                run.start().fill();
+            }
+            run.write("UPDATE items SET id = CASE id WHEN 1 THEN 1 ELSE -id END");
+            assertThat(run.old().texts("SELECT count(*) FROM switchback_things.versions WHERE counter = 1"))
+                    .containsExactly(String.valueOf(size));
+            if (splitting) {
+                assertThat(run.newTexts(CODES)).containsExactly("1 1 1 1");
+            }
         }
     }
 

@@ -26,6 +26,11 @@ enum Event {
         };
     }
 
+    /** The table with a row for each that was written. A row that leaves its partition has no new one if a trigger discards that. */
+    String everyRow() {
+        return transitionTables().getFirst();
+    }
+
     String referencing() {
         return "REFERENCING "
                 + Sql.join(

@@ -34,12 +34,12 @@ record SoleLayoutCode(Blueprint blueprint) {
 
     private String written(MappedTable table, Event event) {
         WrittenKeys keys = new WrittenKeys(blueprint, table, false);
-        String rows = event.transitionTables().getLast();
+        String rows = event.everyRow();
         Scope base = blueprint.scope();
         Scope scope = base.with("rows", rows)
                 .with("unadmitted", base.render("codegen/unfenced#unadmitted"))
                 .with("onConflict", base.render(TEMPLATES + "on_conflict"));
-        String one = ifAtMost(scope, 1, keys.of(rows) + " LIMIT 1");
+        String one = ifAtMost(scope, 1, keys.of(event.transitionTables().getLast()) + " LIMIT 1");
         if (event == Event.UPDATE) {
             one += scope.with("oldKeys", keys.of(Event.OLD_ROWS)).render(TEMPLATES + "and_key_stays");
         }

@@ -80,7 +80,7 @@ final class WrittenCode {
     }
 
     private String collect(Event event) {
-        return scope.with("rows", keys.rows(event.transitionTables().getLast()))
+        return scope.with("rows", keys.rows(event.everyRow()))
                 .with("most", MirrorCode.BATCH_SIZE)
                 .with("first", keys.ofFirst(event, MirrorCode.BATCH_SIZE))
                 .with("batches", keys.batches(event.transitionTables()))

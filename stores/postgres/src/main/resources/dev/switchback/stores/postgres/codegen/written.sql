@@ -86,7 +86,7 @@ ${statements}
       SELECT ${newKey} AS _key, f.epoch AS _epoch, f.open AND ${changesOldSide} AS _old_side${rowIdentity} INTO _found
       FROM (SELECT * FROM ${oldRows} t LIMIT 1) o, (SELECT * FROM ${newRows} t LIMIT 1) n,
            LATERAL (SELECT (${newKey}).*) k, LATERAL (SELECT epoch, open FROM ${state}.fences WHERE slice = ${sliceOfK} OFFSET 0) f
-      WHERE ${sameIdentity} AND (${keyOfK}) IS NOT NULL AND NOT EXISTS (SELECT FROM new_rows OFFSET 1) AND NOT (${unadmitted});
+      WHERE ${sameIdentity} AND (${keyOfK}) IS NOT NULL AND NOT EXISTS (SELECT FROM old_rows OFFSET 1) AND NOT (${unadmitted});
       IF FOUND THEN
         k := _found._key;
         _old_side := _found._old_side;
