@@ -46,7 +46,7 @@ final class Faults {
             // Chance alone seldom restores a store during a suspension: it takes an earlier backup, and no write with
             // one copy.
             if (kinds.contains(Kind.RESTORE)) {
-                world.network.trap(
+                world.network.trapIfFree(
                         "suspend", (_, _) -> strike(Kind.RESTORE, run.pick(world.hosts), run.pick(world.machines)));
             }
             Kind kind = run.pick(kinds);

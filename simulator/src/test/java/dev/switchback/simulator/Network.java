@@ -93,6 +93,11 @@ final class Network {
         traps.put(step, fault);
     }
 
+    /** The same, but it gives way to a trap that is set already. */
+    void trapIfFree(String step, BiConsumer<String, Machine> fault) {
+        traps.putIfAbsent(step, fault);
+    }
+
     /** Runs once, just before the next such call takes effect. */
     void before(String step, Runnable prelude) {
         preludes.put(step, prelude);
