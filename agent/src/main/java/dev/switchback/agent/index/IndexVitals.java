@@ -12,12 +12,15 @@ import dev.switchback.protocol.search.IndexSuspension;
 import dev.switchback.protocol.spec.WhenDown;
 import dev.switchback.stores.api.Suspensions;
 import java.time.Duration;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Tells the controllers when one shard needs a layout suspended, and when it could wait for that layout again. */
 final class IndexVitals {
     /** The rest goes by between two looks. */
     private static final Duration LOST_AFTER = WhenDown.SUSPEND_AFTER.minus(AgentReport.INTERVAL);
+
+    private static final Duration NAMED_AFTER = Duration.ofSeconds(10);
 
     private final Index index;
     private final int shard;
@@ -76,6 +79,16 @@ final class IndexVitals {
     /** To be asked several times a second while {@link #condition} is not. It does not ask the shard. */
     boolean isLost() {
         return vitals.loss(LOST_AFTER, courier.outage(), looks(false)).isPresent();
+    }
+
+    /** Where a layout may not be suspended, only this tells of its loss while nobody writes. */
+    Optional<String> silence() {
+        if (shard > 0 || index.orders().maySuspend(layout.id())) {
+            return Optional.empty();
+        }
+        IndexPulse pulse = index.pulse(layout);
+        pulse.beat();
+        return pulse.outage().lasting(NAMED_AFTER);
     }
 
     /** An agent that has nothing to write suspends nothing by being cut off, unless it keeps the layout trusted. */

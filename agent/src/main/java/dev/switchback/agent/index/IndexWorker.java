@@ -357,6 +357,9 @@ final class IndexWorker implements AutoCloseable {
         return index.couriers(shard)
                 .flatMap(courier -> courier.trouble().stream())
                 .findFirst()
+                .or(() -> vitals.values().stream()
+                        .flatMap(each -> each.silence().stream())
+                        .findFirst())
                 .map(
                         why -> Blocker.of(
                                 Blocker.MIRROR_UNAVAILABLE,

@@ -39,6 +39,17 @@ class SearchOutageIT extends SearchScenario {
     }
 
     @Test
+    void statusNamesAClusterThatFallsSilentWhileNobodyWrites() {
+        buildIndex();
+
+        cluster.freeze(SERVER);
+        assertThat(awaitTrouble("mirror_unavailable", INDEX).message()).contains("in the store " + SERVER);
+
+        cluster.thaw(SERVER);
+        awaitNoTrouble("mirror_unavailable");
+    }
+
+    @Test
     void aNewIndexThatIsDeletedAfterCutoverIsDetachedAndBuiltAgain() {
         records.put(ANN, named("Ann")).expect(201);
         buildIndex();
