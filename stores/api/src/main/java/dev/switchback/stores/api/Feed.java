@@ -132,7 +132,7 @@ public interface Feed {
     /** Which of these records are misfits now. */
     Set<List<String>> misfits(LayoutId layout, List<List<String>> keys);
 
-    /** Gives the record a version above this one, which posts it. False if its slice has not reached that epoch. */
+    /** Gives the record a version above this one, which posts it, unless it has one by now. False if its slice has not reached that epoch. */
     boolean leap(List<String> key, Version past);
 
     /** The positions of the keys that no record has, each with whether it is a key at all. */

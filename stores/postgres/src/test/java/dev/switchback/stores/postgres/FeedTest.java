@@ -355,6 +355,24 @@ class FeedTest {
     }
 
     @Test
+    void aLateLeapLeavesARecordThatAWriteHasTakenPastTheVersion() {
+        attach(1);
+        rig.patch("1", "{\"note\": \"first\"}");
+        Version held = feed.take(LAYOUT, 10).getFirst().version();
+        rig.patch("1", "{\"note\": \"second\"}");
+        Version written =
+                feed.documents(LAYOUT, List.of(List.of("1"))).getFirst().version();
+
+        assertThat(feed.leap(List.of("1"), held)).isTrue();
+        assertThat(feed.documents(LAYOUT, List.of(List.of("1"))).getFirst().version())
+                .isEqualTo(written);
+
+        assertThat(feed.leap(List.of("1"), written)).isTrue();
+        assertThat(feed.documents(LAYOUT, List.of(List.of("1"))).getFirst().version())
+                .isGreaterThan(written);
+    }
+
+    @Test
     void outlastsAMigrationThatReplacesTheRootTable() throws SQLException {
         attach(1);
         rig.patch("1", "{\"note\": \"before\"}");

@@ -97,20 +97,6 @@ BEGIN
                WHERE EXISTS (SELECT FROM ${feed}.standing_misfits t WHERE layout = _layout AND ${versionMatches} OFFSET 0);
 END $switchback$;
 
--- Gives the record a version above one that an outsider left in the index, if its slice has reached that epoch.
-CREATE FUNCTION ${feed}.leap(_parts text[], _epoch bigint, _counter bigint) RETURNS boolean LANGUAGE plpgsql ${pinned} SET lock_timeout = '200ms' AS $switchback$
-BEGIN
-  PERFORM pg_advisory_xact_lock_shared(${structureLock}), pg_advisory_xact_lock_shared(${fenceLock});
-  IF NOT EXISTS (SELECT FROM unnest(${code}.keys_of(_parts)) k, ${state}.fences WHERE slice = ${sliceOfK} AND epoch >= _epoch) THEN
-    RETURN false;
-  END IF;
-  -- The mark of a table migration's copy stays as it is, since nothing is being mirrored.
-  INSERT INTO ${state}.versions AS v
-  SELECT k.*, (SELECT epoch FROM ${state}.fences WHERE slice = ${sliceOfK}), _counter + 1, 0 FROM unnest(${code}.keys_of(_parts)) k
-  ON CONFLICT (${keyNames}) DO UPDATE SET epoch = greatest(v.epoch, excluded.epoch), counter = greatest(v.counter + 1, excluded.counter);
-  RETURN true;
-END $switchback$;
-
 -- The positions, from 0, of the keys that no record has. One that is not spelled as this server spells it is no key at all.
 CREATE FUNCTION ${feed}.absent(_parts text[]) RETURNS TABLE (place integer, is_key boolean) LANGUAGE plpgsql STABLE ${pinned} SET lock_timeout = '2s' AS $switchback$
 DECLARE

@@ -2,6 +2,23 @@
 -- also hands its documents to its agent, so that nobody need read them again.
 
 -- name: to_format_4
+-- Gives the record a version above one that an outsider left in the index, if its slice has reached that epoch.
+CREATE OR REPLACE FUNCTION ${feed}.leap(_parts text[], _epoch bigint, _counter bigint) RETURNS boolean
+LANGUAGE plpgsql ${pinned} SET lock_timeout = '200ms' AS $leap$
+BEGIN
+  PERFORM pg_advisory_xact_lock_shared(${structureLock}), pg_advisory_xact_lock_shared(${fenceLock});
+  IF NOT EXISTS (SELECT FROM unnest(${code}.keys_of(_parts)) k, ${state}.fences WHERE slice = ${sliceOfK} AND epoch >= _epoch) THEN
+    RETURN false;
+  END IF;
+  -- The mark of a table migration's copy stays as it is, since nothing is being mirrored.
+  INSERT INTO ${state}.versions AS v
+  SELECT k.*, (SELECT epoch FROM ${state}.fences WHERE slice = ${sliceOfK}), _counter + 1, 0 FROM unnest(${code}.keys_of(_parts)) k
+  ON CONFLICT (${keyNames}) DO UPDATE SET epoch = greatest(v.epoch, excluded.epoch), counter = greatest(v.counter + 1, excluded.counter)
+  -- A write may have come first, and its client holds that version.
+  WHERE (v.epoch, v.counter) <= (_epoch, _counter);
+  RETURN true;
+END $leap$;
+
 ${latePosts}
 
 -- The layout is the trigger's argument and not a row, which a writer with an old snapshot would miss.
