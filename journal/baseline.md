@@ -26,7 +26,8 @@ Start-up and warm-up take about 30 s of the 130, so the gain is over tenfold, an
 
 ## What the fixes for lost writes cost
 **`bf7bdb2`** is the release that lost writes under rewrites, subscriptions and restores. **`9e05efb`** has the fixes, the one fingerprint and
-suspensions, and no work on speed. Later speed work should be timed against both.
+suspensions, and no work on speed. **`c61e2cd3`** has the rest of the fixes, and is the last commit before the code was split into packages and
+the live path was rewritten. Later speed work should be timed against it and the release.
 
 `bin/bench split --only switchback --runs 1 --warm-up 10 --records 200000 --rate 2000`, three times each and in turn, on 32 cores that ran nothing else.
 No request failed, and no promise was broken.
@@ -109,3 +110,36 @@ On a shared machine, with the fixes: self time by `track_functions` over 3,000 w
 | In a split | 686 | 283 | 419 | 110 | 182 | 1,858 | 168 |
 
 By `perf`, the server spends 22% in starting executors, 13 to 17% in commits with their flush, and 2 to 3% in changing settings. So the number and size of the statements matter more than the settings.
+
+## After the live path was rewritten
+`6b35b6d8` against `bf7bdb2`, in turn. docs/benchmarks.md has the medians of `cost`. These are all the runs, each part on its own virtual machine of 8 cores.
+An earlier series, of `58a3302d` on other machines, is beside them, because the machines differ by more than the runs do.
+
+| | `bf7bdb2` | `6b35b6d8` | `58a3302d` |
+|---|---|---|---|
+| `routed_write_ratio` | 4.14, 4.01, 3.98 | 2.21, 2.55, 2.51 | 2.41, 2.60, 2.35 |
+| `sql_write_ratio` | 2.13, 2.01, 2.13 | 1.56, 1.64, 1.58 | 1.62, 1.54, 1.66 |
+| `mirrored_write_ratio` | 6.04, 5.98, 6.10 | 4.23, 3.94, 3.81 | 4.43, 4.16, 4.33 |
+| `sql_mirrored_write_ratio` | 4.30, 3.94, 3.93 | 3.50, 3.72, 3.79 | 3.57, 3.45, 3.59 |
+| `moved_write_ratio` | 12.7, 12.3, 12.2 | 5.79, 5.82, 5.94 | 5.87, 6.48, 6.45 |
+| The same after cutover | 11.5, 11.3, 13.0 | 7.52, 7.37, 7.24 | 7.88, 7.63, 7.56 |
+| `indexed_write_ratio` | 8.18, 8.78, 8.84 | 3.15, 3.07, 3.08 | 3.35, 3.19, 3.14 |
+| `node_us_per_request` | 523, 525, 530 | 294, 287, 293 | 279, 269, 289 |
+| `idle_cores` | 1.23, 1.34, 1.37 | 0.30, 0.30, 0.30 | 0.31, 0.23, 0.26 |
+
+The release meets the target of `sql_mirrored_write_ratio` on these machines unchanged, and gave 5.1 on the quiet 32 cores. So a ratio depends on the
+machine more than we had hoped, and today's have not been measured there.
+
+| `split`, as above, on 32 quiet cores | Seconds to verified | Write p99, ms | Worst 10 s of the whole job, ms | Stall, ms |
+|---|---|---|---|---|
+| `bf7bdb2` | 31.3, 5.6, 6.5 | 17.7, 16.1, 19.4 | 24, 15, 16 | 26, 21, 21 |
+| `6b35b6d8` | 6.9, 7.0, 6.7 | 18.9, 20.1, 21.1 | 17, 18, 18 | 29, 23, 22 |
+
+| On 8 cores, with 2 shards | `bf7bdb2` | `9f57cba4` |
+|---|---|---|
+| `window`, writes a second with both layouts | 3,667, 2,378, 2,378 | 6,167, 6,167, 6,726 |
+| The same with no migration | 4,361, 4,000, 3,667 | 12,340, 13,450, 6,726 |
+| `split` of 175,000 at 2,000 writes a second: seconds to verified | 26, 38, 28 | 41, 29, 53 |
+| Its write p99, ms | 85, 46, 134 | 30, 30, 30 |
+
+The worst window is back to the release's. The cheaper write has not made the copy faster: on 8 cores it took longer, and still missed 20 ms.

@@ -48,3 +48,13 @@ one run.
 A profile found the cause: the nodes' optimising compilers took a third of the two cores, and left OpenSearch a sixth. A fleet on under
 five cores now runs without them, and all 36 scenarios of search then passed on two cores, in one run of 11 minutes. On shared cores at a
 load average of 140, that one scenario still had failed requests.
+
+## Two that torture found after the live path was rewritten
+**A silent cluster that `status` did not name** (seed 9600). The plan said `when_down: wait`, and the cluster was paused while the writers were stopped for a
+restore. Only a write that was held up told of the loss. The first shard's agent now asks the cluster too, and names it after 10 s.
+
+**A version that no write made** (seed 9761). Two records, each created again just after its delete, were read two versions later with the same content.
+An `amend` had ended a second before, and we suspected its carrying first, but their shard had no value to carry. The history showed three such records
+within 0.2 s, during a catch-up of two layouts, ten seconds after the index's tombstones had been collected. That fits the leap over a version that the index
+holds: it is decided on one look at a deleted record, and ran even if a write had come between, once for each layout. `FeedTest` shows that race, and the
+leap is now conditional. The run's logs do not record leaps, so that it was this run's cause is an inference. The release has the same leap.
