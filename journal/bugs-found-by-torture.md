@@ -77,3 +77,11 @@ the cluster's list. We found it by reading, when we wrote down for each kind of 
 | Seed 2032 crashed while it cleaned up, and gave no report | A controller's backup did not count as a fault, so it could begin after the last one, while the fleet's folder was being deleted. | It counts as one, clean-up waits for the last, and the report is printed even if clean-up fails. |
 | The leave service's clients were never served again | The example's monolith had been ended, with no trace and no fault in force, on a machine that others shared. Not explained. | The timeline now names an application that has ended, with its exit code. |
 | Seeds 30 to 32, run at once on 20 cores with a load average over 300, stalled on connections that timed out, and two reported `PROGRESS` before we ended them | Our reading: Linux shares the cores by session. Each member has its own, but the three harnesses shared one, and their relays are the members' network. One had 42 s of CPU in 210 s. | None in the harness. Start runs that share a machine with `setsid`. |
+
+## An amendment that never got its lock
+**Not fixed.** Seed 9761 at `bb839dcb`, in one of its two runs. `amend` of a reshard was accepted, and in the same second `agent-0` crashed with its connections left open.
+For the next 110 s both links' steps on the new store failed in turn with a lock timeout, about every 2 s. A thread dump has one of them in `Refit.prepare`, resolving the
+layout. The old stores logged no timeouts, and `status` named no transaction in the way. No write was lost.
+
+We did not see who held the lock, because torture keeps no `pg_locks` of a stuck run. That is the first thing to add. Our guess is a session of the dead agent that
+`idle_in_transaction_session_timeout` does not end, such as one that is in the middle of a message. The same seed's other run passed this point.
