@@ -110,20 +110,18 @@ public final class Views {
                 .collect(
                         Collectors.groupingBy(Leaving::kept, Collectors.mapping(Leaving::layout, Collectors.toList())));
         return new IndexOrders(
-                        index.name(),
-                        index.dataset(),
-                        state.search().storeOf(index),
-                        index.epoch(),
-                        Stream.concat(
-                                        index.staying().stream().map(work -> Freezes.orders(state, index, work)),
-                                        stillWritten)
-                                .toList(),
-                        index.serving(),
-                        removable.getOrDefault(false, List.of()),
-                        removable.getOrDefault(true, List.of()),
-                        index.releasing(),
-                        index.suspensions().stream().map(SuspendedLayout::step).toList())
-                .afterSwitch(index.seen().getFirst().lastSwitch());
+                index.name(),
+                index.dataset(),
+                state.search().storeOf(index),
+                index.epoch(),
+                Stream.concat(index.staying().stream().map(work -> Freezes.orders(state, index, work)), stillWritten)
+                        .toList(),
+                index.serving(),
+                removable.getOrDefault(false, List.of()),
+                removable.getOrDefault(true, List.of()),
+                index.releasing(),
+                index.suspensions().stream().map(SuspendedLayout::step).toList(),
+                index.seen().getFirst().lastSwitch());
     }
 
     private static List<String> agentsOf(State state, Dataset dataset, Shard shard) {

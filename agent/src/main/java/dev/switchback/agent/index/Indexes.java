@@ -3,6 +3,7 @@ package dev.switchback.agent.index;
 import dev.switchback.agent.throttle.WriteLatency;
 import dev.switchback.agent.traffic.Admission;
 import dev.switchback.agent.worker.Signal;
+import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.ProblemException;
 import dev.switchback.protocol.orders.DatasetOrders;
 import dev.switchback.protocol.orders.Orders;
@@ -51,7 +52,8 @@ public final class Indexes implements AutoCloseable {
                     List.of(),
                     List.of(),
                     true,
-                    List.of()));
+                    List.of(),
+                    Epoch.NONE));
         }
     }
 

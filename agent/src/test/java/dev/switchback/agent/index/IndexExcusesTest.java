@@ -99,6 +99,16 @@ class IndexExcusesTest {
 
     private static IndexOrders orders(IndexSuspension... steps) {
         return new IndexOrders(
-                "staff", "people", null, new Epoch(2), List.of(), null, List.of(), List.of(), false, List.of(steps));
+                "staff",
+                "people",
+                null,
+                new Epoch(2),
+                List.of(),
+                null,
+                List.of(),
+                List.of(),
+                false,
+                List.of(steps),
+                Epoch.NONE);
     }
 }

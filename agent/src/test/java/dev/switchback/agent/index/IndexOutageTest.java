@@ -95,7 +95,8 @@ class IndexOutageTest {
                 List.of(),
                 List.of(),
                 false,
-                List.of());
+                List.of(),
+                Epoch.NONE);
         Slicing oneShard =
                 new Slicing(List.of("id"), 0, Slicing.ValueType.INTEGER, Placement.Rule.MODULO, List.of(), 1, null);
         return new Index(orders, oneShard, store, _ -> feed, Thread::startVirtualThread);

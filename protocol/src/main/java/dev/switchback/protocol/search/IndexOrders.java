@@ -45,21 +45,6 @@ public record IndexOrders(
         lastSwitch = Objects.requireNonNullElse(lastSwitch, Epoch.NONE);
     }
 
-    /** Before any switch. */
-    public IndexOrders(
-            String name,
-            String dataset,
-            SearchStoreSpec store,
-            Epoch epoch,
-            List<Attached> attached,
-            @Nullable Route serving,
-            List<IndexLayout> dropped,
-            List<IndexLayout> kept,
-            boolean releasing,
-            List<IndexSuspension> suspensions) {
-        this(name, dataset, store, epoch, attached, serving, dropped, kept, releasing, suspensions, Epoch.NONE);
-    }
-
     public IndexOrders afterSwitch(Epoch reported) {
         return new IndexOrders(
                 name, dataset, store, epoch, attached, serving, dropped, kept, releasing, suspensions, reported);

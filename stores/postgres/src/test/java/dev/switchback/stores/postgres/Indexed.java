@@ -121,7 +121,8 @@ final class Indexed {
                         List.of(),
                         List.of(),
                         attached.isEmpty(),
-                        List.of()),
+                        List.of(),
+                        Epoch.NONE),
                 Rig.PATIENT);
     }
 }
