@@ -26,7 +26,8 @@ class TuningTest {
             SELECT concat_ws(' ', relname, reloptions, relreplident, indisclustered, indisreplident)
             FROM pg_class c LEFT JOIN pg_index ON indexrelid = c.oid WHERE relnamespace = 'public'::regnamespace
             UNION ALL
-            SELECT concat_ws(' ', relname, attname, nullif(attstattarget, -1), attstorage, attoptions)
+            SELECT concat_ws(' ', relname, attname, nullif(attstattarget, -1), attstorage,
+                             ARRAY(SELECT option FROM unnest(attoptions) option WHERE NOT starts_with(option, 'pg_attver=')))
             FROM pg_class c JOIN pg_attribute ON attrelid = c.oid AND attnum > 0 WHERE relnamespace = 'public'::regnamespace ORDER BY 1""";
 
     static Stream<String> changes() {

@@ -120,7 +120,8 @@ made(keyword, owner, acl, defaults, sql, body) AS (
        CASE WHEN a.attstorage <> a.typstorage THEN 'STORAGE ' || CASE a.attstorage WHEN 'p' THEN 'PLAIN' WHEN 'e' THEN 'EXTERNAL' WHEN 'm' THEN 'MAIN' ELSE 'EXTENDED' END END,
        'COMPRESSION ' || CASE a.attcompression WHEN 'p' THEN 'pglz' WHEN 'l' THEN 'lz4' END,
        'STATISTICS ' || nullif(a.attstattarget, -1),
-       '(' || array_to_string(a.attoptions, ', ') || ')']) setting WHERE setting IS NOT NULL),
+       -- The other options are the server's own notes, such as pg_attver, which it lets nobody set.
+       (SELECT '(' || string_agg(option, ', ') || ')' FROM unnest(a.attoptions) option WHERE starts_with(option, 'n_distinct'))]) setting WHERE setting IS NOT NULL),
     E'\nALTER TABLE ' || c.oid::regclass || ' REPLICA IDENTITY ' || CASE c.relreplident WHEN 'f' THEN 'FULL;' WHEN 'n' THEN 'NOTHING;' END,
     CASE WHEN c.relrowsecurity THEN format(E'\nALTER TABLE %s ENABLE ROW LEVEL SECURITY;', c.oid::regclass) END,
     CASE WHEN c.relforcerowsecurity THEN format(E'\nALTER TABLE %s FORCE ROW LEVEL SECURITY;', c.oid::regclass) END), NULL

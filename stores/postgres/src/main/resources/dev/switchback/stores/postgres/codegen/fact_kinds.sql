@@ -123,7 +123,8 @@ FROM own_column, LATERAL (
          ('storage', 'STORAGE ' || CASE nullif(attstorage, typstorage) WHEN 'p' THEN 'PLAIN' WHEN 'e' THEN 'EXTERNAL' WHEN 'm' THEN 'MAIN' WHEN 'x' THEN 'EXTENDED' END,
           'SET STORAGE ' || CASE typstorage WHEN 'p' THEN 'PLAIN' WHEN 'e' THEN 'EXTERNAL' WHEN 'm' THEN 'MAIN' ELSE 'EXTENDED' END)
   UNION ALL
-  SELECT option_name, format('(%I = %L)', option_name, option_value), format('RESET (%I)', option_name) FROM pg_options_to_table(attoptions)) s(name, value, reset)
+  SELECT option_name, format('(%I = %L)', option_name, option_value), format('RESET (%I)', option_name) FROM pg_options_to_table(attoptions)
+  WHERE starts_with(option_name, 'n_distinct')) s(name, value, reset)
 WHERE s.value IS NOT NULL
 UNION ALL
 SELECT t.holder, t.root, s.kind, s.name, s.value, format('ALTER TABLE %s %s;', t.holder, s.value), 'ALTER TABLE ' || t.holder || ' ' || s.reset || ';'

@@ -75,7 +75,8 @@ WHERE f.relkind = 'r'
 UNION ALL
 SELECT format('ALTER TABLE %s ALTER %I SET %s;', new_id, name, setting)
 FROM pair, namesake c JOIN pg_attribute a USING (attnum),
-     unnest(ARRAY['STATISTICS ' || nullif(a.attstattarget, -1), '(' || array_to_string(a.attoptions, ', ') || ')']) setting
+     unnest(ARRAY['STATISTICS ' || nullif(a.attstattarget, -1),
+                  (SELECT '(' || string_agg(option, ', ') || ')' FROM unnest(a.attoptions) option WHERE starts_with(option, 'n_distinct'))]) setting
 WHERE a.attrelid = old_id AND setting IS NOT NULL
 
 -- name: grants
