@@ -173,7 +173,8 @@ public record Blueprint(
 
     public Scope scope() {
         MappedTable root = old.root();
-        Scope ordinary = keys.scope()
+        Scope ordinary = new PendingCode(this)
+                .aroundStoring(keys.scope())
                 .with("fences", keys.names().state() + ".fences")
                 .with("reasonOfError", new Scope().render("codegen/layout#reason_of_error"))
                 .with("hearWarnings", new Scope().render("jdbc/session#hear_warnings"))

@@ -21,6 +21,7 @@ record MirrorCode(Blueprint blueprint, LayoutCode layouts) {
     String functions() {
         return String.join(
                 "\n",
+                new PendingCode(blueprint).functions(),
                 mirroring(),
                 Sql.lines(
                         blueprint.old().tables(),

@@ -21,7 +21,8 @@ record OneRecordCode(Blueprint blueprint, RecordForm form) {
         boolean moving = blueprint.move() != null;
         boolean splitting = blueprint.migration() != null;
         SessionPins pins = new SessionPins(blueprint);
-        Scope scope = RoutedCode.deciding(shared, "_", "_", "_epoch", "_epoch", "_fence")
+        Scope request = new PendingCode(blueprint).aroundRequest(shared, "ARRAY[k]", "ARRAY[_given]");
+        Scope scope = RoutedCode.deciding(request, "_", "_", "_epoch", "_epoch", "_fence")
                 .with("pinSession", pins.ensure())
                 .with("pinTheRest", pins.ensureTheRest())
                 .with("pinAgain", pins.ensureAgain())

@@ -20,7 +20,9 @@ record RoutedCode(Blueprint blueprint, LayoutCode layouts) {
         Blueprint.Migration migration = blueprint.migration();
         boolean moving = blueprint.move() != null;
         Scope shared = shared();
-        Scope scope = deciding(shared, "k.", "s.", "k.epoch", "k.asked", shared.get("epochOfK"));
+        Scope scope = new PendingCode(blueprint)
+                .aroundRequest(
+                        deciding(shared, "k.", "s.", "k.epoch", "k.asked", shared.get("epochOfK")), "_keys", "_given");
         return scope.with("leave", scope.with("hasNoSetClause", false).render("codegen/routed#leave"))
                         .with(
                                 "keptChecks",

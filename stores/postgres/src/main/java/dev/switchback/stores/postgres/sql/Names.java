@@ -60,6 +60,7 @@ public record Names(String dataset, String state, String code) {
                 .with("fenceLock", FENCE_LOCKS + ", " + lock)
                 .with("structureLock", STRUCTURE_LOCKS + ", " + lock)
                 .with("holdLock", HOLD_LOCKS + ", " + lock)
+                .with("underWay", Sql.literal("switchback.under_way_" + lock))
                 .with("newWrittenDepth", Sql.literal("switchback.new_written_depth_" + lock))
                 .with("newWritten", Sql.literal("switchback.new_written_" + lock));
     }

@@ -72,6 +72,7 @@ DECLARE
   _record ALIAS FOR _given;
   _after ${code}.record;
   _stored boolean;
+  _shared_only ${code}.key[];
   _found record;
 BEGIN
   SELECT f.epoch, f.mark, ${writesOneRow} INTO _fence, _answer.mark, _quiet FROM (${fenceOfK}) f;
@@ -114,11 +115,13 @@ ${keepSpelling}
 
   IF _stored IS NOT TRUE THEN
     ${pinTheRest}
+${beginRequest}
 ${insertOrDeleteRow}
+    IF _stored IS NULL THEN
+      _ignored := ${code}.store_old_one(k, _given);
+    END IF;
+${endRequest}
     IF _stored IS NOT TRUE THEN
-      IF _stored IS NULL THEN
-        _ignored := ${code}.store_old_one(k, _given);
-      END IF;
       ${pinAgain}
       -- The version is read again because a user's trigger that writes the record raises it too.
       SELECT epoch, counter, ${loadOld} AS record INTO _found FROM ${state}.versions t WHERE ${versionMatches} AND ${typesHold};
@@ -129,6 +132,7 @@ ${insertOrDeleteRow}
     END IF;
   END IF;
 ${afterWrite}
+${mirrorNoted}
 
   _answer.record := to_json(_after);
 ${requireRoom}

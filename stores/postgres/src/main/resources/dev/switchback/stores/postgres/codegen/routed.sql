@@ -62,6 +62,7 @@ DECLARE
   _keys ${code}.key[];
   _given ${code}.record[];
   _records ${code}.record[];
+  _shared_only ${code}.key[];
   _bumped bigint;
   _mark bigint;
   _ignored text;
@@ -124,10 +125,13 @@ ${keepSpelling}
       RAISE serialization_failure USING MESSAGE = 'another writer came first';
     END IF;
 
+${beginRequest}
     _ignored := ${code}.store_old(_keys, _given);
+${endRequest}
     _records := ${code}.load_old(_keys);
     _ignored := ${code}.require_kept(_keys, _given, _records);
     ${mirrorForward}
+${mirrorNoted}
 
     -- The version is read again because a user's trigger that writes the record raises it too.
     RETURN QUERY

@@ -26,6 +26,7 @@ END
     _outer := current_setting('switchback.storing', true);
     -- Our own triggers skip statements at this depth. What a user's trigger writes is deeper, and is not skipped.
     _ignored := set_config('switchback.storing', pg_trigger_depth()::text, true);
+${holdMirror}
     IF ${state}.zone() IS NOT NULL THEN
       _ignored := set_config('TimeZone', ${state}.zone(), true);
     END IF;
@@ -34,6 +35,7 @@ END
     IF ${state}.zone() IS NOT NULL THEN
       _ignored := set_config('TimeZone', 'UTC', true);
     END IF;
+${resumeMirror}
     _ignored := set_config('switchback.storing', coalesce(_outer, ''), true);
 
 -- name: declare
