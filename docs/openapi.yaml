@@ -419,7 +419,7 @@ components:
         add_to_old: {type: string, description: "The file's `from.add`."}
         placement: {$ref: "#/components/schemas/Placement"}
         detach_after: {$ref: "#/components/schemas/Duration"}
-        when_down: {type: string, enum: [suspend, wait], default: suspend}
+        when_down: {type: [string, "null"], enum: [suspend, wait, null], description: "Left out, a new move gets `wait`, and a running one keeps what it has."}
         target: {$ref: "#/components/schemas/Store", description: "Outside a command, a store that has yet to be defined."}
     IndexPlan:
       type: object
@@ -564,6 +564,7 @@ components:
         next: {type: [string, "null"]}
         unwrapped_writers: {$ref: "#/components/schemas/Texts"}
         notes: {$ref: "#/components/schemas/Texts"}
+        when_down: {type: [string, "null"], enum: [suspend, wait, null], description: "Of a running move."}
         index:
           type: [object, "null"]
           properties:

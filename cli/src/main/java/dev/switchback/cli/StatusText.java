@@ -71,6 +71,9 @@ final class StatusText {
             text.append("window ends " + status.windowEndsAt().truncatedTo(ChronoUnit.SECONDS) + "\n");
         }
         boolean cutOver = status.phase() == MigrationStatus.Phase.WINDOW;
+        if (status.whenDown() != null && status.phase().compareTo(MigrationStatus.Phase.WINDOW) < 0) {
+            text.append(status.whenDown().ofMove() + "\n");
+        }
         if (status.shadowReads() != null && !cutOver) {
             text.append(shadowReads(status.shadowReads()));
         }

@@ -117,6 +117,7 @@ abstract class CliFixture {
                 List.of(),
                 List.of(),
                 null,
+                null,
                 null);
     }
 }

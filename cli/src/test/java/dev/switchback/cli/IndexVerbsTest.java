@@ -203,6 +203,7 @@ class IndexVerbsTest extends CliFixture {
                 List.of(),
                 List.of(),
                 new IndexSummary("finder", "search", "finder", "v2", List.of(layouts)),
+                null,
                 null);
     }
 

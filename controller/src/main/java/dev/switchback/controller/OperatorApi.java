@@ -18,6 +18,8 @@ import dev.switchback.protocol.operator.MigrationDetail;
 import dev.switchback.protocol.operator.MigrationStatus;
 import dev.switchback.protocol.operator.PlanDraft;
 import dev.switchback.protocol.operator.PlanPreview;
+import dev.switchback.protocol.orders.Inspection;
+import dev.switchback.protocol.spec.WhenDown;
 import io.vertx.ext.web.Router;
 import java.time.Instant;
 import org.jspecify.annotations.Nullable;
@@ -80,7 +82,10 @@ final class OperatorApi {
 
     private PlanPreview preview(PlanPreview.Request request) {
         Outcome question = quorum.decide(new Input.Preview(request.plan(), request.target()), null);
-        return inspector.preview(((Outcome.InspectPlan) question).inspection()).withoutDesign();
+        Inspection.OfPlan inspection = ((Outcome.InspectPlan) question).inspection();
+        PlanPreview preview = inspector.preview(inspection).withoutDesign();
+        WhenDown whenDown = inspection.plan().whenDown();
+        return inspection.target() == null || whenDown == null ? preview : preview.withNote(whenDown.ofMove());
     }
 
     private PlanPreview preview(PlanPreview.IndexRequest request) {

@@ -39,7 +39,8 @@ final class Amendments {
         }
         Gates.require(blockers);
 
-        Plan plan = Objects.requireNonNullElse(command.plan(), orders.plan());
+        Plan plan = Objects.requireNonNullElse(command.plan(), orders.plan())
+                .whenDownOr(orders.plan().whenDown());
         requireSameTables(orders.plan(), plan);
         Layout next =
                 plan.equals(orders.plan()) ? orders.layout() : dataset.layout().successor(migration.layoutId(), plan);

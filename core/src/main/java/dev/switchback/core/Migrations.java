@@ -17,6 +17,7 @@ import dev.switchback.protocol.orders.Throttle;
 import dev.switchback.protocol.spec.Layout;
 import dev.switchback.protocol.spec.Plan;
 import dev.switchback.protocol.spec.StoreSpec;
+import dev.switchback.protocol.spec.WhenDown;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
@@ -30,7 +31,7 @@ final class Migrations {
 
     /** The draft is one to throw away. */
     static Outcome preview(Draft draft, Input.Preview preview) {
-        Plan plan = preview.plan();
+        Plan plan = completed(draft.state(), preview.plan());
         defineStore(draft, plan, preview.store());
         State state = draft.state();
         if (alreadyStarted(state, plan).isPresent()) {
@@ -39,8 +40,9 @@ final class Migrations {
         return question(state, plan);
     }
 
-    static Outcome start(Draft draft, Command.Start start, @Nullable Findings findings) {
-        Plan plan = start.plan();
+    static Outcome start(Draft draft, Command.Start given, @Nullable Findings findings) {
+        Plan plan = completed(draft.state(), given.plan());
+        Command.Start start = new Command.Start(plan, given.throttle(), given.paused(), given.store());
         Checks.throttle(start.throttle());
         Optional<Dataset> started = alreadyStarted(draft.state(), plan);
         defineStore(draft, plan, start.store());
@@ -266,6 +268,18 @@ final class Migrations {
         }
         draft.emit(new Event.MigrationSet(next));
         return Commands.changed(message, dataset.epoch());
+    }
+
+    /**
+     * Fills in {@code when_down}. A migration keeps what it was started with, so that its unchanged file still fits it,
+     * and a new move waits. Within one store the choice means nothing, and is kept as earlier releases stored it.
+     */
+    private static Plan completed(State state, Plan plan) {
+        Dataset dataset = state.datasets().get(plan.dataset());
+        boolean moves = dataset != null && !dataset.store().name().equals(plan.store());
+        return plan.whenDownOr(Names.tablePlan(state, plan.migration())
+                .map(Plan::whenDown)
+                .orElse(moves ? WhenDown.WAIT : WhenDown.SUSPEND));
     }
 
     /** The dataset that has this very plan, running or contracted. Another plan under the name is refused. */

@@ -139,7 +139,8 @@ public final class Statuses {
                 standing.unwrappedWriters(),
                 standing.notes(),
                 null,
-                work.shadowReads());
+                work.shadowReads(),
+                dataset.moving() ? migration.plan().whenDown() : null);
     }
 
     /** A move that has ended stays in its last phase until its shards have finished with the other store. */
@@ -179,6 +180,7 @@ public final class Statuses {
                 new Advice(state, now).vet(stall.map(Work.Stall::next).orElse(null), List.of()),
                 List.of(),
                 List.of(),
+                null,
                 null,
                 null);
     }
@@ -230,6 +232,7 @@ public final class Statuses {
                 List.of(),
                 facts == null ? List.of() : facts.notes(),
                 facts == null ? null : facts.summary(),
+                null,
                 null);
     }
 
@@ -272,6 +275,7 @@ public final class Statuses {
                 List.of(),
                 facts.notes(),
                 facts.summary(),
+                null,
                 null);
     }
 

@@ -153,6 +153,36 @@ class SuspensionsTest {
     }
 
     @Test
+    void aMoveWhosePlanDoesNotSayWaits() {
+        Command unsaid = MoveScenario.start((WhenDown) null, null);
+        MoveScenario move = MoveScenario.adopted().run(unsaid).settle();
+
+        assertThat(move.status().whenDown()).isEqualTo(WhenDown.WAIT);
+        assertThat(suspended(outage(move))).isEmpty();
+        assertThat(move.hear(Statuses.OUTAGE_WAIT).status().next()).contains("--detach");
+    }
+
+    @Test
+    void aMoveKeepsWhatItWasStartedWithAndAPlanThatDoesNotSayStillFitsIt() {
+        Command unsaid = MoveScenario.start((WhenDown) null, null);
+        MoveScenario move = MoveScenario.verified().run(unsaid);
+        move.run(MoveScenario.DETACH).settle().run(unsaid).settle();
+
+        assertThat(move.status().whenDown()).isEqualTo(WhenDown.SUSPEND);
+        assertThat(suspended(outage(move))).isEqualTo(LINKS_OF_X);
+    }
+
+    @Test
+    void aStoredMoveThatDoesNotSayIsSuspendedAsBefore() {
+        Migration migration =
+                MoveScenario.verified().rules.state.dataset(Scenario.DATASET).running();
+        String stored = Json.text(migration).replace(",\"when_down\":\"suspend\"", "");
+
+        assertThat(stored).doesNotContain("when_down");
+        assertThat(Json.read(stored, Migration.class)).isEqualTo(migration);
+    }
+
+    @Test
     void aSuspensionEndsInADetachOnceThePlansLimitHasPassed() {
         MoveScenario move = outage(MoveScenario.adopted()
                 .run(MoveScenario.start(WhenDown.SUSPEND, Duration.ofMinutes(1)))

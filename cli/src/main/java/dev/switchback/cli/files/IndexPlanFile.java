@@ -2,6 +2,7 @@ package dev.switchback.cli.files;
 
 import dev.switchback.protocol.search.IndexPlan;
 import dev.switchback.protocol.spec.Naming;
+import dev.switchback.protocol.spec.WhenDown;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -40,7 +41,7 @@ public record IndexPlanFile(IndexPlan plan, @Nullable SearchStoreDefinition stor
                 json(index, "settings", existing),
                 json(index, "mappings", existing),
                 index.required("document").query(),
-                PlanFile.whenDown(file));
+                PlanFile.whenDown(file).orElse(WhenDown.SUSPEND));
         return new IndexPlanFile(plan, definition);
     }
 

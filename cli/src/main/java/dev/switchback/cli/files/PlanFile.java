@@ -68,7 +68,7 @@ public record PlanFile(Plan plan, @Nullable StoreDefinition store) implements An
                 file.optional("detach_after")
                         .map(limit -> limit.parsed(Durations::parse))
                         .orElse(null),
-                whenDown(file));
+                whenDown(file).orElse(null));
         return new PlanFile(plan, definition);
     }
 
@@ -78,11 +78,10 @@ public record PlanFile(Plan plan, @Nullable StoreDefinition store) implements An
                 .orElse(DEFAULT_WINDOW);
     }
 
-    static WhenDown whenDown(Fields file) {
-        return WhenDown.orDefault(file.optional("when_down")
+    static Optional<WhenDown> whenDown(Fields file) {
+        return file.optional("when_down")
                 .map(choice -> WhenDown.valueOf(
-                        choice.oneOf(List.of("suspend", "wait")).toUpperCase(Locale.ROOT)))
-                .orElse(null));
+                        choice.oneOf(List.of("suspend", "wait")).toUpperCase(Locale.ROOT)));
     }
 
     private static Optional<YamlValue> inEither(Fields file, Fields to, String field) {

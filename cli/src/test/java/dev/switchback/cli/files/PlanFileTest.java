@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.switchback.protocol.spec.Plan;
 import dev.switchback.protocol.spec.TableSpec;
-import dev.switchback.protocol.spec.WhenDown;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -70,7 +69,7 @@ class PlanFileTest {
                 null,
                 null,
                 null,
-                WhenDown.SUSPEND);
+                null);
 
         assertThat(read(SPLIT)).isEqualTo(expected);
         assertThat(read("\uFEFF" + SPLIT.replace("\n", "\r\n"))).isEqualTo(expected);
@@ -93,7 +92,7 @@ class PlanFileTest {
                         null,
                         null,
                         null,
-                        WhenDown.SUSPEND));
+                        null));
     }
 
     @Test

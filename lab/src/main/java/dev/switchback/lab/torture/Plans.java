@@ -7,7 +7,7 @@ import java.nio.file.Path;
 /** Fits the example's plans to a run. */
 record Plans(Rig rig, int searchNodes, boolean waitWhenDown) {
     AnyPlanFile read(String name, String text, boolean hasOwnStore) {
-        String fitted = text + (waitWhenDown && hasOwnStore ? "when_down: wait\n" : "");
+        String fitted = text + (hasOwnStore ? "when_down: " + (waitWhenDown ? "wait" : "suspend") + "\n" : "");
         if (searchNodes > 1) {
             // Each copy of a shard is refreshed for every search, and all of them share this machine.
             fitted = fitted.replace("number_of_shards: 4", "number_of_shards: 2")

@@ -9,6 +9,8 @@ import java.util.function.Supplier;
 
 /** A scenario that moves Quillmark's employees to another store. {@code ANN} and {@code BOB} are on the first link. */
 abstract class MoveScenario extends QuillmarkScenario {
+    static final String SUSPENDING = "when_down: suspend\n";
+
     static String unchanged(String migration, String dataset) {
         return """
                 migration: %s

@@ -7,9 +7,12 @@ abstract class OperationsScenario extends MoveScenario {
     /** Whether the plan moves the employees. Otherwise it splits their pay history. */
     boolean moves;
 
+    /** Whether a move asks to go on while its new store is down. */
+    boolean suspends;
+
     @Override
     final String plan() {
-        return moves ? super.plan() : examplePlan("quillmark/split-pay-history.yaml");
+        return moves ? super.plan() + (suspends ? SUSPENDING : "") : examplePlan("quillmark/split-pay-history.yaml");
     }
 
     @Override

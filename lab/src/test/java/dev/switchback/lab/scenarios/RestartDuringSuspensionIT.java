@@ -7,6 +7,10 @@ import org.junit.jupiter.api.Test;
 
 /** Production does not wait for a suspended store because the old one has restarted. */
 class RestartDuringSuspensionIT extends MoveScenario {
+    @Override
+    String plan() {
+        return super.plan() + SUSPENDING;
+    }
 
     @Test
     void theOldStoreServesAgainAndTheNewOneCatchesUpLater() {

@@ -47,9 +47,9 @@ class StoreOutageIT extends MoveScenario {
         return super.plan() + whenDown;
     }
 
-    /** After a cutover the plan says nothing, because even the default must suspend no store then. */
+    /** A plan that says nothing waits. After a cutover, even one that asks for it must suspend no store. */
     private void startWaitingFor(Side mirror) {
-        whenDown = mirror == Side.NEW ? "when_down: wait\n" : "";
+        whenDown = mirror == Side.NEW ? "" : SUSPENDING;
         startWithAuthority(mirror.opposite());
     }
 

@@ -23,6 +23,11 @@ class SuspensionIT extends MoveScenario {
         EMPTY_DISK
     }
 
+    @Override
+    String plan() {
+        return super.plan() + SUSPENDING;
+    }
+
     @ParameterizedTest
     @EnumSource
     void writesGoOnAndTheStoreCatchesUpWhileTheOldOneStaysOpen(Loss loss) {

@@ -51,6 +51,7 @@ class WrongShardIT extends OperationsScenario {
     @Test
     void aMovesNewStoreIsSuspendedWhileItsUrlLeadsToAnOldShard() {
         moves = true;
+        suspends = true;
         start("--wait");
         String own = cluster.shards("other").urls().getFirst();
 

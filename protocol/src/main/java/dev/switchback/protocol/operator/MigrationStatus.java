@@ -4,6 +4,7 @@ import dev.switchback.protocol.Blocker;
 import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.orders.ShadowFigures;
 import dev.switchback.protocol.orders.Throttle;
+import dev.switchback.protocol.spec.WhenDown;
 import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
@@ -20,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param notes which writes are, for now, acknowledged before both stores have them
  * @param index present for an index, and for a migration of one. Searches switch as a whole, so there is one slice.
  * @param shadowReads absent until one has been made since the last verification
+ * @param whenDown present for a running move
  */
 public record MigrationStatus(
         String name,
@@ -45,7 +47,8 @@ public record MigrationStatus(
         List<String> unwrappedWriters,
         List<String> notes,
         @Nullable IndexSummary index,
-        @Nullable ShadowFigures shadowReads) {
+        @Nullable ShadowFigures shadowReads,
+        @Nullable WhenDown whenDown) {
 
     /** An earlier release sends neither list. */
     public MigrationStatus {

@@ -8,6 +8,7 @@ import dev.switchback.protocol.spec.MoveDesign;
 import dev.switchback.protocol.spec.Plan;
 import dev.switchback.protocol.spec.StoreSpec;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,6 +43,12 @@ public record PlanPreview(
     public PlanPreview withoutDesign() {
         return new PlanPreview(
                 migration, steps, records, sampledRecords, estimatedBytes, estimatedSeconds, warnings, notes, null);
+    }
+
+    public PlanPreview withNote(String note) {
+        List<String> all = Stream.concat(notes.stream(), Stream.of(note)).toList();
+        return new PlanPreview(
+                migration, steps, records, sampledRecords, estimatedBytes, estimatedSeconds, warnings, all, design);
     }
 
     /** One rung of the migration, with the locks that it takes and its SQL. */

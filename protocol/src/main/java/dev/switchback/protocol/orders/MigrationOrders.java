@@ -28,6 +28,9 @@ public record MigrationOrders(
         boolean cancelBlockers,
         @Nullable MoveOrders move,
         @Nullable Amendment amendment) {
+    public MigrationOrders {
+        plan = plan.asStored();
+    }
 
     /** Which of the two layouts the stores should hold. */
     public enum Stage {

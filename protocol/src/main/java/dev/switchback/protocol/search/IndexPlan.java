@@ -2,6 +2,7 @@ package dev.switchback.protocol.search;
 
 import dev.switchback.protocol.spec.WhenDown;
 import java.time.Duration;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +29,6 @@ public record IndexPlan(
         WhenDown whenDown) {
 
     public IndexPlan {
-        whenDown = WhenDown.orDefault(whenDown);
+        whenDown = Objects.requireNonNullElse(whenDown, WhenDown.SUSPEND);
     }
 }

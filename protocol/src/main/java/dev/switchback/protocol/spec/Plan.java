@@ -17,7 +17,8 @@ import org.jspecify.annotations.Nullable;
  * @param addToOld SQL that gives new-only columns a home in the old layout
  * @param placement in a move, how the new store's shards share the records; by default as the old ones do
  * @param detachAfter in a move, how long the new store may be out of reach before it is detached unasked
- * @param whenDown in a move, what writes do while a new store that has never served is out of reach
+ * @param whenDown in a move, what writes do while a new store that has never served is out of reach. The controllers
+ *     fill it in at the start.
  */
 public record Plan(
         String migration,
@@ -33,13 +34,23 @@ public record Plan(
         @Nullable String addToOld,
         @Nullable Placement placement,
         @Nullable Duration detachAfter,
-        WhenDown whenDown) {
+        @Nullable WhenDown whenDown) {
 
-    public Plan {
-        whenDown = WhenDown.orDefault(whenDown);
+    /** With this choice, unless it names its own. */
+    public Plan whenDownOr(@Nullable WhenDown choice) {
+        return with(create, whenDown == null ? choice : whenDown);
+    }
+
+    /** A stored plan that names no choice is from the second release, whose moves the third went on to suspend. */
+    public Plan asStored() {
+        return whenDownOr(WhenDown.SUSPEND);
     }
 
     public Plan creating(String sql) {
+        return with(sql, whenDown);
+    }
+
+    private Plan with(@Nullable String sql, @Nullable WhenDown choice) {
         return new Plan(
                 migration,
                 dataset,
@@ -54,7 +65,7 @@ public record Plan(
                 addToOld,
                 placement,
                 detachAfter,
-                whenDown);
+                choice);
     }
 
     public boolean keeps(TableSpec table) {
