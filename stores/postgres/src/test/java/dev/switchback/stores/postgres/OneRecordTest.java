@@ -127,7 +127,10 @@ class OneRecordTest {
             rig.database.alter("DROP TRIGGER shout ON docs");
             rig.put("1", "{\"title\": \"c\"}");
             rig.database.alter("CREATE RULE frozen AS ON UPDATE TO docs DO INSTEAD NOTHING");
-            assertThat(rig.put("1", "{\"title\": \"d\"}").record()).contains("\"title\":\"c\"");
+            assertThat(outcome(() -> rig.group(rig.operation(Kind.PUT, List.of("1"), "{\"title\": \"d\"}"))
+                            .getFirst()))
+                    .contains("REJECTED", "cancelled the write");
+            assertThat(rig.get("1").record()).contains("\"title\":\"c\"");
         }
     }
 

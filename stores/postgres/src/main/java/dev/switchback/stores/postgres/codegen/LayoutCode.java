@@ -56,9 +56,13 @@ final class LayoutCode {
         parts.add(scope.render("codegen/backfill#cut_keys"));
         parts.add(load("old", old));
         parts.add(scope.with("shown", form.shown(false)).render("codegen/record_form#load_shown"));
+        parts.add(new Effects(blueprint).functions());
         StoreCode storeOld = StoreCode.ofOld(blueprint, this);
         parts.add(storeOld.ofSet("store_old"));
         parts.add(storeOld.ofOne("store_old_one"));
+        if (!old.adopted()) {
+            parts.add(storeOld.ofChanges());
+        }
         Blueprint.Migration migration = blueprint.migration();
         if (migration != null) {
             parts.add(load("new", migration.next()));
@@ -89,6 +93,16 @@ final class LayoutCode {
     /** A query: the table's rows for {@code _records}. */
     String wanted(MappedTable table) {
         return wanted(table, "unnest(_records)");
+    }
+
+    /** A query: the table's rows for the record in this variable. */
+    String rowsOf(MappedTable table, String variable) {
+        return wanted(table, "(SELECT (" + variable + ").*)");
+    }
+
+    /** A query: the rows that the table holds for the key {@code k}. */
+    String heldForKey(MappedTable table) {
+        return scopeOf(table).render("codegen/layout#rows_of_key");
     }
 
     private String wanted(MappedTable table, String records) {
@@ -151,6 +165,11 @@ final class LayoutCode {
 
     /** FROM and WHERE: where the rows {@code h} of the key {@code k} are not the rows {@code w} of {@code _record}. */
     String differingInOne(MappedTable table, boolean exactly) {
+        return differingInOne(table, exactly, heldForKey(table));
+    }
+
+    /** The same, with the rows of this query as {@code h}. */
+    String differingInOne(MappedTable table, boolean exactly, String held) {
         List<String> inexact = Table.names(compared(table).stream()
                 .filter(column -> !column.equalsExactly())
                 .toList());
@@ -164,11 +183,13 @@ final class LayoutCode {
                         + scope.with("wantedColumns", Sql.columns("w.", inexact))
                                 .with("heldColumns", Sql.columns("h.", inexact))
                                 .render("codegen/layout#bytes_differ");
-        return differing(
-                table,
-                wanted(table, "(SELECT (_record).*)"),
-                scopeOf(table).render("codegen/layout#rows_of_key"),
-                orDiffers);
+        return differing(table, rowsOf(table, "_record"), held, orDiffers);
+    }
+
+    /** A bit string with a bit for each of these columns, which is set if the rows {@code w} and {@code h} differ there. */
+    String differingColumns(MappedTable table, List<Column> columns, boolean exactly) {
+        return scope.with("differences", Sql.list(columns, column -> differs(column, isHeldAsElements(table) && !exactly)))
+                .render("codegen/store#differing_columns");
     }
 
     private String difference(MappedTable table, String held, boolean asElements) {

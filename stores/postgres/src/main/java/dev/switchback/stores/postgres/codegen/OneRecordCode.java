@@ -28,6 +28,12 @@ record OneRecordCode(Blueprint blueprint, RecordForm form) {
                 .with("pinAgain", pins.ensureAgain())
                 .with("leave", shared.with("hasNoSetClause", true).render("codegen/routed#leave"))
                 .with("typesHold", typesHold(shared))
+                .with(
+                        "storeRequest",
+                        shared.fill(
+                                blueprint.old().adopted()
+                                        ? "${code}.store_old_one(k, _given)"
+                                        : "${code}.store_requests(ARRAY[k], ARRAY[_given])"))
                 .with("marker", ReplyLimit.MARKER)
                 .with("decide", shared.render(TEMPLATES + "decide"));
         return pins.functions() + "\n" + scope.with("shown", form.shown(false)).render("index/feed_writes#hand_over")

@@ -21,10 +21,6 @@ record RequestedRows(Blueprint blueprint, RecordForm form, MappedTable table) {
                 .render("codegen/record_form#requested_rows");
     }
 
-    String keptCheck() {
-        return named().render("codegen/record_form#rows_kept");
-    }
-
     /** Adds what it takes to refuse an element with an unknown field, or with a key other than the one in these variables. */
     static Scope withElementChecks(Scope scope, MappedTable table, String prefix, List<String> key) {
         return scope.with("columnNames", Sql.textArray(Table.names(table.table().columns())))

@@ -24,10 +24,9 @@ record RoutedCode(Blueprint blueprint, LayoutCode layouts) {
                 .aroundRequest(
                         deciding(shared, "k.", "s.", "k.epoch", "k.asked", shared.get("epochOfK")), "_keys", "_given");
         return scope.with("leave", scope.with("hasNoSetClause", false).render("codegen/routed#leave"))
-                        .with(
-                                "keptChecks",
-                                Sql.lines(requestedRows(), RequestedRows::keptCheck) + "\n"
-                                        + (old.adopted() ? arraysKept(keyFields) : mappedKept()))
+                        .with("keptChecks", old.adopted() ? arraysKept(keyFields) : mappedKept())
+                        .with("storeRequests", old.adopted() ? "store_old" : "store_requests")
+                        .with("isPlain", new Effects(blueprint).isPlain())
                         .with(
                                 "mirrorForward",
                                 moving
@@ -86,6 +85,7 @@ record RoutedCode(Blueprint blueprint, LayoutCode layouts) {
                 .with("defaults", defaults(keyFields))
                 .with("lessWholeFields", wholeFields.isEmpty() ? "" : " - " + Sql.textArray(wholeFields))
                 .with("requestedRows", Sql.lines(requestedRows(), RequestedRows::statements))
+                .with("distinctChecks", distinctChecks())
                 .with("patchTargets", patchTargets())
                 .render("codegen/routed#requesting");
     }
@@ -135,6 +135,22 @@ record RoutedCode(Blueprint blueprint, LayoutCode layouts) {
             }
         }
         return String.join("\n", assignments);
+    }
+
+    /** Any other array of a mapped layout is compared when it is read back. */
+    private String distinctChecks() {
+        Mapping old = blueprint.old();
+        return Sql.lines(
+                old.adopted()
+                        ? old.tables().stream()
+                                .filter(table -> table.source() == TableSpec.Source.ARRAY)
+                                .toList()
+                        : layouts.form().whole(),
+                table -> layouts.scopeOf(table)
+                        .with("name", Sql.literal(table.field()))
+                        .with("identity", Sql.columns("t.", table.identity()))
+                        .with("wanted", layouts.rowsOf(table, "_record"))
+                        .render("codegen/routed#distinct_elements"));
     }
 
     private String arraysKept(List<String> keyFields) {

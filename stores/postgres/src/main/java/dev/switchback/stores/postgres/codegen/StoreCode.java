@@ -7,6 +7,7 @@ import dev.switchback.stores.postgres.sql.Scope;
 import dev.switchback.stores.postgres.sql.Sql;
 import java.util.List;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Fills in store.sql for some tables.
@@ -62,7 +63,26 @@ record StoreCode(
 
     /** The same as a block, without its semicolon, for a function that prefers columns to variables. */
     String blockOfOne() {
-        return block(this::compareOne);
+        return block(table -> compareOne(table, layouts.heldForKey(table), "h._present", changedColumns(table)));
+    }
+
+    /** The functions of store_change.sql. */
+    String ofChanges() {
+        return function(
+                        "store_change",
+                        "k ${code}.key, _before ${code}.record, _record ${code}.record, _anew boolean",
+                        block(this::compareChange))
+                + "\n"
+                + blueprint
+                        .scope()
+                        .with(
+                                "holdMore",
+                                Sql.join(
+                                        " OR ",
+                                        tables,
+                                        table -> "EXISTS (SELECT FROM "
+                                                + layouts.difference(table, layouts.heldForKeys(table)) + ")"))
+                        .render("codegen/store_change#functions");
     }
 
     private String function(String name, String parameters, String block) {
@@ -100,49 +120,98 @@ record StoreCode(
                         purpose == Purpose.EXACT_MIRROR
                                 ? layouts.exactDifference(table, held)
                                 : layouts.difference(table, held))
+                .with("changedColumns", changedColumns(table))
                 .render("codegen/store#compare");
     }
 
-    private String compareOne(MappedTable table) {
+    private String compareOne(MappedTable table, String held, String isHeld, String changedColumns) {
         return layouts.scopeOf(table)
                 .with(
                         "merged",
                         Sql.list(
                                 table.stored(),
                                 column -> (table.identity().contains(column.name()) ? "" : "w.") + column.quoted()))
-                .with("differing", layouts.differingInOne(table, purpose == Purpose.EXACT_MIRROR))
+                .with("isHeld", isHeld)
+                .with("changedColumns", changedColumns)
+                .with("differing", layouts.differingInOne(table, purpose == Purpose.EXACT_MIRROR, held))
                 .render("codegen/store#compare_one");
+    }
+
+    private String compareChange(MappedTable table) {
+        Scope scope = scopeOf(table);
+        String before = layouts.rowsOf(table, "_before");
+        String held = layouts.heldForKey(table);
+        String columns = scope.get("differingColumns");
+        return scope.with("withBefore", compareOne(table, before, scope.render("codegen/store_change#is_held"), columns))
+                .with("withHeld", compareOne(table, held, "h._present", columns))
+                .with("differs", scope.render("codegen/store#differs"))
+                .with("held", held)
+                .with("rowsBefore", before)
+                .render("codegen/store_change#compare");
+    }
+
+    private String changedColumns(MappedTable table) {
+        return scopeOf(table).with("isPlain", new Effects(blueprint).isPlain()).render("codegen/store#unless_plain");
     }
 
     private String delete(MappedTable table) {
         Scope scope = layouts.scopeOf(table);
         return mayLoseRows.contains(table)
-                ? write(scope, "_gone", "delete_one", byPlace("delete", table))
+                ? write(scope, "_gone", "delete_one", byPlace("delete", table), "require_deleted")
                 : scope.render("codegen/store#refuse_delete");
     }
 
     private String update(MappedTable table) {
-        List<Column> assigned = LayoutCode.compared(table).stream()
+        List<String> assignments = assigned(table).stream()
+                .map(column -> column.quoted() + " = r." + column.quoted())
+                .toList();
+        if (assignments.isEmpty()) {
+            return "";
+        }
+        Scope scope = scopeOf(table).with("assignments", String.join(", ", assignments));
+        return scope.with("ofAllColumns", write(scope, "_changed", "update_one", byPlace("update", table), null))
+                .with("tableText", Sql.literal(scope.get("table")))
+                .with("sameRowText", Sql.literal(scope.get("sameRow")))
+                .with("assignmentTexts", Sql.textArray(assignments))
+                .with("requireUpdated", ofRequest(scope, "require_updated"))
+                .render("codegen/store#update_changed");
+    }
+
+    private List<Column> assigned(MappedTable table) {
+        return LayoutCode.compared(table).stream()
                 .filter(column -> !column.alwaysIdentity())
                 .filter(column -> purpose != Purpose.REQUEST
                         || table.source() != TableSpec.Source.ARRAY
                         || !table.key().contains(column.name()))
                 .toList();
-        Scope scope = layouts.scopeOf(table)
-                .with("assignments", Sql.list(assigned, column -> column.quoted() + " = r." + column.quoted()));
-        return assigned.isEmpty() ? "" : write(scope, "_changed", "update_one", byPlace("update", table));
     }
 
     private String insert(MappedTable table) {
         Scope scope = layouts.scopeOf(table).with("values", Sql.columns("r.", table.storedNames()));
-        return write(scope, "_added", "insert_one", "insert");
+        return write(scope, "_added", "insert_one", "insert", "require_inserted");
     }
 
-    private static String write(Scope ofTable, String rows, String ofOne, String ofMany) {
+    private String write(Scope ofTable, String rows, String ofOne, String ofMany, @Nullable String check) {
         Scope scope = ofTable.with("rows", rows + ofTable.get("n"));
         return scope.with("ofOne", scope.render("codegen/store#" + ofOne))
                 .with("ofMany", scope.render("codegen/store#" + ofMany))
+                .with("requireWritten", ofRequest(scope, check))
                 .render("codegen/store#each_kind");
+    }
+
+    /** A mirror needs no such check, since what it reads back must be what it was given. */
+    private String ofRequest(Scope scope, @Nullable String check) {
+        return purpose == Purpose.REQUEST && check != null ? scope.render("codegen/store#" + check) : "";
+    }
+
+    private Scope scopeOf(MappedTable table) {
+        return layouts.scopeOf(table)
+                .with(
+                        "isWanted",
+                        "(" + Sql.columns("t.", table.identity()) + ") = (" + Sql.columns("w.", table.identity()) + ")")
+                .with(
+                        "differingColumns",
+                        layouts.differingColumns(table, assigned(table), purpose == Purpose.EXACT_MIRROR));
     }
 
     private static String byPlace(String template, MappedTable table) {

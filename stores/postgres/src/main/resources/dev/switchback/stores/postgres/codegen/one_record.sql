@@ -10,26 +10,6 @@ BEGIN
   RETURN ROW(${keyOfParts})::${code}.key;
 END $switchback$;
 
--- Whether nothing of the user's runs when a row of this table is written, so that the row stays as its statement returns it.
--- A table without our triggers has taken the name of one that was renamed.
-CREATE FUNCTION ${code}.is_quiet_now(_name text) RETURNS boolean LANGUAGE plpgsql AS $switchback$
-DECLARE
-  _table regclass := to_regclass(_name);
-BEGIN
-  RETURN (SELECT bool_and(p.pronamespace = to_regnamespace(${codeName})) FROM pg_trigger g JOIN pg_proc p ON p.oid = g.tgfoid
-          WHERE tgrelid = _table AND NOT tgisinternal AND tgname <> 'switchbackix_truncate') IS TRUE
-     AND NOT EXISTS (SELECT FROM pg_constraint WHERE contype = 'f' AND confrelid = _table AND confupdtype NOT IN ('a', 'r'))
-     AND NOT EXISTS (SELECT FROM pg_rewrite WHERE ev_class = _table)
-     AND NOT EXISTS (SELECT FROM pg_class WHERE oid = _table AND (relrowsecurity OR relhassubclass));
-END $switchback$;
-
--- IMMUTABLE has this asked only when its caller is planned, and a new trigger or rule has a statement on the table planned again.
--- The function above is volatile for the sake of a new snapshot: the planner's may be from before that.
-CREATE FUNCTION ${code}.is_quiet(_name text) RETURNS boolean LANGUAGE plpgsql IMMUTABLE AS $switchback$
-BEGIN
-  RETURN ${code}.is_quiet_now(_name);
-END $switchback$;
-
 -- Locks the record. Gives the answer the outcome that the operation will have, and the counter that it found.
 CREATE FUNCTION ${code}.decide(_answer ${code}.answer, k ${code}.key, _kind text, _if_match text[], _if_none_match text[])
 RETURNS ${code}.answer LANGUAGE plpgsql AS $switchback$
@@ -118,7 +98,7 @@ ${keepSpelling}
 ${beginRequest}
 ${insertOrDeleteRow}
     IF _stored IS NULL THEN
-      _ignored := ${code}.store_old_one(k, _given);
+      _ignored := ${storeRequest};
     END IF;
 ${endRequest}
     IF _stored IS NOT TRUE THEN

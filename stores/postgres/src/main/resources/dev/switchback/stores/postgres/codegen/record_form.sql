@@ -57,8 +57,3 @@ jsonb_to_record(e.element) own(${ownKeyDefinition}),
       LATERAL (SELECT (SELECT ROW(${columns})::${rowType} FROM ${table} c WHERE ${matches}) AS held OFFSET 0) h,
       LATERAL (SELECT ARRAY(SELECT s.key FROM jsonb_each(${code}.as_jsonb(h.held)) s WHERE s.value::text = (e.element -> s.key)::text) AS names OFFSET 0) same,
       jsonb_populate_record(h.held, e.element - same.names) x
-
--- name: rows_kept
-    IF cardinality(_g.${field}) <> cardinality(_r.${field}) THEN
-      RAISE unique_violation USING MESSAGE = format('two elements of %s have the same key', ${name});
-    END IF;

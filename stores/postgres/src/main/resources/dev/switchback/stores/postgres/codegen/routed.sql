@@ -39,14 +39,15 @@ BEGIN
     _g := _given[_i];
     _r := _read[_i];
     IF (_g.${firstKeyField} IS NULL) <> (_r.${firstKeyField} IS NULL) THEN
-      RAISE check_violation USING MESSAGE = 'a trigger or rule on the table cancelled the write';
+      PERFORM ${code}.refuse_cancelled();
     END IF;
     CONTINUE WHEN _g.${firstKeyField} IS NULL;
 ${keptChecks}
   END LOOP;
 END $switchback$;
 
--- Applies operations in order; those on one key fall into successive rounds. Any error undoes them all.
+-- Applies operations in order, a round at a time. Any error undoes them all. Those of separate clients share a round where
+-- none can affect another: the tables are plain, and their keys differ.
 CREATE FUNCTION ${code}.write(
   _kinds text[], _parts text[], _epochs bigint[], _bodies text[], _if_match text[], _if_none_match text[],
   _atomic boolean, _row_wait_ms integer)
@@ -55,8 +56,8 @@ RETURNS SETOF ${code}.result LANGUAGE plpgsql ${pinned} SET lock_timeout = '2s' 
 DECLARE
   _all ${code}.key[] := ${code}.keys_of(_parts);
   _fences bigint[];
+  _asked ${code}.operation[];
   _operations ${code}.operation[];
-  _rounds bigint;
   _refused ${code}.result[];
   _applied ${code}.result[];
   _keys ${code}.key[];
@@ -74,16 +75,17 @@ BEGIN
 ${beforeWrite}
 
   SELECT array_agg(ROW(${keyOfK}, n, round, kind, epoch, ${writeIsStale}, body::jsonb,
-                       string_to_array(if_match, ','), string_to_array(if_none_match, ','))::${code}.operation), max(round)
-  INTO _operations, _rounds
-  FROM (SELECT *, row_number() OVER (PARTITION BY ${keyNames} ORDER BY n) AS round
+                       string_to_array(if_match, ','), string_to_array(if_none_match, ','))::${code}.operation ORDER BY ${keyNames})
+  INTO _asked
+  FROM (SELECT *, CASE WHEN ${isPlain} AND NOT _atomic THEN row_number() OVER (PARTITION BY ${keyNames} ORDER BY n) ELSE n END AS round
         FROM unnest(_all, _kinds, _epochs, _bodies, _if_match, _if_none_match) WITH ORDINALITY
           AS o(${keyNames}, kind, epoch, body, if_match, if_none_match, n)) k;
 
-  PERFORM count(*) FROM unnest(_operations) k,
+  -- In the order of their keys, so that two calls do not deadlock.
+  PERFORM count(*) FROM unnest(_asked) k,
     LATERAL (SELECT FROM ${root} t WHERE ${rootMatches} AND NOT k.stale FOR NO KEY UPDATE) locked;
 
-  FOR _round IN 1 .. _rounds LOOP
+  FOR _operations IN SELECT array_agg(o ORDER BY ${keyNames}) FROM unnest(_asked) o GROUP BY o.round ORDER BY o.round LOOP
     SELECT array_agg(ROW(n, outcome, 0, 0, NULL, NULL)::${code}.result) FILTER (WHERE NOT applies),
            array_agg(ROW(n, outcome, epoch, counter + 1, NULL, NULL)::${code}.result) FILTER (WHERE applies),
            array_agg(${storedKeyOfK}) FILTER (WHERE applies),
@@ -97,7 +99,7 @@ ${beforeWrite}
                 LEFT JOIN LATERAL (SELECT epoch, counter FROM ${state}.versions t WHERE ${versionMatches} OFFSET 0) v ON true,
                 LATERAL (SELECT (SELECT true FROM ${root} t WHERE ${rootMatches}) IS NOT NULL AS present,
                                 ${tags} AS tags OFFSET 0) s
-                WHERE k.round = _round OFFSET 0) decided) k;
+                OFFSET 0) decided) k;
 
     IF _refused IS NOT NULL THEN
       IF current_setting('synchronous_standby_names') <> '' THEN
@@ -126,7 +128,7 @@ ${keepSpelling}
     END IF;
 
 ${beginRequest}
-    _ignored := ${code}.store_old(_keys, _given);
+    _ignored := ${code}.${storeRequests}(_keys, _given);
 ${endRequest}
     _records := ${code}.load_old(_keys);
     _ignored := ${code}.require_kept(_keys, _given, _records);
@@ -210,6 +212,7 @@ ${patchTargets}
   END IF;
   _record := jsonb_populate_record(_current, _body${lessWholeFields});
 ${requestedRows}
+${distinctChecks}
   IF (${recordHasKey}) IS NOT TRUE THEN
     RAISE invalid_parameter_value USING MESSAGE = 'the key in the body is not the key in the path';
   END IF;
@@ -242,10 +245,16 @@ ${hearWarnings});
       _implied := _implied || jsonb_build_object(${name}, ${value});
     END IF;
 
--- name: array_kept
-    IF coalesce(jsonb_array_length(_g.${field}), 0) <> jsonb_array_length(_r.${field}) THEN
+-- name: distinct_elements
+  -- Both would be compared with the one row that has their key. Whether two new rows clash is for the table to say.
+  IF _body ? ${name} THEN
+    IF EXISTS (SELECT FROM (SELECT ${identity} FROM (${wanted}) t GROUP BY ${identity} HAVING count(*) > 1) r
+               WHERE (SELECT true FROM ${table} t WHERE ${sameRow})) THEN
       RAISE unique_violation USING MESSAGE = format('two elements of %s have the same key', ${name});
     END IF;
+  END IF;
+
+-- name: array_kept
     IF EXISTS (SELECT FROM jsonb_array_elements(_g.${field}) e(element), jsonb_to_record(e.element) x(${keyDefinition})
                WHERE e.element - ${columnNames} <> '{}' OR NOT (${sameKey})) THEN
       RAISE invalid_parameter_value USING MESSAGE = format('an element of %s has an unknown field, or another record''s key', ${name});

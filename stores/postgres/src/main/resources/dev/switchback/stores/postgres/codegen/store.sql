@@ -1,5 +1,6 @@
 -- Making tables hold exactly the given records, and writing only the rows that differ. The form for one record has the key k and
 -- _record, and the form for a set has _keys and _records. They differ only in how they find those rows.
+-- Unless the tables are plain (effects.sql), each changed row comes with a bit string of the columns that differ, and only those are set.
 
 -- name: function
 CREATE FUNCTION ${code}.${name}(${parameters}) RETURNS void LANGUAGE plpgsql AS $switchback$
@@ -11,6 +12,7 @@ DECLARE
   _outer text;
   _ignored text;
   _difference record;
+  _written bigint;
 ${declarations}
 BEGIN
 ${comparisons}
@@ -39,7 +41,7 @@ ${resumeMirror}
     _ignored := set_config('switchback.storing', coalesce(_outer, ''), true);
 
 -- name: declare
-  _gone${n} ${rowType}[]; _changed${n} ${rowType}[]; _added${n} ${rowType}[];
+  _gone${n} ${rowType}[]; _changed${n} ${rowType}[]; _columns${n} varbit[]; _added${n} ${rowType}[];
 
 -- name: differs
 _gone${n} IS NOT NULL OR _changed${n} IS NOT NULL OR _added${n} IS NOT NULL
@@ -47,21 +49,30 @@ _gone${n} IS NOT NULL OR _changed${n} IS NOT NULL OR _added${n} IS NOT NULL
 -- name: compare
   SELECT array_agg(d.held) FILTER (WHERE d.kind = 'extra'),
          array_agg(d.wanted) FILTER (WHERE d.kind = 'changed'),
+         array_agg(${changedColumns}) FILTER (WHERE d.kind = 'changed'),
          array_agg(d.wanted) FILTER (WHERE d.kind = 'missing')
-  INTO _gone${n}, _changed${n}, _added${n}
-  FROM ${difference};
+  INTO _gone${n}, _changed${n}, _columns${n}, _added${n}
+  FROM ${difference}, LATERAL (SELECT (d.wanted).*) w, LATERAL (SELECT (d.held).*) h;
 
 -- name: compare_one
   -- Starting the three aggregates would cost more than sorting a few rows here. Of a row that goes, only the identity is needed.
-  FOR _difference IN SELECT ROW(${merged})::${rowType} AS _row, w._present AS _wanted, h._present AS _held FROM ${differing} LOOP
+  FOR _difference IN SELECT ROW(${merged})::${rowType} AS _row, w._present AS _wanted, ${isHeld} AS _held, ${changedColumns} AS _columns
+                     FROM ${differing} LOOP
     IF _difference._held AND _difference._wanted THEN
       _changed${n} := array_append(_changed${n}, _difference._row);
+      _columns${n} := array_append(_columns${n}, _difference._columns);
     ELSIF _difference._wanted THEN
       _added${n} := array_append(_added${n}, _difference._row);
     ELSE
       _gone${n} := array_append(_gone${n}, _difference._row);
     END IF;
   END LOOP;
+
+-- name: differing_columns
+array_to_string(ARRAY[${differences}]::boolean[]::integer[], '')::varbit
+
+-- name: unless_plain
+CASE WHEN NOT ${isPlain} THEN ${differingColumns} END
 
 -- name: each_kind
 -- One statement either way, so constraints and the user's triggers see no difference. That for one row is cheaper to start.
@@ -75,6 +86,33 @@ _gone${n} IS NOT NULL OR _changed${n} IS NOT NULL OR _added${n} IS NOT NULL
       ELSE
         ${ofMany}
       END IF;
+${requireWritten}
+    END IF;
+
+-- name: require_deleted
+      GET DIAGNOSTICS _written = ROW_COUNT;
+      -- An earlier statement's trigger or cascade may have taken the others.
+      IF _written < cardinality(${rows}) THEN
+        PERFORM ${code}.refuse_cancelled() FROM unnest(${rows}) r WHERE (SELECT true FROM ${table} t WHERE ${sameRow});
+      END IF;
+
+-- name: require_inserted
+      GET DIAGNOSTICS _written = ROW_COUNT;
+      IF _written < cardinality(${rows}) THEN
+        PERFORM ${code}.refuse_cancelled();
+      END IF;
+
+-- name: require_updated
+        -- A trigger may drop an update whose values an earlier trigger has put there.
+        PERFORM ${code}.refuse_cancelled()
+        FROM (SELECT unnest(_changed${n}) AS wanted, unnest(_columns${n}) AS columns) asked, LATERAL (SELECT (asked.wanted).*) w
+        WHERE (SELECT bit_count(asked.columns & ${differingColumns}) = 0 FROM (SELECT * FROM ${table} t WHERE ${isWanted}) h) IS NOT TRUE;
+
+-- name: update_changed
+    IF _columns${n}[1] IS NULL THEN
+${ofAllColumns}
+    ELSIF NOT ${code}.update_columns(${tableText}, ${sameRowText}, ${assignmentTexts}, _changed${n}, _columns${n}) THEN
+${requireUpdated}
     END IF;
 
 -- name: delete_one

@@ -1,0 +1,31 @@
+package dev.switchback.stores.postgres.codegen;
+
+import dev.switchback.stores.postgres.sql.Sql;
+
+/** Fills in effects.sql. */
+record Effects(Blueprint blueprint) {
+    String functions() {
+        return blueprint
+                .scope()
+                .with(
+                        "tablesAndKeys",
+                        Sql.list(
+                                blueprint.tables(),
+                                table -> "(to_regclass(" + Sql.literal(table.name()) + "), " + Sql.textArray(table.key())
+                                        + ")"))
+                .render("codegen/effects#functions");
+    }
+
+    /** A condition that the planner turns into a constant. */
+    String isPlain() {
+        return blueprint
+                .scope()
+                .with(
+                        "scans",
+                        Sql.join(
+                                " UNION ALL ",
+                                blueprint.tables(),
+                                table -> "SELECT FROM " + blueprint.pins().table(table)))
+                .render("codegen/effects#is_plain");
+    }
+}

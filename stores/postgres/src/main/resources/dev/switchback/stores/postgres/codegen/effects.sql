@@ -1,0 +1,103 @@
+-- What a write sets off in the user's schema. Where that is nothing, nobody can tell which columns a statement names, or in what
+-- order records are written. Elsewhere we write as one would by hand.
+
+-- name: functions
+-- A table without our triggers has taken the name of one that was renamed.
+CREATE FUNCTION ${code}.runs_nothing(_table regclass) RETURNS boolean LANGUAGE plpgsql AS $switchback$
+BEGIN
+  RETURN (SELECT bool_and(p.pronamespace = to_regnamespace(${codeName})) FROM pg_trigger g JOIN pg_proc p ON p.oid = g.tgfoid
+          WHERE tgrelid = _table AND NOT tgisinternal AND tgname <> 'switchbackix_truncate') IS TRUE
+     AND NOT EXISTS (SELECT FROM pg_rewrite WHERE ev_class = _table)
+     AND NOT EXISTS (SELECT FROM pg_class WHERE oid = _table AND (relrowsecurity OR relhassubclass));
+END $switchback$;
+
+-- Whether nothing of the user's runs when a row of this table is written, so that the row stays as its statement returns it.
+CREATE FUNCTION ${code}.is_quiet_now(_name text) RETURNS boolean LANGUAGE plpgsql AS $switchback$
+DECLARE
+  _table regclass := to_regclass(_name);
+BEGIN
+  RETURN ${code}.runs_nothing(_table)
+     AND NOT EXISTS (SELECT FROM pg_constraint WHERE contype = 'f' AND confrelid = _table AND confupdtype NOT IN ('a', 'r'));
+END $switchback$;
+
+-- IMMUTABLE has this asked only when its caller is planned, and a new trigger or rule has a statement on the table planned again.
+-- The function above is volatile for the sake of a new snapshot: the planner's may be from before that.
+CREATE FUNCTION ${code}.is_quiet(_name text) RETURNS boolean LANGUAGE plpgsql IMMUTABLE AS $switchback$
+BEGIN
+  RETURN ${code}.is_quiet_now(_name);
+END $switchback$;
+
+CREATE FUNCTION ${code}.column_names(_table oid, _numbers smallint[]) RETURNS text[] LANGUAGE sql AS $switchback$
+  SELECT array_agg(attname::text ORDER BY array_position(_numbers, attnum)) FROM pg_attribute WHERE attrelid = _table AND attnum = ANY (_numbers)
+$switchback$;
+
+-- Whether no trigger runs on any table of the dataset, no foreign key among them does more than tie a row to its record, and none
+-- from another table has an action that a write could set off.
+CREATE FUNCTION ${code}.is_plain_now() RETURNS boolean LANGUAGE plpgsql AS $switchback$
+BEGIN
+  RETURN (
+    WITH own(id, key) AS (VALUES ${tablesAndKeys})
+    SELECT bool_and(${code}.runs_nothing(parent.id) AND NOT EXISTS (
+      SELECT FROM pg_constraint f LEFT JOIN own child ON child.id = f.conrelid,
+                  LATERAL (SELECT ${code}.column_names(f.confrelid, f.confkey) = parent.key) refers(to_key)
+      WHERE f.contype = 'f' AND f.confrelid = parent.id
+        AND CASE WHEN child.id IS NULL THEN f.confdeltype NOT IN ('a', 'r') OR NOT (f.confupdtype IN ('a', 'r') OR refers.to_key)
+                 ELSE NOT (refers.to_key AND ${code}.column_names(f.conrelid, f.conkey) = child.key) END))
+    FROM own parent);
+END $switchback$;
+
+-- Asked once for each plan, as is_quiet is.
+CREATE FUNCTION ${code}.is_plain() RETURNS boolean LANGUAGE plpgsql IMMUTABLE AS $switchback$
+BEGIN
+  RETURN ${code}.is_plain_now();
+END $switchback$;
+
+-- The SET list for a bit string that has a bit for each assignment. It is null if no bit is set.
+CREATE FUNCTION ${code}.set_list(_assignments text[], _columns varbit) RETURNS text LANGUAGE plpgsql IMMUTABLE AS $switchback$
+BEGIN
+  RETURN (SELECT string_agg(assignment, ', ') FROM unnest(_assignments) WITH ORDINALITY a(assignment, n) WHERE get_bit(_columns, n::integer - 1) = 1);
+END $switchback$;
+
+-- Sets in each row only the columns that its bit string names, and tells whether it reached them all. Rows that differ in their
+-- columns share a statement, so that a deferrable rule is checked after all of them. Only the planner's memory puts a limit to that.
+CREATE FUNCTION ${code}.update_columns(_table text, _same_row text, _assignments text[], _rows anyarray, _columns varbit[])
+RETURNS boolean LANGUAGE plpgsql AS $switchback$
+DECLARE
+  _update CONSTANT text := 'UPDATE %s t SET %s FROM %s r WHERE %s';
+  _statement text;
+  _expected bigint;
+  _written bigint;
+  _reached boolean := true;
+BEGIN
+  IF _columns[1] = ALL (_columns) THEN
+    _statement := ${code}.set_list(_assignments, _columns[1]);
+    IF _statement IS NULL THEN
+      RETURN true;
+    END IF;
+    EXECUTE format(_update, _table, _statement, 'unnest($1)', _same_row) USING _rows;
+    GET DIAGNOSTICS _written = ROW_COUNT;
+    RETURN _written = cardinality(_rows);
+  END IF;
+  FOR _statement, _expected IN
+    SELECT format('WITH given AS MATERIALIZED (SELECT unnest($1) AS wanted, unnest($2) AS columns), %s SELECT count(*) FROM (%s) written',
+                  string_agg(format('part_%s AS (' || _update || ' RETURNING 1)', n, _table, list,
+                                    format('(SELECT (g.wanted).* FROM given g WHERE g.columns = %L)', columns), _same_row), ', '),
+                  string_agg('TABLE part_' || n, ' UNION ALL ')), sum(size)
+    FROM (SELECT columns, count(*) AS size, row_number() OVER () AS n, ${code}.set_list(_assignments, columns) AS list
+          FROM unnest(_columns) columns GROUP BY columns) part
+    WHERE list IS NOT NULL GROUP BY n / 200
+  LOOP
+    EXECUTE _statement INTO _written USING _rows, _columns;
+    _reached := _reached AND _written = _expected;
+  END LOOP;
+  RETURN _reached;
+END $switchback$;
+
+CREATE FUNCTION ${code}.refuse_cancelled() RETURNS void LANGUAGE plpgsql AS $switchback$
+BEGIN
+  RAISE check_violation USING MESSAGE = 'a trigger or rule on the table cancelled the write';
+END $switchback$;
+
+-- name: is_plain
+-- The scan is planned away. What stays is that the plan depends on the tables.
+(${code}.is_plain() AND (true OR EXISTS (${scans})))
