@@ -38,7 +38,8 @@ table by table, with all deletes first. A batch kept only the order of operation
 
 `RoutedEffectsTest` and `UnshownRowsTest`, most cases in both the lone form and that for a set. Before the fix 20 of their 25 cases failed. The other
 five guard what a naive fix would break. `OneRecordTest.aSessionThatHasItsPlansNoticesANewTriggerOrRule` expected 200 for an update that a rule
-drops, which is this bug. It now expects the refusal, and still that the row is unchanged.
+drops, which is this bug. It now expects the refusal, and still that the row is unchanged. `LadderTest` sent a batch in which one record took a row
+before another gave it up. It sends the same operations, with the shrinking records first.
 
 ## Cost
 

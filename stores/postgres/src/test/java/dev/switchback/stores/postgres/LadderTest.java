@@ -11,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -157,7 +158,7 @@ class LadderTest {
         restore(rig, records);
     }
 
-    /** Routed writes, for the records that differ. */
+    /** Routed writes, for the records that differ. Those that shrink go first, since another may take a row that they give up. */
     private static void restore(Rig target, Map<List<String>, String> wanted) {
         Map<List<String>, String> held = target.records();
         Stream<Operation> deletes = held.keySet().stream()
@@ -165,6 +166,8 @@ class LadderTest {
                 .map(key -> target.operation(Operation.Kind.DELETE, key, null));
         Stream<Operation> puts = wanted.entrySet().stream()
                 .filter(record -> !record.getValue().equals(held.get(record.getKey())))
+                .sorted(Comparator.comparingInt(record -> record.getValue().length()
+                        - held.getOrDefault(record.getKey(), "").length()))
                 .map(record -> target.operation(Operation.Kind.PUT, record.getKey(), record.getValue()));
         Operation[] batch = Stream.concat(deletes, puts).toArray(Operation[]::new);
         if (batch.length > 0) {

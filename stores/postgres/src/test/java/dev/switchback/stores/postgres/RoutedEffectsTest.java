@@ -92,7 +92,9 @@ class RoutedEffectsTest {
             form.patch(
                     rig,
                     "{\"lines\": [{\"n\": 1, \"price\": 10, \"place\": 2}, {\"n\": 2, \"price\": 5, \"place\": 1}]}");
-            assertThat(rig.database.texts("SELECT concat_ws(' ', price, place, total) FROM lines JOIN orders ON id = order_id ORDER BY n"))
+            assertThat(
+                            rig.database.texts(
+                                    "SELECT concat_ws(' ', price, place, total) FROM lines JOIN orders ON id = order_id ORDER BY n"))
                     .containsExactly("10 2 15", "5 1 15");
         }
     }
@@ -153,8 +155,9 @@ class RoutedEffectsTest {
     @ParameterizedTest
     @EnumSource
     void anUpdateThatIsDroppedBecauseItsValueIsAlreadyThereIsNotRefused(Form form) throws SQLException {
-        try (Rig rig = orders(ADD_UP
-                + "CREATE TRIGGER lean BEFORE UPDATE ON orders FOR EACH ROW EXECUTE FUNCTION suppress_redundant_updates_trigger()")) {
+        try (Rig rig = orders(
+                ADD_UP
+                        + "CREATE TRIGGER lean BEFORE UPDATE ON orders FOR EACH ROW EXECUTE FUNCTION suppress_redundant_updates_trigger()")) {
             form.patch(rig, "{\"total\": 10, " + FIRST_LINE + "}");
             assertThat(rig.get("1").record()).contains("\"total\":10");
         }

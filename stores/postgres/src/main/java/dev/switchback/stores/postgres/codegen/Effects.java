@@ -11,8 +11,8 @@ record Effects(Blueprint blueprint) {
                         "tablesAndKeys",
                         Sql.list(
                                 blueprint.tables(),
-                                table -> "(to_regclass(" + Sql.literal(table.name()) + "), " + Sql.textArray(table.key())
-                                        + ")"))
+                                table -> "(to_regclass(" + Sql.literal(table.name()) + "), "
+                                        + Sql.textArray(table.key()) + ")"))
                 .render("codegen/effects#functions");
     }
 

@@ -188,7 +188,9 @@ final class LayoutCode {
 
     /** A bit string with a bit for each of these columns, which is set if the rows {@code w} and {@code h} differ there. */
     String differingColumns(MappedTable table, List<Column> columns, boolean exactly) {
-        return scope.with("differences", Sql.list(columns, column -> differs(column, isHeldAsElements(table) && !exactly)))
+        return scope.with(
+                        "differences",
+                        Sql.list(columns, column -> differs(column, isHeldAsElements(table) && !exactly)))
                 .render("codegen/store#differing_columns");
     }
 

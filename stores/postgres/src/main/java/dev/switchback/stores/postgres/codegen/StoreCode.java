@@ -142,7 +142,8 @@ record StoreCode(
         String before = layouts.rowsOf(table, "_before");
         String held = layouts.heldForKey(table);
         String columns = scope.get("differingColumns");
-        return scope.with("withBefore", compareOne(table, before, scope.render("codegen/store_change#is_held"), columns))
+        return scope.with(
+                        "withBefore", compareOne(table, before, scope.render("codegen/store_change#is_held"), columns))
                 .with("withHeld", compareOne(table, held, "h._present", columns))
                 .with("differs", scope.render("codegen/store#differs"))
                 .with("held", held)
