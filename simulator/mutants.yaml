@@ -44,7 +44,7 @@
 - name: move-copy
   rule: The copy between stores is guarded
   file: postgres/move/move_ranges.sql
-  text: &guard 'NOT IN (SELECT (key).* FROM unnest(_held)));'
+  text: &guard 'NOT IN (TABLE held));'
   replacement: 'IS NOT NULL);'
   model: {file: MemoryRanges.java, text: &held '!side.disk().versions.containsKey(item.key())', replacement: 'true'}
 - name: tombstones

@@ -8,20 +8,39 @@ import java.nio.file.Path;
 public final class LoneDump {
     private LoneDump() {}
 
-    /** Fails on the first error of either. */
+    public enum Format {
+        PLAIN,
+        CUSTOM
+    }
+
     public static void copy(String fromUrl, String toUrl) throws IOException, InterruptedException {
-        Path programs = Path.of(PostgresInstall.newest().program("postgres")).toRealPath();
+        copy(fromUrl, toUrl, Format.CUSTOM);
+    }
+
+    /** Fails on the first error of either. */
+    public static void copy(String fromUrl, String toUrl, Format format) throws IOException, InterruptedException {
         Path file = Files.createTempFile("switchback", ".dump");
         try {
-            Programs.run(programs.resolveSibling("pg_dump").toString(), "--format=custom", "--file=" + file, fromUrl);
-            Programs.run(
-                    programs.resolveSibling("pg_restore").toString(),
-                    "--exit-on-error",
-                    "--no-owner",
-                    "--dbname=" + toUrl,
-                    file.toString());
+            Programs.run(program("pg_dump"), "--format=" + format, "--file=" + file, fromUrl);
+            switch (format) {
+                case PLAIN -> Programs.run(program("psql"), "-Xq", "--set=ON_ERROR_STOP=1", "--file=" + file, toUrl);
+                case CUSTOM ->
+                    Programs.run(
+                            program("pg_restore"),
+                            "--exit-on-error",
+                            "--no-owner",
+                            "--dbname=" + toUrl,
+                            file.toString());
+            }
         } finally {
             Files.delete(file);
         }
+    }
+
+    private static String program(String name) throws IOException, InterruptedException {
+        return Path.of(PostgresInstall.newest().program("postgres"))
+                .toRealPath()
+                .resolveSibling(name)
+                .toString();
     }
 }

@@ -61,6 +61,11 @@ final class Database implements AutoCloseable {
         return new Database(OwnServers.orElse(Second.SERVER, Database::startServer), "", "");
     }
 
+    /** On the same server. */
+    Database emptySibling() throws SQLException {
+        return new Database(server, "", "");
+    }
+
     private static final class Second {
         static final LoneServer SERVER = startServer();
     }

@@ -53,7 +53,8 @@ ${record}
 -- name: altered_records
 -- Of a sample, the records that the amended layout reads differently, apart from what it adds to them.
 SELECT concat_ws('/', ${key}) FROM (SELECT * FROM ${before} LIMIT ${sample}) o
-WHERE NOT EXISTS (SELECT FROM (${after}) n WHERE (${newKey}) = (${key}) AND ${code}.as_jsonb(n) @> ${code}.as_jsonb(o) OFFSET 0) LIMIT 5
+-- A bare n would mean a column of that name, and ROW() would lose the columns' names.
+WHERE NOT EXISTS (SELECT FROM (${after}) n WHERE (${newKey}) = (${key}) AND ${code}.as_jsonb(coalesce(n.*)) @> ${code}.as_jsonb(coalesce(o.*)) OFFSET 0) LIMIT 5
 
 -- name: unequal_records
 -- Of a sample, the copied records that hold nothing to carry, and yet differ between the amended layouts.

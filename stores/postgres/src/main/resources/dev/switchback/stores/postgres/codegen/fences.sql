@@ -9,7 +9,13 @@ CREATE VIEW ${code}.triggers AS
 -- The one function that applications call, so it has a schema that lasts and that any role may use.
 CREATE SCHEMA IF NOT EXISTS ${sql};
 GRANT USAGE ON SCHEMA ${sql} TO PUBLIC;
-CREATE OR REPLACE FUNCTION ${sql}.begin(placement text) RETURNS text LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $switchback$
+-- Functions of formats 1 to 3 have it under the name begin. It is renamed, and not dropped, since calls may be under way.
+DO $switchback$ BEGIN
+  IF (SELECT prokind FROM pg_proc WHERE oid = to_regprocedure(${sqlName} || '.begin(text)')) = 'f' THEN
+    ALTER FUNCTION ${sql}.begin RENAME TO begin_transaction;
+  END IF;
+END $switchback$;
+CREATE OR REPLACE FUNCTION ${sql}.begin_transaction(placement text) RETURNS text LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $switchback$
 DECLARE
   _here boolean;
 BEGIN
@@ -25,7 +31,14 @@ BEGIN
   END IF;
   RETURN ${code}.begin_sql(placement);
 END $switchback$;
-GRANT EXECUTE ON FUNCTION ${sql}.begin TO PUBLIC;
+-- Clients call it as begin. psql takes a function of that name for the start of a block, and then restores nothing of a plain dump.
+-- An aggregate is called in the same way, and runs its step once in a SELECT with no FROM.
+CREATE OR REPLACE FUNCTION ${sql}.begin_step(unused text, placement text) RETURNS text LANGUAGE plpgsql AS $switchback$
+BEGIN
+  RETURN ${sql}.begin_transaction(placement);
+END $switchback$;
+CREATE OR REPLACE AGGREGATE ${sql}.begin(text) (SFUNC = ${sql}.begin_step, STYPE = text);
+GRANT EXECUTE ON FUNCTION ${sql}.begin, ${sql}.begin_step, ${sql}.begin_transaction TO PUBLIC;
 
 -- name: in_one_database
 -- Only a search index needs settling. The lock keeps a mirror from being attached until the transaction ends.

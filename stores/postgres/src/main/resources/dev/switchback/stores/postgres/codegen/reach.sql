@@ -40,7 +40,8 @@ END $switchback$;
 
 -- Why this SQL could give another result for the same record, apart from the tables and functions that it names.
 CREATE FUNCTION ${code}.unsteadiness(_sql text) RETURNS text LANGUAGE sql STABLE
-RETURN coalesce('uses ' || lower(substring(${code}.without_prose(_sql) FROM
+-- A keyword in quotes or after a dot is a column's name, unless it is called.
+RETURN coalesce('uses ' || lower(substring(regexp_replace(${code}.without_prose(_sql), '("\w+"|\.\w+\M)(?!\s*\()', ' ', 'g') FROM
   '(?i)\m(execute\M|current_(?:date|time|timestamp|user|role)\M|localtime(?:stamp)?\M|session_user\M|age(?=\s*\([^,()]*\))'
   '|(?:now|(?:clock|statement|transaction)_timestamp|timeofday|current_setting|lo_get|loread|ts_stat|(?:query|table|cursor|schema|database)_to_xml\w*)(?=\s*\())')),
   'reads the clock, by taking the word ' || ${code}.clock_word(_sql) || ' for a date or a time');

@@ -120,7 +120,9 @@ DELETE FROM ${table} t WHERE ${sameRow};
 
 -- name: delete
 -- Going by ctid leaves the planner one way in, so a plan made while the table was empty stays good.
-DELETE FROM ${table} WHERE ctid = ANY (ARRAY(SELECT (SELECT t.ctid FROM ${table} t WHERE ${sameRow}) FROM unnest(${rows}) r));
+-- Inside the DELETE, a column of the table could take the variable's place.
+WITH _places AS (SELECT (SELECT t.ctid FROM ${table} t WHERE ${sameRow}) FROM unnest(${rows}) r)
+DELETE FROM ${table} WHERE ctid = ANY (ARRAY(TABLE _places));
 
 -- name: delete_partitioned
 -- A ctid is unique only within one partition.

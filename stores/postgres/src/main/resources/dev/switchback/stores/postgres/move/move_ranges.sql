@@ -99,7 +99,8 @@ BEGIN
                      FROM (SELECT unnest(_parcel.keys::${code}.key[]) AS key, unnest(_parcel.epochs::bigint[]) AS epoch, unnest(_parcel.counters::bigint[]) AS counter) v
                      WHERE key NOT IN (SELECT key FROM unnest(_held)));
   IF cardinality(_held) > 0 THEN
-    _records := ARRAY(SELECT r FROM unnest(_records) r WHERE (${keyOfR}) NOT IN (SELECT (key).* FROM unnest(_held)));
+    _records := ARRAY(WITH held AS (SELECT (key).* FROM unnest(_held))
+                      SELECT ROW(r.*)::${code}.record FROM unnest(_records) r WHERE (${keyOfR}) NOT IN (TABLE held));
   END IF;
   _expected := cardinality(_held) + cardinality(_versions);
 
@@ -126,7 +127,7 @@ ${inserts}
   IF NOT _stored THEN
     PERFORM ${code}.set_versions(_versions);
     PERFORM ${code}.store_items(_link, ARRAY(
-      SELECT ROW(ROW(${keyOfR}), coalesce(v.epoch, 0), coalesce(v.counter, 0), r, row_number() OVER (), false)::${code}.item
+      SELECT ROW(ROW(${keyOfR}), coalesce(v.epoch, 0), coalesce(v.counter, 0), ROW(r.*), row_number() OVER (), false)::${code}.item
       FROM unnest(_records) r LEFT JOIN (SELECT (key).*, epoch, counter FROM unnest(_versions)) v ON (${keyOfV}) = (${keyOfR})), NULL);
   END IF;
   IF _unread IS NOT NULL THEN
@@ -179,7 +180,7 @@ DECLARE
 BEGIN
   _records := ${code}.records_between(_link, _after, _upto);
   RETURN QUERY SELECT ${code}.parts_of(key), NULL::bigint FROM ${code}.drift_between(_link, _after, _upto, _records);
-  RETURN QUERY SELECT ${code}.parts_of(ROW(${keyOfR})::${code}.key), hashtextextended(r::text, 0) FROM unnest(_records) r;
+  RETURN QUERY SELECT ${code}.parts_of(ROW(${keyOfR})::${code}.key), hashtextextended(ROW(r.*)::text, 0) FROM unnest(_records) r;
 EXCEPTION WHEN ${dataErrors} THEN
   RETURN QUERY SELECT ${code}.parts_of(ROW(k.*)::${code}.key), NULL::bigint FROM (${everyKey}) k(${keyNames}) WHERE ${linkOfK} = _link;
 END $switchback$;

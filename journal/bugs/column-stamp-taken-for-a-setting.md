@@ -1,0 +1,26 @@
+# The server's own column stamp was taken for a user's setting
+Status: fixed. Row: L1. Checks: `user-move-column-stamp` `user-amend-column-stamp`
+
+## Who found it
+It came from real work with the product on Debian's current PostgreSQL.
+
+## How it showed
+On PostgreSQL 15.20 a move from several shards, and any `amend` of a move, were refused. The demo and `bin/test` failed with it.
+
+## Cause
+That release keeps `pg_attver` in each column's `attoptions`. We copied all of `attoptions` as the user's tuning, into the facts that shards
+must agree on, into a move's `CREATE` script and into a replaced table. The stamp differs from one shard to the next.
+
+## Fix
+Only `n_distinct` and `n_distinct_inherited` are a user's options, so those three places keep only them. Listing what is the user's, and not
+what is the server's, also covers the next such stamp.
+
+## Test
+`TuningTest`, `AmendTest` and every test of a move from several shards, on 15.20. `TuningTest` compared all of `attoptions` between the
+stores, and now leaves out `pg_attver`, which no two stores share. It still compares every other option.
+
+## Cost
+None.
+
+## What failed on the way
+Nothing.

@@ -1,0 +1,83 @@
+package dev.switchback.stores.postgres;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.switchback.fleet.LoneDump;
+import dev.switchback.protocol.LayoutId;
+import dev.switchback.protocol.data.SqlTicket;
+import dev.switchback.stores.postgres.Migrating.Way;
+import dev.switchback.stores.postgres.sql.Names;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** What we install does not keep a dump from restoring, with psql or with pg_restore. */
+class DumpTest {
+    private static final String SCHEMA = Fixtures.text("cases/json-to-table/schema.sql");
+    private static final String PLAN = Fixtures.text("cases/json-to-table/plan.yaml");
+
+    @ParameterizedTest
+    @EnumSource
+    void eachStoreRestoresWholeInEveryPhase(Way way) throws Exception {
+        String plan = way == Way.SPLIT ? PLAN : "{dataset: {staff: [id]}, to: {}}";
+        try (Migrating run = way.adopt(SCHEMA, plan)) {
+            assertRestores(run.old());
+            assertBothRestore(run.start());
+            assertBothRestore(run.fill());
+            assertBothRestore(run.cutOver());
+            assertBothRestore(run.rollBack());
+            assertRestores(run.cutOver().verify().contract().next());
+        }
+    }
+
+    @Test
+    void aShardWithAnIndexRestoresWholeDuringARebuild() throws Exception {
+        try (Rig rig = Rig.ofCase("json-to-table").adopt()) {
+            Indexed.attach(Indexed.feed(rig), 2, "TABLE record", Indexed.LAYOUT, new LayoutId(2));
+            assertRestores(rig.database);
+        }
+    }
+
+    @Test
+    void theFunctionThatEarlierReleasesLeftIsReplacedAndTheirClientsStillCallIt() throws Exception {
+        try (Rig rig = Rig.ofCase("json-to-table").adopt()) {
+            rig.database.alter(Names.of(Fixtures.DATASET).scope().fill("""
+                    DROP FUNCTION ${sql}.begin_step CASCADE; ALTER FUNCTION ${sql}.begin_transaction RENAME TO begin;
+                    COMMENT ON SCHEMA ${code} IS NULL"""));
+
+            rig.follow();
+
+            assertRestores(rig.database);
+            Indexed.feed(rig);
+            assertThat(rig.database.texts(
+                            SqlTicket.beginStatement(Fixtures.DATASET).replace("?", "NULL")))
+                    .singleElement()
+                    .asString()
+                    .contains("epochs");
+        }
+    }
+
+    private static void assertBothRestore(Migrating run) throws Exception {
+        for (Database store : Stream.of(run.old(), run.next()).distinct().toList()) {
+            assertRestores(store);
+        }
+    }
+
+    private static void assertRestores(Database store) throws Exception {
+        for (LoneDump.Format format : LoneDump.Format.values()) {
+            try (Database copy = store.emptySibling()) {
+                LoneDump.copy(store.url(), copy.url(), format);
+                assertThat(contentOf(copy)).as("%s", format).isEqualTo(contentOf(store));
+            }
+        }
+    }
+
+    private static List<String> contentOf(Database store) throws SQLException {
+        String triggers = "SELECT tgrelid::regclass || ' ' || tgname FROM pg_trigger WHERE NOT tgisinternal ORDER BY 1";
+        return Stream.concat(store.rowsOf(store.tables()).stream(), store.texts(triggers).stream())
+                .toList();
+    }
+}
