@@ -266,7 +266,8 @@ public final class PostgresDriver implements StoreDriver {
                                 ? null
                                 : new LayoutId(leftovers.move().value() + 1)),
                 moving -> moving.isOld() == leftovers.contracted()
-                        && moving.layout().value() <= leftovers.move().value());
+                        && moving.layout().value() <= leftovers.move().value(),
+                false);
     }
 
     private Site site(DatasetOrders dataset, StoreSpec store, int shard, @Nullable LayoutId replacing) {

@@ -22,7 +22,17 @@ import org.jspecify.annotations.Nullable;
  */
 public record CatalogChange(List<Added> objects, List<Doomed> columns, List<String> touched) {
     /** As a DROP statement names it. */
-    public record Added(String type, String identity) {}
+    public record Added(String type, String identity) {
+        /** The scope, with the objects as the arrays {@code types} and {@code identities}. */
+        static Scope asArrays(Scope scope, List<Added> objects) {
+            return scope.with(
+                            "types",
+                            Sql.textArray(objects.stream().map(Added::type).toList()))
+                    .with(
+                            "identities",
+                            Sql.textArray(objects.stream().map(Added::identity).toList()));
+        }
+    }
 
     private record Address(long catalog, long id, int part) {
         Address whole() {

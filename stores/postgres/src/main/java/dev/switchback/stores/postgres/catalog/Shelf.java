@@ -31,19 +31,7 @@ public final class Shelf {
 
     /** The statements drop these objects, which are in an order in which they can be dropped. */
     public static String dropObjects(String drop, List<CatalogChange.Added> objects) {
-        return dropOrElse(
-                drop,
-                SCOPE.with(
-                                "types",
-                                Sql.textArray(objects.stream()
-                                        .map(CatalogChange.Added::type)
-                                        .toList()))
-                        .with(
-                                "identities",
-                                Sql.textArray(objects.stream()
-                                        .map(CatalogChange.Added::identity)
-                                        .toList()))
-                        .render("catalog/shelf#objects"));
+        return dropOrElse(drop, CatalogChange.Added.asArrays(SCOPE, objects).render("catalog/shelf#objects"));
     }
 
     public static String dropFunction(String function) {

@@ -53,9 +53,13 @@ public final class Partitions {
         }
         Scope scope = installed(names.scope()).scope;
         session.execute(scope.render("codegen/partitions#void_indexes"));
+        String note = Arrivals.note(installed(names.scope()), scope);
         try {
+            // By itself too, so that the rows need not wait for the locks that covering takes.
+            session.execute("SELECT set_config('lock_timeout', '25ms', true);" + note);
             session.execute(scope.fill(
                             "SELECT set_config('lock_timeout', '25ms', true); SELECT FROM ${state}.state FOR UPDATE;")
+                    + note
                     + installed(names.scope()).cover());
         } catch (StoreException e) {
             // If a lock was in the way, the row trigger goes on capturing, and the next look tries again.

@@ -62,12 +62,15 @@ public final class TriggerCode {
                 parts.add(fill(session, layouts, migration.next()));
             }
         }
+        parts.add(new Arrivals(blueprint).functions(layouts));
+        parts.add(new Keyless(blueprint).function());
         return String.join("\n", parts);
     }
 
     /** Creates or replaces every trigger. The tables must be locked. */
     public String triggers() {
-        List<String> all = new ArrayList<>();
+        List<String> all =
+                new ArrayList<>(List.of(new Arrivals(blueprint).triggers(), new Keyless(blueprint).triggers()));
         for (MappedTable table : blueprint.old().tables()) {
             all.add(afterWrites(table));
             if (blueprint.next() != null) {

@@ -47,7 +47,8 @@ record MoveInstaller(Site site, Move move, LockAttempt attempt) {
         } else {
             new PostgresRemnant(
                             site,
-                            moving -> moving.isLeftOverBefore(move.layout().id()))
+                            moving -> moving.isLeftOverBefore(move.layout().id()),
+                            true)
                     .remove(attempt);
             installNew();
         }

@@ -4,7 +4,9 @@ import dev.switchback.protocol.ProblemException;
 import dev.switchback.stores.api.Holder;
 import dev.switchback.stores.api.LockAttempt;
 import dev.switchback.stores.api.Remnant;
+import dev.switchback.stores.postgres.catalog.CatalogChange;
 import dev.switchback.stores.postgres.catalog.Doomed;
+import dev.switchback.stores.postgres.catalog.InUse;
 import dev.switchback.stores.postgres.catalog.Shelf;
 import dev.switchback.stores.postgres.codegen.Partitions;
 import dev.switchback.stores.postgres.jdbc.Session;
@@ -12,9 +14,11 @@ import dev.switchback.stores.postgres.model.Expansion;
 import dev.switchback.stores.postgres.model.Installed;
 import dev.switchback.stores.postgres.model.Moving;
 import dev.switchback.stores.postgres.model.Skips;
+import dev.switchback.stores.postgres.model.Stamp;
 import dev.switchback.stores.postgres.model.Transplant;
 import dev.switchback.stores.postgres.shard.MoveEnding;
 import dev.switchback.stores.postgres.shard.PostgresShard;
+import dev.switchback.stores.postgres.shard.Salvage;
 import dev.switchback.stores.postgres.shard.Site;
 import dev.switchback.stores.postgres.shard.Site.LockMode;
 import dev.switchback.stores.postgres.sql.Names;
@@ -26,8 +30,9 @@ import java.util.function.Predicate;
  * The layout that lost a move, on one server.
  *
  * @param isMeant tells this move's structures from a later one's
+ * @param startsAgain the move goes on with the same design, which counts on the objects that it found there
  */
-public record PostgresRemnant(Site site, Predicate<Moving> isMeant) implements Remnant {
+public record PostgresRemnant(Site site, Predicate<Moving> isMeant, boolean startsAgain) implements Remnant {
 
     @Override
     public void remove(LockAttempt attempt) {
@@ -42,14 +47,38 @@ public record PostgresRemnant(Site site, Predicate<Moving> isMeant) implements R
             }
             Moving moving = Moving.read(session, names).filter(isMeant).orElse(null);
             if (moving != null) {
-                String drop =
-                        moving.isOld() ? dropOldTables(session, installed, moving) : Expansion.remove(moving.objects());
+                Salvage salvage = new Salvage(names, installed);
+                String clearing = moving.isOld()
+                        ? clearOld(session, installed, moving, salvage)
+                        : clearNew(session, installed, moving, salvage);
                 session.commit(site.lockExisting(session, installed.tables(), LockMode.EVERYONE, attempt)
-                        + (moving.isOld() ? requireNothingNew() + new Skips(names).atContract() : "")
-                        + Shelf.dropSchemasOf(names)
-                        + drop);
+                        + salvage.ofRepairs()
+                        + clearing);
             }
         });
+    }
+
+    private String clearOld(Session session, Installed installed, Moving moving, Salvage salvage) {
+        String drop = dropOldTables(session, installed, moving);
+        return requireNothingNew()
+                + salvage.ofTablesAndOutbox(installed.tables())
+                + new Skips(site.names()).atContract()
+                + Shelf.dropSchemasOf(site.names())
+                + drop;
+    }
+
+    private String clearNew(Session session, Installed installed, Moving moving, Salvage salvage) {
+        InUse inUse = new InUse(session, site.names());
+        List<CatalogChange.Added> made = startsAgain ? moving.objects() : inUse.withInherited(moving.objects());
+        List<CatalogChange.Added> unused = inUse.unused(made);
+        return (Stamp.read(session, site.names()).amendment() > 0
+                        ? salvage.ofTablesAndOutbox(installed.tables())
+                        : salvage.ofTables(installed.tables()))
+                + salvage.ofOtherTables(made)
+                + inUse.bequeath(
+                        made.stream().filter(each -> !unused.contains(each)).toList())
+                + Shelf.dropSchemasOf(site.names())
+                + Expansion.remove(unused);
     }
 
     private String requireNothingNew() {

@@ -14,6 +14,7 @@ import dev.switchback.stores.postgres.catalog.Attachment;
 import dev.switchback.stores.postgres.catalog.CatalogChange;
 import dev.switchback.stores.postgres.catalog.Definitions;
 import dev.switchback.stores.postgres.catalog.Doomed;
+import dev.switchback.stores.postgres.catalog.InUse;
 import dev.switchback.stores.postgres.catalog.Keys;
 import dev.switchback.stores.postgres.catalog.Shadows;
 import dev.switchback.stores.postgres.catalog.Table;
@@ -176,8 +177,9 @@ record Destination(
                 : List.of();
         if (!objects.isEmpty()) {
             List<CatalogChange.Added> added = List.of(Json.read(objects.getFirst(), CatalogChange.Added[].class));
+            List<CatalogChange.Added> unused = new InUse(session, names).unused(added);
             session.execute("DROP SCHEMA IF EXISTS " + String.join(", ", move, names.code(), names.state())
-                    + " CASCADE;" + Expansion.drop(added));
+                    + " CASCADE;" + Expansion.drop(unused));
         } else if (Installed.exists(session, names)) {
             throw ProblemException.refused(
                     "already_adopted",

@@ -12,6 +12,7 @@ import dev.switchback.stores.api.LockAttempt;
 import dev.switchback.stores.api.StoreException;
 import dev.switchback.stores.postgres.catalog.Doomed;
 import dev.switchback.stores.postgres.catalog.Field;
+import dev.switchback.stores.postgres.catalog.InUse;
 import dev.switchback.stores.postgres.catalog.Keys;
 import dev.switchback.stores.postgres.catalog.Neighbours;
 import dev.switchback.stores.postgres.catalog.Shadows;
@@ -190,6 +191,7 @@ public final class Installer {
         site.stepFrom(installed, installed.tables(), LockMode.EVERYONE, session -> {
             session.commit(site.lockExisting(session, installed.tables(), LockMode.EVERYONE, attempt)
                     + new Skips(site.names()).atRelease()
+                    + new Salvage(site.names(), installed).ofRepairs()
                     + Shelf.dropSchemasOf(site.names()));
         });
     }
@@ -334,11 +336,15 @@ public final class Installer {
                     expansion.addedColumns());
         }
         site.stepFrom(before, before.tables(), LockMode.EVERYONE, session -> {
+            Salvage salvage = new Salvage(site.names(), before);
+            // The new tables are closed, so the application need not be locked out while they are read.
+            session.execute(salvage.ofTables(expansion.newTables()));
+            String removal = salvage.ofOtherTables(expansion.objects())
+                    + Expansion.remove(new InUse(session, site.names()).unused(expansion.objects()));
             // The columns go first, under the lock, because an adopted record is whatever columns there are.
             String locks = site.lockExisting(session, before.tables(), LockMode.EVERYONE, attempt);
             if (!unused.isEmpty()) {
-                session.execute(
-                        locks + dropCode() + Expansion.remove(expansion.objects()) + Doomed.dropStatements(unused));
+                session.execute(locks + dropCode() + removal + Doomed.dropStatements(unused));
                 locks = "";
             }
             Blueprint blueprint = site.blueprint(session, before, old, List.of());
@@ -346,7 +352,7 @@ public final class Installer {
             session.commit(locks
                     + code.activate(blueprint)
                     + code.dropOld()
-                    + Expansion.remove(expansion.objects())
+                    + removal
                     + alongWith
                     + forgetMirror(old)
                     + code.seal());

@@ -11,6 +11,7 @@ import dev.switchback.protocol.spec.Amendment;
 import dev.switchback.protocol.spec.Plan;
 import dev.switchback.stores.api.Look;
 import dev.switchback.stores.postgres.catalog.Doomed;
+import dev.switchback.stores.postgres.codegen.Arrivals;
 import dev.switchback.stores.postgres.codegen.Changes;
 import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.model.Expansion;
@@ -110,6 +111,7 @@ public record Looker(Site site) {
                             installed.moving() ? new MoveFacts(false, false, List.of()) : null),
                     mirror != null
                             ? stamp.callsForRefit(amendment, seen.shapeChanged())
+                                    || Arrivals.areDue(session, site.names())
                             : (seen.outdated() || stamp.isOfEarlierRelease())
                                     && installed.expansion() == null
                                     && !installed.moving(),

@@ -1,6 +1,7 @@
 package dev.switchback.stores.postgres.shard;
 
 import dev.switchback.protocol.orders.DatasetOrders;
+import dev.switchback.stores.postgres.codegen.Arrivals;
 import dev.switchback.stores.postgres.codegen.Blueprint;
 import dev.switchback.stores.postgres.codegen.CodeSwap;
 import dev.switchback.stores.postgres.jdbc.Session;
@@ -9,7 +10,7 @@ import dev.switchback.stores.postgres.sql.Names;
 import dev.switchback.stores.postgres.sql.Scope;
 import dev.switchback.stores.postgres.sql.Sql;
 
-/** Carries the values that an amendment's swap left for later, in short transactions that hold up only their own records' writers. */
+/** Carries the values that an amendment's swap left for later, or that came with a partition, in short transactions that hold up only their own records' writers. */
 public record OwedValues(Site site) {
     static final int RECORDS_AT_ONCE = 200;
 
@@ -33,7 +34,7 @@ public record OwedValues(Site site) {
 
     /** One chunk, within one database. False if none are left, or if they must wait. */
     public boolean carrySome() {
-        return carrySome(new long[0]);
+        return carrySome(new long[0]) || carryArrivals();
     }
 
     /** The same in one of a move's stores. */
@@ -44,6 +45,12 @@ public record OwedValues(Site site) {
                         ? 0
                         : route.epoch().value())
                 .toArray());
+    }
+
+    private boolean carryArrivals() {
+        try (Session session = site.server().background()) {
+            return Arrivals.carrySome(session, site.names(), RECORDS_AT_ONCE);
+        }
     }
 
     private boolean carrySome(long[] mirrorAt) {

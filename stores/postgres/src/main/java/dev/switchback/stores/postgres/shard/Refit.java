@@ -7,6 +7,7 @@ import dev.switchback.stores.api.LockAttempt;
 import dev.switchback.stores.postgres.catalog.Keys;
 import dev.switchback.stores.postgres.catalog.Table;
 import dev.switchback.stores.postgres.catalog.Table.Column;
+import dev.switchback.stores.postgres.codegen.Arrivals;
 import dev.switchback.stores.postgres.codegen.Blueprint;
 import dev.switchback.stores.postgres.codegen.Carry;
 import dev.switchback.stores.postgres.codegen.Changes;
@@ -119,6 +120,9 @@ public record Refit(
                     changes.rules().stream().map(Alteration.Rule::key).toList());
         }
         String carry = changes == null ? "" : new Carry(blueprint, changes).statements(session, code);
+        if (amending) {
+            new Arrivals(blueprint).owe(session);
+        }
         String owed = OwedValues.takeOver(session, blueprint, code);
         List<String> locked = Stream.concat(
                         installed.tables().stream(), Stream.of(site.names().state() + ".versions"))

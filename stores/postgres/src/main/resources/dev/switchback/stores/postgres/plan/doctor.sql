@@ -119,6 +119,10 @@ checks(level, "check", message, fix) AS (
          format('have it let %s through, and the agent of a dataset here drops them; or run DROP SCHEMA %s CASCADE', me, string_agg(nspname, ', ' ORDER BY nspname))
   FROM pg_namespace, names WHERE nspname ~ '^switchbackgone_' GROUP BY me
   UNION ALL
+  SELECT 'warning', 'kept_rows', format('a step dropped rows or values that had no other copy, and kept them in %I.rows', nspname),
+         format('take what you need from there, and then run DROP SCHEMA %I CASCADE', nspname)
+  FROM pg_namespace WHERE nspname ~ '^switchbackkept_'
+  UNION ALL
   SELECT 'warning', 'old_syntax', format('%s is %s; a trigger of yours that one of our writes fires runs without that', name, value),
          format('if one relies on it, ALTER FUNCTION ... SET %s = %s', name, value)
   FROM defaults WHERE (name, value) IN (('standard_conforming_strings', 'off'), ('array_nulls', 'off'), ('transform_null_equals', 'on')))

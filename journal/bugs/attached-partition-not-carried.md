@@ -1,0 +1,34 @@
+# Rows that came with an attached partition had one copy, and were erased
+Status: fixed. Rows: L7, L8. Checks: `write-attached-partition` `dba-rollback-loses-attached-partition` `move-next-partition`
+
+## Who found it
+Independent testers (models) of writes, of moves and of a DBA's work.
+
+## How it showed
+After a split's cutover, a loaded table was attached to the old one. A read gave its records without their history, an insert into the new table erased that
+history from the old one, and the `repair` that `status` advised erased the rest. In a move, a partition attached in the new store showed in reads, and
+`rollback --all` dropped its 20 rows. Even an empty partition, added by a monthly job, refused every write until someone ran `amend`.
+
+## Cause
+`ATTACH PARTITION` fires no trigger. The agent noticed the partition, gave it our triggers and voided the verdict, but treated the authority as right.
+
+## Fix
+Before a partition gets our triggers, it is listed in the table `arrivals` if it holds rows (arrivals.sql).
+
+- In one database the agent takes those records as written, 200 at a time. One that does not fit is saved in `repairs`, and listed as a difference.
+- In a move the amendment that gives the partition to the other store makes its keys owed, like an added column's values. They must not go sooner: the other store
+  would refuse them, and the undoing would delete them.
+- Until then a row trigger, which a partition has from its first moment, watches our own updates and deletes. In one database it fails the write with `40001`.
+  In a move it saves the row, because a landing that waited would hold up the amendment.
+- A removal [keeps](only-copy-dropped.md) the rows of a partition that is still listed.
+
+## Test
+`ArrivedRowsTest`.
+
+## Cost
+During a migration, each row that we update or delete in a partitioned table costs two or three index lookups more. In one database, such a write to a partition that the agent has
+not yet seen gets `40001`, also if the partition came empty. Not measured.
+
+## What failed on the way
+A first design took "has no triggers of ours yet" for "has yet to be carried". But a busy partition may go without them for long, and would have been carried again
+at every look. So `arrivals` also notes which row trigger it has seen.

@@ -1,0 +1,93 @@
+package dev.switchback.stores.postgres.codegen;
+
+import dev.switchback.stores.postgres.catalog.MappedTable;
+import dev.switchback.stores.postgres.jdbc.Session;
+import dev.switchback.stores.postgres.sql.Names;
+import dev.switchback.stores.postgres.sql.Scope;
+import dev.switchback.stores.postgres.sql.Sql;
+import java.util.List;
+
+/** Fills in arrivals.sql, which takes the rows that come with an attached partition to the other layout. */
+public record Arrivals(Blueprint blueprint) {
+
+    String functions(LayoutCode layouts) {
+        Scope scope = scope();
+        String table = scope.with(
+                        "recordKeys",
+                        Sql.list(
+                                blueprint.tables(),
+                                each -> "(" + Sql.literal(each.name()) + ", " + Sql.textArray(each.key()) + ")"))
+                .render("codegen/arrivals#table");
+        if (guarded().isEmpty()) {
+            return table;
+        }
+        return String.join(
+                "\n",
+                table,
+                scope.with("givenIsUnseen", isUnseen(scope, "_partition")).render("codegen/arrivals#functions"),
+                blueprint.move() != null
+                        ? scope.render("codegen/arrivals#in_a_move")
+                        : scope.with("everyRow", layouts.everyRow())
+                                .with(
+                                        "partsOfFirst",
+                                        Sql.literal(Sql.columns(
+                                                "($1).", blueprint.keys().parts())))
+                                .render("codegen/arrivals#in_one_database"));
+    }
+
+    /** These come before the other triggers, whose replacement makes every partition look new. */
+    String triggers() {
+        Scope scope = scope().with("notStoring", new Scope().render("codegen/triggers#not_storing"));
+        if (blueprint.next() == null) {
+            return scope.render("codegen/arrivals#forget");
+        }
+        return guarded().isEmpty()
+                ? ""
+                : note(Partitions.of(scope, blueprint.tableNames()), scope)
+                        + Sql.lines(
+                                guarded(),
+                                table -> scope.with("table", table.name()).render("codegen/arrivals#trigger"));
+    }
+
+    /** In a move, has the amendment that is being taken in carry the rows, as it does an added column's values. */
+    public void owe(Session session) {
+        if (blueprint.move() != null && !guarded().isEmpty()) {
+            session.execute(scope().render("codegen/arrivals#owe"));
+        }
+    }
+
+    /** The statement that lists the new partitions which hold rows. */
+    static String note(Partitions partitions, Scope names) {
+        return "\n"
+                + names.with("members", partitions.render("codegen/partitions#members"))
+                        .with("memberIsUnseen", isUnseen(names, "m.oid"))
+                        .render("codegen/arrivals#note")
+                + "\n";
+    }
+
+    /** Within one database: whether there are rows to {@link #carrySome}. */
+    public static boolean areDue(Session session, Names names) {
+        return session.isTrue("SELECT to_regproc(?) IS NOT NULL", names.code() + ".carry_arrivals")
+                && session.isTrue(names.scope().render("codegen/arrivals#any"));
+    }
+
+    /** False if none are left, or if they must wait. */
+    public static boolean carrySome(Session session, Names names, int records) {
+        return areDue(session, names) && session.isTrue("SELECT " + names.code() + ".carry_arrivals(?)", records);
+    }
+
+    private static String isUnseen(Scope names, String partition) {
+        return names.with("partition", partition).render("codegen/arrivals#is_unseen");
+    }
+
+    private List<MappedTable> guarded() {
+        return blueprint.tables().stream()
+                .filter(table -> blueprint.next() != null && table.table().partitioned())
+                .toList();
+    }
+
+    private Scope scope() {
+        Scope scope = blueprint.scope();
+        return scope.with("withKeys", scope.render("codegen/arrivals#with_keys"));
+    }
+}
