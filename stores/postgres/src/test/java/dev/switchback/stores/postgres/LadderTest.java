@@ -38,8 +38,11 @@ class LadderTest {
 
     record Write(String kind, String sql) {
         static List<Write> ofCase(String name) {
-            return Arrays.stream(Fixtures.text("cases/" + name + "/writes.sql")
-                            .split("(?m)^-- (?=(old|new|means|refused)$)"))
+            return in("cases/" + name + "/writes.sql");
+        }
+
+        static List<Write> in(String file) {
+            return Arrays.stream(Fixtures.text(file).split("(?m)^-- (?=(old|new|means|refused)$)"))
                     .filter(block -> !block.isBlank())
                     .map(block -> block.split("\n", 2))
                     .map(parts -> new Write(parts[0], parts[1]))

@@ -36,10 +36,14 @@ record MirrorCode(Blueprint blueprint, LayoutCode layouts) {
     private String mirroring() {
         Scope scope = blueprint.scope();
         Scope checks = scope.with("batchSize", BATCH_SIZE)
-                .with("batchesOfOld", batches(blueprint.old()))
+                .with("oldTables", MappedTable.asOids(blueprint.old().tables()))
+                .with("batchesOfOld", batches(blueprint, blueprint.old(), "unnest(_keys)"))
                 .with(
                         "batchesOfNew",
-                        batches(Objects.requireNonNull(blueprint.migration()).next()))
+                        batches(
+                                blueprint,
+                                Objects.requireNonNull(blueprint.migration()).next(),
+                                "unnest(_keys)"))
                 .with("driftOfKeys", drift(layouts::heldForKeys))
                 .with(
                         "orphanChecks",
@@ -86,9 +90,11 @@ record MirrorCode(Blueprint blueprint, LayoutCode layouts) {
                 .render("codegen/mirror_one#functions");
     }
 
-    private String batches(Mapping written) {
+    /** A query for arrays of the keys in that table or function, each of a bounded size. */
+    static String batches(Blueprint blueprint, Mapping written, String keys) {
         return blueprint
                 .scope()
+                .with("keys", keys)
                 .with("batchSize", BATCH_SIZE)
                 .with("table", blueprint.pins().table(written.root()))
                 .with("matches", blueprint.keys().matches("t.", written.root().key()))

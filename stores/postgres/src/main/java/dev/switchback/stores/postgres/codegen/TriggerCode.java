@@ -5,6 +5,7 @@ import dev.switchback.stores.postgres.catalog.MappedTable;
 import dev.switchback.stores.postgres.catalog.Mapping;
 import dev.switchback.stores.postgres.catalog.Probe;
 import dev.switchback.stores.postgres.catalog.Table.Column;
+import dev.switchback.stores.postgres.catalog.Table.ForeignKey;
 import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.sql.Scope;
 import dev.switchback.stores.postgres.sql.Sql;
@@ -77,26 +78,20 @@ public final class TriggerCode {
                 all.add(noTruncate(table));
             }
             if (migration != null) {
-                all.add(trigger(
-                        table,
-                        "switchback_statement",
-                        ANY_WRITE,
-                        STATEMENT,
-                        scope.fill("current_setting(${newWritten}, true) = 'done' AND ") + NOT_STORING,
-                        "before_old_table()"));
+                all.add(beforeWrites(table));
                 if (migration.attached() && !referencedColumns(table).isEmpty()) {
                     all.add(releases(table));
                 }
             }
         }
         if (!filledColumns().isEmpty()) {
-            String leftOut = Sql.join(" OR ", filledColumns(), column -> "NEW." + column.quoted() + " IS NULL");
+            String noneGiven = "(" + scope.render("codegen/written#gave_old_only") + ") IS NOT TRUE";
             all.add(trigger(
                     blueprint.old().root(),
                     "switchback_fill",
                     "BEFORE INSERT",
                     ROW,
-                    "(" + leftOut + ") AND " + NOT_STORING,
+                    "(" + leavesOut("NEW.") + " OR " + noneGiven + ") AND " + NOT_STORING,
                     "fill()"));
         }
         for (MappedTable table : blueprint.newTables()) {
@@ -105,8 +100,7 @@ public final class TriggerCode {
             // the copy.
             if (migration != null && migration.attached()) {
                 all.add(afterWrites(table));
-                all.add(trigger(
-                        table, "switchback_statement", ANY_WRITE, STATEMENT, NOT_STORING, "before_new_table()"));
+                all.add(beforeWrites(table));
             } else {
                 all.add(trigger(table, "switchback_statement", ANY_WRITE, STATEMENT, NOT_STORING, "closed()"));
                 all.add(byRow(table, "closed()"));
@@ -129,6 +123,10 @@ public final class TriggerCode {
                                 "true",
                                 "refuse_unmirrored()"))
                 + Partitions.of(scope, newTables).cover();
+    }
+
+    private String beforeWrites(MappedTable table) {
+        return trigger(table, "switchback_statement", ANY_WRITE, STATEMENT, NOT_STORING, "begin_statement()");
     }
 
     private String afterWrites(MappedTable table) {
@@ -196,12 +194,21 @@ public final class TriggerCode {
         return StoreCode.storing(scopeOf(table))
                 .with("key", keyOf(table, "OLD"))
                 .with("isRoot", table.equals(blueprint.old().root()))
+                .with("isReferredTo", Sql.join(" OR ", keysTo(table), key -> refersToOldRow(layouts, table, key)))
                 .with(
                         "deletes",
                         Sql.lines(
                                 blueprint.newTables().reversed(),
                                 each -> layouts.scopeOf(each).render("codegen/triggers#release_rows")))
                 .render("codegen/triggers#release");
+    }
+
+    private String refersToOldRow(LayoutCode layouts, MappedTable parent, ForeignKey key) {
+        return layouts.scopeOf(blueprint.tables().get(blueprint.tableNames().indexOf(key.table())))
+                .with("oldRow", blueprint.pins().rows(parent, "(SELECT OLD.*)"))
+                .with("columns", Sql.columns("t.", key.columns()))
+                .with("parentColumns", Sql.columns("o.", key.parentColumns()))
+                .render("codegen/triggers#refers_to_old_row");
     }
 
     /** A condition: the column holds something other than what an insert that left it out would give. */
@@ -214,6 +221,15 @@ public final class TriggerCode {
                         prefix + column.quoted(),
                         value,
                         column.baseType().equals("numeric") ? column.type() : column.baseType());
+    }
+
+    /** A condition: the row {@code t} holds something of its own in a column that only the old layout has. */
+    static String givesOldOnly(Blueprint blueprint, MappedTable table) {
+        return Sql.join(" OR ", blueprint.oldOnlyColumns(table), column -> isNotDefault("t.", column));
+    }
+
+    private String leavesOut(String prefix) {
+        return Sql.join(" OR ", filledColumns(), column -> prefix + column.quoted() + " IS NULL");
     }
 
     private String fill(Session session, LayoutCode layouts, Mapping next) {
@@ -237,6 +253,8 @@ public final class TriggerCode {
                 .with("path", session.texts("SHOW search_path").getFirst() + ", " + Sql.identifier(schema))
                 .with("loadOne", layouts.loadOneShown(query))
                 .with("key", keyOf(root, "NEW"))
+                .with("givesOldOnly", "(SELECT %s FROM %s t)".formatted(givesOldOnly(blueprint, root), row))
+                .with("leavesOut", "SELECT %s FROM %s t".formatted(leavesOut("t."), row))
                 .with(
                         "assignments",
                         Sql.lines(
@@ -266,15 +284,20 @@ public final class TriggerCode {
                         .toList();
     }
 
-    /** The columns of an old table that the new tables' foreign keys point at. */
-    private List<String> referencedColumns(MappedTable table) {
+    /** The new tables' foreign keys that point at an old table. */
+    private List<ForeignKey> keysTo(MappedTable table) {
         return migration == null
                 ? List.of()
                 : migration.expansion().heldBack().stream()
                         .filter(key -> key.parent().equals(table.name()))
-                        .flatMap(key -> key.parentColumns().stream())
-                        .distinct()
                         .toList();
+    }
+
+    private List<String> referencedColumns(MappedTable table) {
+        return keysTo(table).stream()
+                .flatMap(key -> key.parentColumns().stream())
+                .distinct()
+                .toList();
     }
 
     private Scope scopeOf(MappedTable table) {

@@ -30,6 +30,7 @@ final class WrittenCode {
         Scope base = blueprint.scope();
         this.scope = base.with("oldRows", keys.rows(Event.OLD_ROWS))
                 .with("newRows", keys.rows(Event.NEW_ROWS))
+                .with("mirrorNoted", new PendingCode(blueprint).mirrorNoted(true))
                 .with("identity", Sql.columns("t.", table.identity()))
                 .with("unadmitted", base.render("codegen/unfenced#unadmitted"));
     }
@@ -40,6 +41,7 @@ final class WrittenCode {
 
     String function() {
         Scope filled = scope.with("function", name(blueprint, table, byRow))
+                .with("ending", blueprint.migration() == null ? "" : ending())
                 .with("oneRow", "")
                 .with("decide", "")
                 .with("each", scope.render(TEMPLATES + "mirror"))
@@ -55,12 +57,16 @@ final class WrittenCode {
         } else {
             filled = filled.with(
                     "decide",
-                    byRow
-                            ? scope.render("codegen/partitions#new_partition_written")
-                            : scope.with("keyChangeCheck", keyChangeCheck(blueprint.droppedTables()))
-                                    .render(TEMPLATES + "new_table"));
+                    scope.with("keyChangeCheck", byRow ? "" : keyChangeCheck(blueprint.droppedTables()))
+                            .render(TEMPLATES + "new_table"));
         }
         return filled.with("collect", byEvent(this::collect)).render(TEMPLATES + "function");
+    }
+
+    /** No trigger has seen the statement of a lone row begin, so that counts as naming its table. */
+    private String ending() {
+        return scope.with("named", byRow ? "true" : scope.fill("${code}.end_statement(TG_RELID, TG_OP)"))
+                .render(TEMPLATES + "ending");
     }
 
     private String render(String statements, String template) {
@@ -122,8 +128,10 @@ final class WrittenCode {
                     ? "true"
                     : scope.with("keys", keys.of(Event.OLD_ROWS)).render(TEMPLATES + "of_kept_record");
         } else if (!oldOnly.isEmpty()) {
-            inserted = scope.with("given", Sql.join(" OR ", oldOnly, column -> TriggerCode.isNotDefault("t.", column)))
-                    .render(TEMPLATES + "inserts_old_only");
+            boolean isFilled = table.equals(blueprint.old().root())
+                    && !new TriggerCode(blueprint).filledColumns().isEmpty();
+            inserted = scope.with("given", TriggerCode.givesOldOnly(blueprint, table))
+                    .render(TEMPLATES + (isFilled ? "gave_old_only" : "inserts_old_only"));
             updated = scope.with("oldOnly", Sql.columns("t.", Table.names(oldOnly)))
                     .render(TEMPLATES + "updates_old_only");
         }
@@ -136,7 +144,6 @@ final class WrittenCode {
                         "keyChangeCheck",
                         keyChangeCheck(blueprint.isDropped(table) ? blueprint.newTables() : List.of()))
                 .with("noteOldSide", noteOldSide)
-                .with("withNewTables", scope.render(TEMPLATES + "with_new_tables"))
                 .with("insertedOld", inserted)
                 .with("updatedOld", updated)
                 .with("deletedOld", deleted);

@@ -61,7 +61,7 @@ public record Names(String dataset, String state, String code) {
                 .with("structureLock", STRUCTURE_LOCKS + ", " + lock)
                 .with("holdLock", HOLD_LOCKS + ", " + lock)
                 .with("underWay", Sql.literal("switchback.under_way_" + lock))
-                .with("newWrittenDepth", Sql.literal("switchback.new_written_depth_" + lock))
-                .with("newWritten", Sql.literal("switchback.new_written_" + lock));
+                .with("lastNote", Sql.literal("switchback.last_note_" + lock))
+                .with("oldOnlyGiven", Sql.literal("switchback.old_only_given_" + lock));
     }
 }

@@ -25,22 +25,28 @@ CREATE FUNCTION ${code}.misfits_refused(k ${code}.key) RETURNS boolean LANGUAGE 
   SELECT open OR authority = ${mirror} FROM ${state}.fences WHERE slice = ${sliceOfK}
 $switchback$;
 
--- One subtransaction for the whole set. When that fails, halving finds the records at fault.
-CREATE FUNCTION ${code}.mirror_forward(_keys ${code}.key[], _records ${code}.record[]) RETURNS void LANGUAGE plpgsql AS $switchback$
+-- One subtransaction for the whole set. When that fails, halving finds the records at fault. But where the old tables have rules that
+-- can wait for the commit, a writer's records need not be whole before then.
+CREATE FUNCTION ${code}.mirror_forward(_keys ${code}.key[], _records ${code}.record[], _may_postpone boolean DEFAULT false)
+RETURNS void LANGUAGE plpgsql AS $switchback$
 DECLARE
   _half integer := cardinality(_keys) / 2;
+  _earlier text := concat(current_setting(${lastNote}, true));
   _ignored text;
 BEGIN
   _ignored := ${code}.store_new(_keys, _records);
-  _ignored := ${code}.require_round_trip(_keys, _records);
+  -- A trigger on a new table may have written what the layouts share.
+  _ignored := ${code}.require_round_trip(_keys, CASE concat(current_setting(${lastNote}, true)) WHEN _earlier THEN _records ELSE ${code}.load_old(_keys) END);
   IF EXISTS (SELECT FROM ${state}.misfits) THEN
     DELETE FROM ${state}.misfits
     WHERE ctid = ANY (ARRAY(SELECT (SELECT t.ctid FROM ${state}.misfits t WHERE ${versionMatches}) FROM unnest(_keys) k));
   END IF;
 EXCEPTION WHEN ${dataErrors} THEN
-  IF _half > 0 THEN
-    PERFORM ${code}.mirror_forward(_keys[:_half], _records[:_half]);
-    PERFORM ${code}.mirror_forward(_keys[_half + 1:], _records[_half + 1:]);
+  IF _may_postpone AND SQLSTATE LIKE '23%' AND ${code}.deferrable_rules(${oldTables}) IS NOT NULL THEN
+    PERFORM ${code}.postpone(_keys);
+  ELSIF _half > 0 THEN
+    PERFORM ${code}.mirror_forward(_keys[:_half], _records[:_half], _may_postpone);
+    PERFORM ${code}.mirror_forward(_keys[_half + 1:], _records[_half + 1:], _may_postpone);
   ELSIF ${code}.misfits_refused(_keys[1]) THEN
     RAISE USING ERRCODE = SQLSTATE, CONSTRAINT = 'switchback_misfit',
       MESSAGE = format('switchback: record %s does not fit the layout %s: %s', ${code}.label_of(_keys[1]), ${newName},
@@ -60,8 +66,16 @@ END $switchback$;
 CREATE FUNCTION ${code}.mirror_back(_keys ${code}.key[]) RETURNS void LANGUAGE plpgsql AS $switchback$
 DECLARE
   _records ${code}.record[];
+  _earlier text := current_setting(${lastNote}, true);
 BEGIN
   PERFORM ${code}.store_old_only(_keys, ${code}.load_new(_keys));
+  -- A trigger on an old table has written new ones again, so these records need another round.
+  IF current_setting(${lastNote}, true) IS DISTINCT FROM _earlier THEN
+    IF EXISTS (SELECT FROM unnest(${code}.notes_since(_earlier)) place WHERE (SELECT side FROM ${code}.notes WHERE ctid = place) = 'new') THEN
+      PERFORM ${code}.note(_keys, 'new');
+      RETURN;
+    END IF;
+  END IF;
   _records := ${code}.load_old(_keys);
   PERFORM ${code}.require_round_trip(_keys, _records);
   IF EXISTS (SELECT FROM ${code}.drift(_keys, _records)) THEN
@@ -74,14 +88,23 @@ EXCEPTION WHEN ${dataErrors} THEN
 END $switchback$;
 
 -- A writer of the new tables already holds their rows when it gets here, which is the wrong order, so it yields
--- before the server's deadlock check would pick a victim.
-CREATE FUNCTION ${code}.new_layout_written(_keys ${code}.key[]) RETURNS void LANGUAGE plpgsql SET lock_timeout = '500ms' AS $switchback$
+-- before the server's deadlock check would pick a victim. A write that is only noted claims its records at once, and is mirrored later.
+CREATE FUNCTION ${code}.new_layout_written(_keys ${code}.key[], _claim boolean DEFAULT true, _mirror boolean DEFAULT true)
+RETURNS void LANGUAGE plpgsql SET lock_timeout = '500ms' AS $switchback$
 DECLARE
   _some ${code}.key[];
   _ignored text := ${code}.lock_tables();
 BEGIN
-  _ignored := ${code}.lock_roots(_keys);
-  _ignored := ${code}.bump(_keys, 1);
+  IF _claim THEN
+    _ignored := ${code}.lock_roots(_keys);
+    _ignored := ${code}.bump(_keys, 1);
+  END IF;
+  IF NOT _mirror THEN
+    RETURN;
+  END IF;
+  IF ${code}.take_postponed(_keys) THEN
+    PERFORM ${code}.refuse_both_layouts();
+  END IF;
   IF ${code}.owes() THEN
     PERFORM ${code}.require_carried(_keys);
   END IF;
@@ -98,20 +121,24 @@ EXCEPTION WHEN lock_not_available THEN
   RAISE serialization_failure USING MESSAGE = 'switchback: another transaction is writing the same record', HINT = 'Retry the transaction.';
 END $switchback$;
 
-CREATE FUNCTION ${code}.old_layout_written(_keys ${code}.key[]) RETURNS void LANGUAGE plpgsql AS $switchback$
+CREATE FUNCTION ${code}.old_layout_written(_keys ${code}.key[], _may_postpone boolean DEFAULT false, _claim boolean DEFAULT true)
+RETURNS void LANGUAGE plpgsql AS $switchback$
 DECLARE
   _some ${code}.key[];
   -- First, since nobody would repeat a writer's statement if a guard turned it away.
   _ignored text := ${code}.lock_tables();
 BEGIN
-  _ignored := ${code}.bump(_keys, 1);
+  IF _claim THEN
+    _ignored := ${code}.bump(_keys, 1);
+  END IF;
+  _ignored := ${code}.take_postponed(_keys);
   IF cardinality(_keys) = 1 THEN
-    _ignored := ${code}.mirror_one(_keys[1], (${code}.load_old(_keys))[1]);
+    _ignored := ${code}.mirror_one(_keys[1], (${code}.load_old(_keys))[1], _may_postpone);
   ELSIF cardinality(_keys) <= ${batchSize} THEN
-    _ignored := ${code}.mirror_forward(_keys, ${code}.load_old(_keys));
+    _ignored := ${code}.mirror_forward(_keys, ${code}.load_old(_keys), _may_postpone);
   ELSE
     FOR _some IN ${batchesOfOld} LOOP
-      _ignored := ${code}.mirror_forward(_some, ${code}.load_old(_some));
+      _ignored := ${code}.mirror_forward(_some, ${code}.load_old(_some), _may_postpone);
     END LOOP;
   END IF;
 END $switchback$;
@@ -121,7 +148,7 @@ END $switchback$;
 SELECT array_agg(key ORDER BY n)
 FROM (SELECT ROW(k.*)::${code}.key AS key,
              row_number() OVER (ORDER BY (SELECT true FROM ${table} t WHERE ${matches}) NULLS FIRST, ${keyOfK}) AS n
-      FROM unnest(_keys) k) numbered
+      FROM ${keys} k) numbered
 GROUP BY n / ${batchSize} ORDER BY n / ${batchSize}
 
 -- name: drift_of_table

@@ -5,7 +5,8 @@
 -- snapshot once it has locked its tables.
 
 -- name: functions
-CREATE FUNCTION ${code}.mirror_one(k ${code}.key, _record ${code}.record) RETURNS void LANGUAGE plpgsql AS $switchback$
+CREATE FUNCTION ${code}.mirror_one(k ${code}.key, _record ${code}.record, _may_postpone boolean DEFAULT false)
+RETURNS void LANGUAGE plpgsql AS $switchback$
 #variable_conflict use_column
 DECLARE
   _found record;
@@ -27,7 +28,7 @@ ${oldRowChecks}
     END;
   END IF;
   PERFORM ${code}.lock_tables();
-  PERFORM ${code}.mirror_forward(ARRAY[k], ARRAY[_record]);
+  PERFORM ${code}.mirror_forward(ARRAY[k], ARRAY[_record], _may_postpone);
 END $switchback$;
 
 CREATE FUNCTION ${code}.mirror_back_one(k ${code}.key) RETURNS void LANGUAGE plpgsql AS $switchback$

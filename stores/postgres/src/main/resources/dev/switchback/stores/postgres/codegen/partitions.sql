@@ -61,13 +61,6 @@ BEGIN
   END LOOP;
 END $switchback$;
 
--- name: new_partition_written
--- No trigger has said whether a statement named this partition, so it counts as named.
-IF NOT ${code}.enter() THEN
-  PERFORM ${code}.refuse_closed(TG_TABLE_NAME);
-END IF;
-_from_new := true;
-
 -- name: require_no_unknown_rows
 DO $switchback$
 DECLARE

@@ -33,8 +33,10 @@ END $switchback$;
 
 CREATE FUNCTION ${code}.refuse_both_layouts() RETURNS void LANGUAGE plpgsql AS $switchback$
 BEGIN
-  RAISE feature_not_supported USING MESSAGE = 'switchback: one statement may not change both the old layout and the new one',
-    HINT = 'Use a statement for each.';
+  -- Outside any trigger it is a routed write, whose client is told that the record is at fault.
+  RAISE USING ERRCODE = CASE pg_trigger_depth() WHEN 0 THEN 'check_violation' ELSE 'feature_not_supported' END,
+    MESSAGE = 'switchback: one write may not change a record in both the old layout and the new one',
+    HINT = 'Write them one after the other. What a statement''s triggers write is part of it.';
 END $switchback$;
 
 -- The mirror deletes rows that the writer did not: for a change of key, or a misfit. That must not set off an
@@ -58,22 +60,6 @@ BEGIN
   PERFORM ${code}.refuse_closed(TG_TABLE_NAME);
 END $switchback$;
 
-CREATE FUNCTION ${code}.before_old_table() RETURNS trigger LANGUAGE plpgsql AS $switchback$
-BEGIN
-  PERFORM set_config(${newWritten}, '', true);
-  RETURN NULL;
-END $switchback$;
-
-CREATE FUNCTION ${code}.before_new_table() RETURNS trigger LANGUAGE plpgsql AS $switchback$
-BEGIN
-  IF pg_trigger_depth() = 1 THEN
-    PERFORM set_config(${newWritten}, 'pending', true);
-  ELSE
-    PERFORM set_config(${newWrittenDepth}, pg_trigger_depth()::text, true);
-  END IF;
-  RETURN NULL;
-END $switchback$;
-
 -- name: release
 -- The new tables' foreign keys must not fail, or cascade from, a write that was valid before them. So the record's
 -- new rows go first, and the statement's own trigger stores them again. This one's name sorts before the server's.
@@ -84,11 +70,14 @@ DECLARE
   _outer text;
   _ignored text;
 BEGIN
-  IF current_setting(${newWritten}, true) = 'pending' AND NOT (${isRoot} AND TG_OP = 'DELETE')
-     AND current_setting('switchback.storing', true) IS DISTINCT FROM (pg_trigger_depth() - 1)::text THEN
-    PERFORM ${code}.refuse_both_layouts();
-  END IF;
-  IF NOT (${isRoot} AND TG_OP = 'DELETE') THEN
+  IF NOT (${isRoot} AND TG_OP = 'DELETE' AND NOT EXISTS (SELECT FROM ${root} t WHERE ${rootMatches})) THEN
+    -- The writer may have seen to them itself.
+    IF (SELECT open FROM ${state}.fences WHERE slice = 0) THEN
+      IF NOT (${isReferredTo}) THEN
+        RETURN NULL;
+      END IF;
+    END IF;
+    PERFORM ${code}.note(ARRAY[k], 'released');
     PERFORM ${code}.require_no_delete_action(${newTables});
   END IF;
 ${beginStoring}
@@ -97,21 +86,27 @@ ${endStoring}
   RETURN NULL;
 END $switchback$;
 
+-- name: refers_to_old_row
+EXISTS (SELECT FROM ${table} t, ${oldRow} o WHERE ${matches} AND (${columns}) = (${parentColumns}))
+
 -- name: release_rows
   DELETE FROM ${table} t WHERE ${matches};
 
 -- name: fill
 -- An application that knows only the new layout leaves out the old-only columns. The query reads NEW as the table.
+-- Afterwards nothing would tell a filled value from one that the writer gave.
 CREATE FUNCTION ${code}.fill() RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER ${pinned} SET search_path = ${path} AS $switchback$
 #variable_conflict use_column
 DECLARE
   _record ${code}.shown;
   _names name[] := ARRAY(SELECT attname FROM pg_attribute WHERE attrelid = ${rootName}::regclass AND attnum > 0 AND NOT attisdropped ORDER BY attnum);
 BEGIN
-  IF ${code}.enter() THEN
+  IF ${givesOldOnly} THEN
+    PERFORM set_config(${oldOnlyGiven}, 'yes', true);
+  END IF;
+  IF (${leavesOut}) AND ${code}.enter() THEN
     _record := (WITH ${tables} SELECT ${loadOne} FROM (SELECT (${key}).*) k);
 ${assignments}
-    PERFORM set_config('switchback.filled', 'yes', true);
   END IF;
   RETURN NEW;
 END $switchback$;

@@ -1,9 +1,4 @@
--- What runs after plain SQL has written a table: the fence, the versions, and the mirror or a move's outbox.
---
--- One statement can write tables of both layouts (WITH ... INSERT), and its AFTER triggers then fire in any order.
--- The setting named in ${newWritten} lets each of them know: it is 'pending' from before a statement writes a new
--- table, 'done' after, and is cleared before the next statement on an old one. A statement that a trigger or a foreign
--- key runs sets ${newWrittenDepth} instead, which only the statements that it sets off in turn take notice of.
+-- What runs after plain SQL has written a table: the fence, the versions, and the mirror or a move's outbox. pending.sql says when the mirror runs.
 --
 -- Only keys are taken from the transition tables. Their rows may be out of date, since a trigger of the user's may have written again.
 
@@ -27,9 +22,12 @@ DECLARE
   _noted ${code}.key[];
   _batches refcursor;
   _old_side boolean;
-  _from_new boolean;
+  _side text;
+  _named boolean;
+  _alone boolean;
   _ignored text;
 BEGIN
+${ending}
 ${oneRow}
 ${collect}
   IF _batches IS NOT NULL THEN
@@ -41,6 +39,7 @@ ${decide}
 ${each}
     _keys := ${code}.next_batch(_batches);
   END LOOP;
+${mirrorNoted}
   RETURN NULL;
 END $switchback$;
 
@@ -68,16 +67,25 @@ ${statements}
     _ignored := ${code}.enter();
     _ignored := ${code}.bump(_keys, 1);
 
+-- name: ending
+  _named := ${named};
+  _alone := concat(current_setting(${underWay}, true), current_setting(${lastNote}, true)) = '';
+
 -- name: mirror
-    IF _from_new THEN
-      _ignored := ${code}.new_layout_written(_keys);
+    IF _side IN ('new', 'action') THEN
+      _ignored := ${code}.new_layout_written(_keys, _mirror => _alone);
+    ELSIF _alone THEN
+      _ignored := ${code}.old_layout_written(_keys, _may_postpone => true);
     ELSE
-      _ignored := ${code}.old_layout_written(_keys);
+      _ignored := ${code}.bump(_keys, 1);
+    END IF;
+    IF NOT _alone THEN
+      _ignored := ${code}.note(_keys, _side);
     END IF;
 
 -- name: one_row
 -- The commonest statement of all. One query does the work of all those below, and leaves any unusual case to them.
-  IF TG_OP = 'UPDATE' AND current_setting('transaction_isolation') = 'read committed' AND (${withNewTables}) IS NOT TRUE THEN
+  IF TG_OP = 'UPDATE' AND current_setting('transaction_isolation') = 'read committed' AND _alone THEN
     DECLARE
       _locked boolean := pg_advisory_xact_lock_shared(${fenceLock}) IS NOT NULL;
       _found record;
@@ -94,15 +102,13 @@ ${noteOldSide}
         INSERT INTO ${state}.versions AS v VALUES (${keyOfK}, _found._epoch, 1, ${mirror})
         ${onConflict};
         IF NOT ${mirrorsRowAlone} THEN
-          _ignored := ${code}.mirror_one(k, ${loadOld});
+          _ignored := ${code}.mirror_one(k, ${loadOld}, true);
         END IF;
+${mirrorNoted}
         RETURN NULL;
       END IF;
     END;
   END IF;
-
--- name: with_new_tables
-current_setting(${newWritten}, true) <> '' OR pg_trigger_depth() > nullif(current_setting(${newWrittenDepth}, true), '')::integer
 
 -- name: note_old_side
     IF _old_side AND ${nameGoes} THEN
@@ -110,25 +116,24 @@ current_setting(${newWritten}, true) <> '' OR pg_trigger_depth() > nullif(curren
     END IF;
 
 -- name: old_table
-  IF _keys = '{}' THEN
-    RETURN NULL;
-  END IF;
-  IF ${code}.enter() THEN
+  _side := 'shared';
+  IF _keys <> '{}' AND ${code}.enter() THEN
 ${keyChangeCheck}
     IF TG_OP = 'INSERT' THEN
-      _old_side := current_setting('switchback.filled', true) IS DISTINCT FROM 'yes' AND ${insertedOld};
-      _ignored := set_config('switchback.filled', '', true);
+      _old_side := ${insertedOld};
     ELSIF TG_OP = 'UPDATE' THEN
       _old_side := ${updatedOld};
     ELSE
       _old_side := ${deletedOld};
     END IF;
-    _from_new := ${withNewTables};
-    IF _from_new AND _old_side THEN
-      PERFORM ${code}.refuse_both_layouts();
+    IF _old_side THEN
+      _side := 'old';
     END IF;
 ${noteOldSide}
   END IF;
+
+-- name: gave_old_only
+current_setting(${oldOnlyGiven}, true) = 'yes'
 
 -- name: inserts_old_only
 EXISTS (SELECT FROM ${newRows} t WHERE ${given})
@@ -141,19 +146,16 @@ EXISTS (SELECT ROW(${identity}, ${oldOnly})::text FROM ${newRows} t EXCEPT SELEC
 EXISTS (SELECT FROM (${keys}) k, LATERAL (SELECT FROM ${root} t WHERE ${rootMatches} OFFSET 0) kept)
 
 -- name: new_table
-  _ignored := set_config(${newWrittenDepth}, '', true);
-  IF current_setting(${newWritten}, true) = 'pending' THEN
-    _ignored := set_config(${newWritten}, 'done', true);
-  END IF;
   IF _keys = '{}' THEN
-    RETURN NULL;
-  END IF;
-  _from_new := ${code}.enter();
-  IF _from_new THEN
+    NULL;
+  ELSIF ${code}.enter() THEN
 ${keyChangeCheck}
-  -- If no statement named this table, a foreign key's action wrote it. The old layout then still decides what it holds.
-  ELSIF pg_trigger_depth() > 1 OR current_setting(${newWritten}, true) <> '' THEN
+    _side := CASE WHEN _named THEN 'new' ELSE 'action' END;
+  ELSIF _named THEN
     PERFORM ${code}.refuse_closed(TG_TABLE_NAME);
+  ELSE
+    -- The old layout still decides what this table holds.
+    _side := 'shared';
   END IF;
 
 -- name: key_change_check
