@@ -24,6 +24,8 @@ public record LoneServer(
                     .redirectErrorStream(true)
                     .redirectOutput(folder.log(member.name()).toFile());
             command.command().addAll(List.of("-c", "fsync=off", "-c", "wal_level=logical"));
+            // With a fleet's limit, the store's tests leave 8 GB of log on the disk.
+            command.command().addAll(List.of("-c", "max_wal_size=1GB"));
             Process process = command.start();
             Thread atExit = new Thread(() -> stop(process, folder.root()));
             Runtime.getRuntime().addShutdownHook(atExit);
