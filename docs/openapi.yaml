@@ -131,6 +131,14 @@ paths:
         "200": {description: It is committed., content: {application/json: {schema: {$ref: "#/components/schemas/CommandReply"}}}}
         default: {$ref: "#/components/responses/Problem"}
 
+  /v1/revision:
+    servers: *controller
+    get:
+      operationId: revision
+      responses:
+        "200": {description: "How far the log has come, for a command's `not_before`.", content: {application/json: {schema: {type: object, properties: {revision: {type: integer}}}}}}
+        default: {$ref: "#/components/responses/Problem"}
+
   /v1/plans:
     servers: *controller
     post:
@@ -286,6 +294,7 @@ components:
         id: {type: string, description: "The same on every retry, so that the command takes effect once."}
         actor: {type: string, description: For the audit log. A named token's own name replaces it.}
         dry_run: {type: boolean}
+        not_before: {type: [integer, "null"], description: "The revision from before the first try. With it, a try that arrives after its `id` may have been forgotten gets 504, and does nothing."}
         command: {$ref: "#/components/schemas/Command"}
     Command:
       type: object

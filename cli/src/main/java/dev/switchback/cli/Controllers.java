@@ -44,10 +44,27 @@ final class Controllers {
 
     /** Every try carries the same id, so the command takes effect at most once. */
     CommandReply send(Command command, boolean dryRun) {
-        CommandRequest request =
-                new CommandRequest(UUID.randomUUID().toString(), System.getProperty("user.name"), dryRun, command);
+        CommandRequest request = new CommandRequest(
+                UUID.randomUUID().toString(),
+                System.getProperty("user.name"),
+                dryRun,
+                command,
+                dryRun ? null : revision());
         Duration timeout = inspectsStores(command) ? forInspection() : REPLY_TIMEOUT;
         return persist(!dryRun, () -> api.post(CommandRequest.PATH, request, CommandReply.class, timeout));
+    }
+
+    /** Null from controllers of an earlier release. */
+    private @Nullable Long revision() {
+        try {
+            return get(CommandRequest.Revision.PATH, CommandRequest.Revision.class)
+                    .revision();
+        } catch (ProblemException failure) {
+            if (failure.problem().status() == 404) {
+                return null;
+            }
+            throw failure;
+        }
     }
 
     private static boolean inspectsStores(Command command) {

@@ -35,7 +35,18 @@ class FailuresTest extends CliFixture {
     void amendIsGivenTheTimeOfAnInspection() {
         assertThat(run("amend split --no-wait").exitCode()).isZero();
 
-        assertThat(controller.paths).containsExactly(ClusterStatus.PATH, CommandRequest.PATH);
+        assertThat(controller.paths)
+                .containsExactly(CommandRequest.Revision.PATH, ClusterStatus.PATH, CommandRequest.PATH);
+    }
+
+    @Test
+    void aCommandNamesTheRevisionFromBeforeItsFirstTry() {
+        controller.on(CommandRequest.Revision.PATH, new CommandRequest.Revision(41), new CommandRequest.Revision(42));
+        controller.on(CommandRequest.PATH, NO_LEADER, new CommandReply(true, "committed", new Epoch(7)));
+
+        assertThat(run("cutover split --no-wait").exitCode()).isZero();
+
+        assertThat(controller.commands).extracting(CommandRequest::notBefore).containsExactly(41L, 41L);
     }
 
     @Test

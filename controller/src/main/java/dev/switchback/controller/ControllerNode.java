@@ -81,7 +81,7 @@ public final class ControllerNode implements AutoCloseable {
 
     private void serve(NodeConfig config, Path dataDir, Replica replica, Peers peers, @Nullable Webhook webhook) {
         Inbox inbox = new Inbox(System::nanoTime);
-        Sequencer sequencer = new Sequencer(seat, replica, inbox, server.metrics());
+        Sequencer sequencer = new Sequencer(seat, replica, inbox, peers.clock(), server.metrics());
         RouterCalls routerCalls = new RouterCalls(peers);
         Membership membership = new Membership(seat, peers, routerCalls::noteListeners);
         Quorum quorum = new Quorum(seat, replica, sequencer, peers, membership);

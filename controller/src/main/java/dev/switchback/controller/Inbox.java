@@ -5,6 +5,7 @@ import dev.switchback.core.Progress;
 import dev.switchback.core.state.Dataset;
 import dev.switchback.core.state.Index;
 import dev.switchback.protocol.Blocker;
+import dev.switchback.protocol.ProblemException;
 import dev.switchback.protocol.operator.Command;
 import dev.switchback.protocol.orders.AgentReport;
 import dev.switchback.protocol.orders.AgentReport.Wanted;
@@ -204,10 +205,32 @@ final class Inbox implements Progress {
 
     /** Waits for fresh looks at the dataset, and gives the input to decide. */
     synchronized Input afterLooks(Dataset dataset, Input input) throws InterruptedException {
-        return afterLooks(
-                gaugesOf(dataset.name(), dataset.shards().size()),
-                dataset.isIn(MigrationOrders.Stage.MIRRORING),
-                input);
+        boolean mirroring = dataset.isIn(MigrationOrders.Stage.MIRRORING);
+        Input looked = afterLooks(gaugesOf(dataset.name(), dataset.shards().size()), mirroring, input);
+        if (input instanceof Input.Operate operate
+                && beginsDetach(dataset, operate.request().command())) {
+            List<Integer> away = IntStream.range(0, dataset.shards().size())
+                    .filter(link -> of(dataset.name(), link)
+                            .filter(Inbox::isOldServerAway)
+                            .isPresent())
+                    .boxed()
+                    .toList();
+            return away.isEmpty() ? looked : new Input.OperateUnseen(operate, away);
+        }
+        return looked;
+    }
+
+    /** The only rollback that waits for looks. */
+    static boolean beginsDetach(Dataset dataset, Command command) {
+        return command instanceof Command.Rollback rollback
+                && (rollback.all() || rollback.detach())
+                && !rollback.oldStoreLostNothing()
+                && dataset.moving()
+                && dataset.isIn(MigrationOrders.Stage.MIRRORING);
+    }
+
+    private static boolean isOldServerAway(Heard heard) {
+        return heard.recent() && heard.reach() == Reach.NONE && heard.figures().waitsFor("store_unreachable");
     }
 
     /** The same for an index. Only a look at its dataset shows that a shard has been restored. */
@@ -228,6 +251,22 @@ final class Inbox implements Progress {
         }
         await(gauges.stream().filter(Gauge::answering).toList(), LOOK_WAIT);
         return input;
+    }
+
+    /** Gives the next reports time to open a gate that rests on them. Another controller's status may have shown them already. */
+    synchronized void awaitPassing(Runnable gate) throws InterruptedException {
+        long deadline = nanos() + LOOK_WAIT.toNanos();
+        while (true) {
+            try {
+                gate.run();
+                return;
+            } catch (ProblemException refusal) {
+                if (deadline - nanos() <= 0) {
+                    throw refusal;
+                }
+                TimeUnit.NANOSECONDS.timedWait(this, deadline - nanos());
+            }
+        }
     }
 
     synchronized List<Gauge> gaugesOf(String dataset, int shards) {

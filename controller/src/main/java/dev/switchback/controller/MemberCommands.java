@@ -11,7 +11,6 @@ import dev.switchback.protocol.operator.CommandReply;
 import dev.switchback.protocol.operator.Members;
 import io.vertx.ext.web.Router;
 import java.nio.charset.StandardCharsets;
-import java.time.Instant;
 import java.util.stream.Collectors;
 import tools.jackson.databind.util.RawValue;
 
@@ -96,7 +95,7 @@ record MemberCommands(NodeServer server, Seat seat, Peers peers, Membership memb
         if (!request.dryRun()) {
             new Founding(seat, peers)
                     .despiteDoubt(
-                            census, state -> Recovery.begin(state, request.actor(), "recover", detail, Instant.now()));
+                            census, state -> Recovery.begin(state, request.actor(), "recover", detail, quorum.now()));
         }
         return new CommandReply(true, detail, Epoch.NONE);
     }

@@ -5,6 +5,7 @@ import dev.switchback.protocol.Done;
 import dev.switchback.protocol.ProblemException;
 import io.vertx.ext.web.Router;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.function.Function;
 
 /** What controllers ask of each other in order to form a group. None of it needs a leader, except to be admitted. */
@@ -36,7 +37,7 @@ final class MembersApi {
     void mount(Router router) {
         post(router, GREET, Presence.class, caller -> {
             peers.greetedBy(caller);
-            return seat.presence();
+            return new Peers.Greeting(seat.presence(), Instant.now());
         });
         post(router, ADMIT, Presence.class, this::admit);
         post(router, LEAVE, Addressed.class, call -> {

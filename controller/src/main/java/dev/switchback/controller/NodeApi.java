@@ -1,6 +1,7 @@
 package dev.switchback.controller;
 
 import dev.switchback.core.Input;
+import dev.switchback.core.Roll;
 import dev.switchback.core.Views;
 import dev.switchback.core.state.Agent;
 import dev.switchback.core.state.Dataset;
@@ -21,6 +22,7 @@ import io.vertx.ext.web.Router;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.LongFunction;
@@ -88,33 +90,34 @@ final class NodeApi {
     }
 
     private Object join(RouterCall call) {
-        routerCalls.heard(call.name());
-        return routing.of(quorum.after(new Proposal(new Input.Join(call.name(), call.url()), null)));
+        State state = quorum.after(new Proposal(new Input.Join(call.name(), call.url()), null));
+        Roll.placeOf(state, call.name(), call.url()).ifPresent(routerCalls::heard);
+        return routing.of(state);
     }
 
     private Object leave(RouterCall call) {
-        quorum.decide(new Input.Leave(call.name()), null);
+        quorum.decide(new Input.Leave(call.name(), call.url()), null);
         return new Done();
     }
 
     private Object watchRoutes(RouterCall call) {
-        routerCalls.heard(call.name());
-        RollEntry entry = replica.state().routers().get(call.name());
-        if (entry == null) {
+        State known = replica.state();
+        if (Roll.placeOf(known, call.name(), call.url()).isEmpty()) {
             // This controller may only be behind, so the log has the last word.
-            entry = quorum.read(null).routers().get(call.name());
+            known = quorum.read(null);
         }
-        if (entry == null) {
-            throw new ProblemException(410, "retired", call.name() + " is not on the roll; restart it to join again");
-        }
-        if (confirmsMore(call, entry)) {
-            confirmations.add(call.name(), call.confirmed());
+        String place = Roll.placeOf(known, call.name(), call.url())
+                .orElseThrow(() -> new ProblemException(
+                        410, "retired", call.name() + " is not on the roll; restart it to join again"));
+        routerCalls.heard(place);
+        if (confirmsMore(call, Objects.requireNonNull(known.routers().get(place)))) {
+            confirmations.add(place, call.confirmed());
         }
         return watch(
                 routing,
                 call.revision(),
                 RouterCall.WATCH_WAIT,
-                state -> !state.routers().containsKey(call.name()));
+                state -> !state.routers().containsKey(place));
     }
 
     private static boolean confirmsMore(RouterCall call, RollEntry entry) {

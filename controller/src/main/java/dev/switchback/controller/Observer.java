@@ -74,7 +74,7 @@ final class Observer {
     ClusterStatus cluster(State state) {
         List<Blocker> troubles = new ArrayList<>(membership.troubles());
         troubles.addAll(Troubles.of(state, progress, routerCalls.silent(membership.latest())));
-        return new Statuses(state, progress, Instant.now())
+        return new Statuses(state, progress, quorum.now())
                 .cluster(quorum.leader())
                 .withTroubles(troubles);
     }
@@ -101,7 +101,7 @@ final class Observer {
         boolean inTouch = quorum.followsLeader();
         State state = replica.state();
         ClusterStatus cluster = cluster(state);
-        Instant now = Instant.now();
+        Instant now = quorum.now();
         List<MigrationDetail> details = Stream.concat(cluster.migrations().stream(), cluster.indexes().stream())
                 .filter(status -> state.datasetOf(status.name()).isPresent()
                         || status.busy()

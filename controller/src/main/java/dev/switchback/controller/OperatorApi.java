@@ -44,6 +44,9 @@ final class OperatorApi {
         new MisfitApi(server, quorum, inspector).mount(router);
         router.post(CommandRequest.PATH)
                 .handler(server.blocking(context -> command(Bodies.read(context, CommandRequest.class))));
+        router.get(CommandRequest.Revision.PATH)
+                .handler(server.blocking(
+                        _ -> new CommandRequest.Revision(quorum.read(null).revision())));
         router.post(PlanPreview.PATH)
                 .handler(server.blocking(context -> preview(Bodies.read(context, PlanPreview.Request.class))));
         router.post(PlanPreview.IndexRequest.PATH)
@@ -70,9 +73,15 @@ final class OperatorApi {
         return ((Outcome.Accepted) outcome).reply();
     }
 
-    /** These gates must see what was done to the stores before the command came. Rollback never waits. */
-    private static @Nullable String gatedMigration(Command command) {
+    /** These gates must see what was done to the stores before the command came. */
+    private @Nullable String gatedMigration(Command command) {
         return switch (command) {
+            case Command.Rollback rollback
+            when (rollback.all() || rollback.detach())
+                    && quorum.read(null)
+                            .migrating(rollback.migration())
+                            .filter(dataset -> Inbox.beginsDetach(dataset, command))
+                            .isPresent() -> rollback.migration();
             case Command.Cutover cutover -> cutover.migration();
             case Command.Approve approve -> approve.migration();
             case Command.Contract contract -> contract.migration();
@@ -113,11 +122,11 @@ final class OperatorApi {
 
     private MigrationDetail detail(String migration) {
         State state = quorum.read(migration);
-        Instant now = Instant.now();
+        Instant now = quorum.now();
         return new Details(state, progress, now).of(new Statuses(state, progress, now).migration(migration));
     }
 
     private Statuses statuses(@Nullable String lookAt) {
-        return new Statuses(quorum.read(lookAt), progress, Instant.now());
+        return new Statuses(quorum.read(lookAt), progress, quorum.now());
     }
 }

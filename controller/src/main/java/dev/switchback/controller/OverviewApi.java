@@ -39,7 +39,7 @@ record OverviewApi(
     private Overview overview(@Nullable String name) {
         boolean inTouch = quorum.followsLeader();
         State state = replica.state();
-        Instant now = Instant.now();
+        Instant now = quorum.now();
         Observer.Picture picture = observer.latest();
         ClusterStatus cluster = new Statuses(state, progress, now)
                 .cluster(quorum.leader())

@@ -1,10 +1,13 @@
 package dev.switchback.controller;
 
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import dev.switchback.node.NodeConfig;
 import dev.switchback.protocol.ApiClient;
 import dev.switchback.protocol.ProblemException;
 import java.net.URI;
 import java.time.Duration;
+import java.time.Instant;
+import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -14,6 +17,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
 
 /** Finds the other controllers' HTTP APIs, because Raft knows only their Raft ports. */
 final class Peers {
@@ -21,11 +25,16 @@ final class Peers {
 
     private final NodeConfig config;
     private final Map<String, String> configured;
+    private final MajorityClock clock;
     private final Set<URI> urls = ConcurrentHashMap.newKeySet();
     private final Map<String, Found> byAddress = new ConcurrentHashMap<>();
 
     private final AtomicBoolean surprised = new AtomicBoolean();
     private volatile List<Presence> lastHeard = List.of();
+
+    /** The reply to a greeting. An earlier release gives no time. */
+    record Greeting(
+            @JsonUnwrapped Presence presence, @Nullable Instant time) {}
 
     private record Found(String id, ApiClient client) {}
 
@@ -33,6 +42,12 @@ final class Peers {
         this.config = config;
         configured = raftPeersByName;
         urls.addAll(config.controllers());
+        clock = new MajorityClock(config.name(), InstantSource.system(), System::nanoTime);
+    }
+
+    /** Each census sets it. */
+    InstantSource clock() {
+        return clock;
     }
 
     /** A replacement at another address is in nobody's flags, so it introduces itself. */
@@ -53,6 +68,7 @@ final class Peers {
     /** Asks all at once, so that paused ones cost one wait between them. */
     Census census(Presence self) {
         surprised.set(false);
+        clock.keepOnly(self.members().keySet());
         List<CompletableFuture<Optional<Presence>>> calls = urls.stream()
                 .filter(url -> !url.equals(self.url()) || !self.ready())
                 .map(url -> CompletableFuture.supplyAsync(() -> greet(url, self), Thread::startVirtualThread))
@@ -71,7 +87,11 @@ final class Peers {
     private Optional<Presence> greet(URI url, Presence self) {
         ApiClient client = config.client(List.of(url));
         try {
-            Presence other = client.post(MembersApi.GREET, self, Presence.class, ANSWER_WAIT);
+            Greeting reply = client.post(MembersApi.GREET, self, Greeting.class, ANSWER_WAIT);
+            Presence other = reply.presence();
+            if (reply.time() != null && self.members().containsKey(other.name())) {
+                clock.heard(other.name(), reply.time());
+            }
             byAddress.put(addressOf(other), new Found(other.id(), client));
             return Optional.of(other);
         } catch (ProblemException silent) {

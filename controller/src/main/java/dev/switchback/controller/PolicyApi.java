@@ -6,12 +6,11 @@ import dev.switchback.node.NodeServer;
 import dev.switchback.protocol.access.TokenList;
 import dev.switchback.protocol.operator.Freeze;
 import io.vertx.ext.web.Router;
-import java.time.Instant;
 
 /** The lists of named tokens and freeze windows. Commands change them. */
 record PolicyApi(NodeServer server, Quorum quorum) {
     void mount(Router router) {
-        router.get(TokenList.PATH).handler(server.blocking(_ -> Tokens.list(quorum.read(null), Instant.now())));
-        router.get(Freeze.PATH).handler(server.blocking(_ -> Freezes.list(quorum.read(null), Instant.now())));
+        router.get(TokenList.PATH).handler(server.blocking(_ -> Tokens.list(quorum.read(null), quorum.now())));
+        router.get(Freeze.PATH).handler(server.blocking(_ -> Freezes.list(quorum.read(null), quorum.now())));
     }
 }

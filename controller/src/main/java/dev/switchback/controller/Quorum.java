@@ -8,6 +8,7 @@ import dev.switchback.protocol.Problem;
 import dev.switchback.protocol.ProblemException;
 import java.net.URI;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
@@ -48,6 +49,10 @@ final class Quorum {
     String leader() {
         String id = seat.leaderId();
         return id == null ? null : RaftIds.nameOf(id);
+    }
+
+    Instant now() {
+        return peers.clock().instant();
     }
 
     URI ownUrl() {

@@ -16,7 +16,7 @@ import dev.switchback.protocol.operator.Command;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
 import java.time.Duration;
-import java.time.Instant;
+import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -49,6 +49,7 @@ final class Sequencer {
     private final Seat seat;
     private final Replica replica;
     private final Inbox inbox;
+    private final InstantSource clock;
     private final Liveness liveness;
     private final Timer commits;
     private final BlockingQueue<Pending> waiting = new ArrayBlockingQueue<>(MAX_WAITING);
@@ -61,7 +62,8 @@ final class Sequencer {
 
     private record Pending(Input input, CompletableFuture<Proposal.Result> result) {}
 
-    Sequencer(Seat seat, Replica replica, Inbox inbox, MeterRegistry metrics) {
+    Sequencer(Seat seat, Replica replica, Inbox inbox, InstantSource clock, MeterRegistry metrics) {
+        this.clock = clock;
         this.seat = seat;
         this.replica = replica;
         this.inbox = inbox;
@@ -74,12 +76,12 @@ final class Sequencer {
         if (!seat.leads()) {
             throw noLeader();
         }
-        if (proposal.input() instanceof Input.Operate operate
-                && operate.request().command() instanceof Command.Readdress readdress) {
-            // Not a gate of the rules, because what agents cannot reach never enters the log.
-            Addresses.refuseWhileOldServerAnswers(replica.state(), inbox, readdress);
-        }
         try {
+            if (proposal.input() instanceof Input.Operate operate
+                    && operate.request().command() instanceof Command.Readdress readdress) {
+                // Not a gate of the rules, because what agents cannot reach never enters the log.
+                inbox.awaitPassing(() -> Addresses.refuseWhileOldServerAnswers(replica.state(), inbox, readdress));
+            }
             Optional<Dataset> dataset = Optional.ofNullable(proposal.lookAt()).flatMap(replica.state()::migrating);
             Input input = dataset.isPresent() ? inbox.afterLooks(dataset.get(), proposal.input()) : proposal.input();
             Optional<Index> index = Optional.ofNullable(proposal.lookAt())
@@ -156,7 +158,7 @@ final class Sequencer {
         List<Runnable> answers = new ArrayList<>();
         for (Pending pending : all) {
             try {
-                Decision decision = Rules.decide(state, pending.input(), Instant.now());
+                Decision decision = Rules.decide(state, pending.input(), clock.instant());
                 state = state.apply(decision.events());
                 events.addAll(decision.events());
                 Proposal.Result result = new Proposal.Result(decision.outcome(), state.revision());

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.switchback.protocol.Blocker;
 import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.LayoutId;
+import dev.switchback.protocol.ProblemException;
 import dev.switchback.protocol.orders.AgentReport;
 import dev.switchback.protocol.orders.MirrorFacts;
 import dev.switchback.protocol.orders.ShardFacts;
@@ -33,6 +34,18 @@ class InboxTest {
 
         assertThat(take("boot", 7, 0)).isFalse();
         assertThat(inbox.looks()).extracting(ShardReport::look).containsExactly(9L);
+    }
+
+    @Test
+    void aGateThatRestsOnReportsIsTriedAgainWithTheNext() throws InterruptedException {
+        inbox.awaitPassing(() -> {
+            if (inbox.looks().isEmpty()) {
+                Thread.startVirtualThread(() -> take("boot", 1, 1));
+                throw ProblemException.refused("unheard", "no report has come", "wait");
+            }
+        });
+
+        assertThat(inbox.looks()).hasSize(1);
     }
 
     @Test

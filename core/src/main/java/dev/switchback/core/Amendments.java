@@ -33,6 +33,10 @@ final class Amendments {
             throw Migrations.contracted(name);
         }
         List<Blocker> blockers = Gates.health(dataset);
+        // Another amendment would take the number of the one that the log lacks.
+        Gates.faults(Subject.of(dataset), _ -> true).stream()
+                .filter(fault -> fault.code().equals(Blocker.LOG_BEHIND))
+                .forEach(blockers::add);
         if (orders.amendment() == null) {
             // Later on, a handoff or a readmit may itself be waiting for an amendment that has to be corrected.
             blockers.addAll(Gates.unreported(Subject.of(dataset), _ -> true));

@@ -42,6 +42,10 @@ final class Commands {
             return new Decision(List.of(), outcomeOf(earlier.get()));
         }
 
+        if (request.notBefore() != null && !state.hasReceiptsSince(request.notBefore())) {
+            throw new ProblemException(
+                    504, "outcome_unknown", "the command is too old to tell whether it has taken effect; see history");
+        }
         Draft draft = new Draft(state, now);
         Outcome outcome;
         try {
@@ -50,6 +54,9 @@ final class Commands {
                 Authors.refuseOwnApproval(state, label.subject(), request.actor());
             }
             outcome = run(draft, request.command(), operate.findings(), unseen);
+            if (outcome instanceof Outcome.Accepted && speaksForTheStores(request.command())) {
+                Recovery.refuseIfInDoubt(draft.state(), label.subject());
+            }
         } catch (ProblemException refusal) {
             draft = new Draft(state, now);
             outcome = new Outcome.Refused(refusal.problem());
@@ -66,13 +73,21 @@ final class Commands {
                 Moves.advance(draft);
                 IndexSteps.advance(draft);
             }
-            draft.emit(new Event.Answered(new Receipt(request.id(), reply, null)));
+            draft.emit(new Event.Answered(new Receipt(request.id(), reply, null, state.revision())));
         } else if (outcome instanceof Outcome.Refused(Problem problem)) {
             Epoch epoch = state.datasetOf(label.subject()).map(Dataset::epoch).orElse(Epoch.NONE);
             draft.auditRoutine(request.actor(), label.action() + "_refused", label.subject(), epoch, codesOf(problem));
-            draft.emit(new Event.Answered(new Receipt(request.id(), null, shortened(problem))));
+            draft.emit(new Event.Answered(new Receipt(request.id(), null, shortened(problem), state.revision())));
         }
         return draft.finish(outcome);
+    }
+
+    /** Even one that changes nothing says which layout serves, or what the layouts hold. */
+    private static boolean speaksForTheStores(Command command) {
+        return command instanceof Command.Cutover
+                || command instanceof Command.Rollback
+                || command instanceof Command.Contract
+                || command instanceof Command.Amend;
     }
 
     static Outcome changed(String message, Epoch epoch) {
@@ -123,7 +138,7 @@ final class Commands {
             case Command.Repair repair -> Migrations.verify(draft, repair.migration(), repair.from());
             case Command.Amend amend -> Amendments.amend(draft, amend, findings);
             case Command.Cutover cutover -> Handoffs.cutover(draft, cutover);
-            case Command.Rollback rollback -> Handoffs.rollback(draft, rollback);
+            case Command.Rollback rollback -> Handoffs.rollback(draft, rollback, unseen);
             case Command.Approve approve -> Migrations.approve(draft, approve.migration());
             case Command.Contract contract -> Migrations.contract(draft, contract.migration(), unseen);
             case Command.Readdress readdress -> Addresses.change(draft, readdress);

@@ -26,6 +26,8 @@ import java.util.function.Predicate;
  * run under which its link has reported an intent, so a detach names that run, and any other needs an operator's word.
  */
 public final class Detaches {
+    /** Stands for the run of an old server that holds nothing of ours, and so names none. */
+    static final String EMPTIED = "emptied";
 
     private Detaches() {}
 
@@ -67,10 +69,12 @@ public final class Detaches {
     }
 
     /** {@code rollback --detach} or {@code --all}. A repeat may go further than the first did, and never less far. */
-    static Outcome command(Draft draft, Dataset dataset, Migration flagged, Command.Rollback command) {
+    static Outcome command(
+            Draft draft, Dataset dataset, Migration flagged, Command.Rollback command, List<Integer> unreachable) {
         List<Blocker> doubts = gate(dataset);
         if (!command.oldStoreLostNothing()) {
             Gates.require(doubts);
+            Gates.require(oldServerAway(dataset, unreachable));
         }
         Migration.Detach.Then then = !command.all()
                 ? Migration.Detach.Then.STAY
@@ -107,6 +111,31 @@ public final class Detaches {
                 draft.state().dataset(dataset.name()).epoch());
     }
 
+    /** It would come back in another run, and no readmit follows a detach to give that what it has lost. */
+    private static List<Blocker> oldServerAway(Dataset dataset, List<Integer> links) {
+        return ShardBlockers.where(
+                dataset,
+                link -> links.contains(link.number()),
+                Blocker.of(
+                        "old_store_unreachable",
+                        "the old server does not answer, and may come back lacking writes that only the new store has",
+                        "bring it back, wait for the readmit, and run this again"));
+    }
+
+    /**
+     * Whether the link's old server has restarted, and its new store has lost all that could show whether that disk is old.
+     * A readmit would take the disk as it is.
+     */
+    static boolean isUnvouched(Dataset dataset, Shard link) {
+        ShardFacts facts = link.seen().facts();
+        return dataset.isIn(MigrationOrders.Stage.MIRRORING)
+                && facts != null
+                && facts.move() != null
+                && facts.move().newIsBlank()
+                && link.servers().trustedAt().isAfter(dataset.reportsCountFrom())
+                && isHeld(dataset, link);
+    }
+
     /** The new layout comes back under a new identity, so nothing that was reported about the last one counts. */
     static Outcome reattach(Draft draft, Dataset dataset, Command.Start start) {
         List<Blocker> blockers = Gates.health(dataset);
@@ -140,6 +169,12 @@ public final class Detaches {
         if (dataset.running().detach() != null) {
             return state;
         }
+        if (dataset.shards().stream().anyMatch(dataset::lostSchema)) {
+            return "restore a backup of the old server and wait for the readmit; or, " + state;
+        }
+        if (dataset.shards().stream().anyMatch(link -> isUnvouched(dataset, link))) {
+            return "the new store is empty, so give it back its disk and wait for the readmit; or, " + state;
+        }
         boolean newIsLost = dataset.shards().stream()
                 .anyMatch(link -> isHeld(dataset, link) && link.servers().newIsLost());
         return newIsLost
@@ -149,12 +184,17 @@ public final class Detaches {
 
     /** Whether the link's old server is in a run that may not be opened alone. */
     static boolean isHeld(Dataset dataset, Shard link) {
-        Servers servers = link.servers();
+        String run = latestRun(dataset, link);
         Intent.Readmit named = link.intent().readmit();
         if (dataset.running().detach() == null || named == null) {
-            return !servers.oldBoot().equals(servers.trustedBoot());
+            return !run.equals(link.servers().trustedBoot());
         }
-        return !isDetached(dataset, link) && !servers.oldBoot().equals(ShardFacts.oldBootOf(named.boot()));
+        return (!isDetached(dataset, link) || dataset.lostSchema(link))
+                && !run.equals(ShardFacts.oldBootOf(named.boot()));
+    }
+
+    private static String latestRun(Dataset dataset, Shard link) {
+        return dataset.lostSchema(link) ? EMPTIED : link.servers().oldBoot();
     }
 
     /** Whether the link has reported the detach. From then on the old store has the only copy, whatever its disk. */
@@ -191,7 +231,7 @@ public final class Detaches {
                 links,
                 (link, next) -> link.intent()
                         .handing(_ -> true, dataset.layout().id(), next)
-                        .admitting(ShardFacts.bootOfLink(link.servers().oldBoot(), ""), next));
+                        .admitting(ShardFacts.bootOfLink(latestRun(dataset, link), ""), next));
         forgetFacts(draft, dataset, links);
         return epoch;
     }
@@ -205,7 +245,7 @@ public final class Detaches {
                     link.number(),
                     Sighting.awaited(
                             link.seen().routes(),
-                            new Servers(servers.oldBoot(), servers.trustedBoot(), servers.trustedAt(), false)));
+                            new Servers(latestRun(dataset, link), servers.trustedBoot(), servers.trustedAt(), false)));
         }
         draft.emit(new Event.ShardsSeen(dataset.name(), sightings));
     }

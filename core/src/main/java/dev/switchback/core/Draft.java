@@ -52,8 +52,7 @@ final class Draft {
     /** Gives out the dataset's next epoch, and sets the intents of these shards under it. */
     Epoch raise(String name, Predicate<Shard> shards, BiFunction<Shard, Epoch, Intent> intent) {
         Dataset dataset = state.dataset(name);
-        Gates.require(Recovery.blockers(state, dataset));
-        Gates.require(Gates.logBehind(dataset));
+        Recovery.refuseIfInDoubt(state, dataset);
         Epoch epoch = dataset.epoch().next();
         Map<Integer, Intent> intents = new TreeMap<>();
         dataset.shards().stream()

@@ -24,7 +24,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
- * Freeze windows. The leader's clock turns them into a hold in the state, so gates, orders and {@code status} agree
+ * Freeze windows. The controllers' time turns them into a hold in the state, so gates, orders and {@code status} agree
  * and need no clock. Nothing on a rollback's way looks at the hold.
  */
 public final class Freezes {

@@ -37,7 +37,7 @@ final class Gates {
                 dataset,
                 Shard::aheadOfLog,
                 Blocker.of(
-                        "log_behind",
+                        Blocker.LOG_BEHIND,
                         "the store holds an epoch that the controllers' log never gave it, so no more are given out",
                         "restore a backup that is as new as the store; see docs/controller-recovery.md"));
     }

@@ -52,7 +52,7 @@ final class Handoffs {
         });
     }
 
-    static Outcome rollback(Draft draft, Command.Rollback command) {
+    static Outcome rollback(Draft draft, Command.Rollback command, List<Integer> unreachable) {
         String name = command.migration();
         Checks.require(
                 command.detach() || command.all() || !command.oldStoreLostNothing(),
@@ -85,7 +85,7 @@ final class Handoffs {
                 .withRollbackFlags(
                         orders.closeNewTables() || closing, orders.cancelBlockers() || command.cancelBlockers());
         if (dataset.moving() && (command.all() || command.detach())) {
-            return Detaches.command(draft, dataset, flagged, command);
+            return Detaches.command(draft, dataset, flagged, command, unreachable);
         }
         if (orders.stage() == MigrationOrders.Stage.DISCARDING) {
             return withoutHandoff(draft, dataset, flagged, name + " is already being removed");
@@ -138,7 +138,7 @@ final class Handoffs {
         List<Route> routes = shard.intent().routes();
         Intent back = shard.intent()
                 .handing(bucket -> everySlice || !routes.get(bucket).authority().equals(old), old, next);
-        return dataset.moving() && !shard.reported()
+        return dataset.moving() && !shard.reported() && !Detaches.isUnvouched(dataset, shard)
                 ? back.admitting(Objects.requireNonNull(shard.seen().facts()).boot(), next)
                 : back;
     }

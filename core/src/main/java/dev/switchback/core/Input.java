@@ -21,7 +21,10 @@ public sealed interface Input {
     /** An operator's command, with an agent's findings if an earlier outcome asked for them. */
     record Operate(CommandRequest request, @Nullable Findings findings) implements Input {}
 
-    /** A command since whose arrival these shards of its dataset have not been looked at. Only the leader makes one. */
+    /**
+     * A contract since whose arrival these shards of its dataset have not been looked at, or a detach for which these links'
+     * old servers did not answer. Only the leader makes one.
+     */
     record OperateUnseen(Operate operate, List<Integer> shards) implements Input {}
 
     /** Asks what must be inspected to preview this plan. */
@@ -55,9 +58,10 @@ public sealed interface Input {
 
     record Join(String router, String url) implements Input {}
 
-    record Leave(String router) implements Input {}
+    /** A controller of an earlier release passes on no URL. */
+    record Leave(String router, @Nullable String url) implements Input {}
 
-    /** The epochs that each router has confirmed, by dataset. */
+    /** The epochs that the router in each place on the roll has confirmed, by dataset. */
     record Confirm(Map<String, Map<String, Epoch>> routers) implements Input {}
 
     /** Changes nothing; it lets a read pass through the log. */

@@ -131,7 +131,9 @@ final class Looks {
                 ? report.oldBoot()
                 : ShardFacts.oldBootOf(report.facts().boot());
         // The trusted run is the earliest that a look under the last readmit's orders can have seen.
-        boolean later = seen != null && !seen.equals(trusted) && !predatesReadmit(link, report);
+        boolean later = seen != null
+                && (!seen.equals(trusted) || known.oldBoot().equals(Detaches.EMPTIED))
+                && !predatesReadmit(link, report);
         // A run that was seen before the trust moved on may be an earlier one. A later one will be reported again.
         String otherwise = trusted.equals(known.trustedBoot()) ? known.oldBoot() : trusted;
         return new Servers(

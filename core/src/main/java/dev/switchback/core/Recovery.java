@@ -67,6 +67,22 @@ public final class Recovery {
         return state.recovering().contains(dataset);
     }
 
+    /** Refuses while the state may be wrong about the dataset of this migration, which may have ended. */
+    static void refuseIfInDoubt(State state, String migration) {
+        Optional<String> ofEnded = Optional.ofNullable(state.ended().get(migration))
+                .map(ended -> ended.plan().dataset())
+                .or(() -> Optional.ofNullable(state.search().ended().get(migration))
+                        .map(ended -> ended.plan().dataset()));
+        state.datasetOf(migration)
+                .or(() -> ofEnded.map(state.datasets()::get))
+                .ifPresent(dataset -> refuseIfInDoubt(state, dataset));
+    }
+
+    static void refuseIfInDoubt(State state, Dataset dataset) {
+        Gates.require(blockers(state, dataset));
+        Gates.require(Gates.logBehind(dataset));
+    }
+
     /** Why this dataset has not been reconciled, if it is waiting to be. */
     static List<Blocker> blockers(State state, Dataset dataset) {
         if (!awaits(state, dataset.name())) {
@@ -78,7 +94,7 @@ public final class Recovery {
             if ((facts != null && stageOf(dataset, shard, facts).isEmpty())
                     || !indexes.stream().allMatch(index -> IndexRecovery.explains(index, shard.number()))) {
                 return List.of(Blocker.of(
-                        "log_behind",
+                        Blocker.LOG_BEHIND,
                         "the store has been through a step of " + dataset.name()
                                 + " that the recovered controllers know nothing of, and is left as it is",
                         "restore a backup that is as new as the store; see docs/controller-recovery.md"));
@@ -188,7 +204,9 @@ public final class Recovery {
         List<Route> routes = Looks.later(known.routes(), facts.routes());
         Intent held = new Intent(known.epoch(), routes, readmit);
         // Two stores may be anywhere in the middle of a lost intent, and only a readmit starts from any such point.
-        return dataset.moving() && !ShardFacts.newBootOf(facts.boot()).isEmpty()
+        return dataset.moving()
+                        && !ShardFacts.newBootOf(facts.boot()).isEmpty()
+                        && !Detaches.isUnvouched(dataset, shard)
                 ? held.admitting(facts.boot(), epoch)
                 : held.raised(epoch);
     }
@@ -207,7 +225,8 @@ public final class Recovery {
         int cutOver = draft.state().dataset(before.name()).slicesIntendedFor(migration.layoutId());
         Migration next = migration.withRound(round + STRIDE);
         // The lost commands may have been a rollback and another cutover, so the window starts again.
-        boolean handed = before.logIsBehind() && (cutOver > 0 || migration.handoff() != null);
+        // They may have been a cutover and a rollback, so a move's new store counts as having served.
+        boolean handed = before.logIsBehind() && (cutOver > 0 || migration.handoff() != null || before.moving());
         draft.emit(new Event.MigrationSet(
                 handed ? next.withHandoff(Migration.Handoff.intended(epoch, cutOver > 0)) : next));
         return ", and " + cutOver + " of " + before.slices() + " slices of " + migration.name() + " are cut over";

@@ -126,7 +126,7 @@ final class Reports {
 
     /** Until a link has reported a detach, only the other server can tell whether the old one's disk is old. */
     private static boolean mayBeReadmitted(Dataset dataset, Shard link) {
-        if (Suspensions.readmitsWhileOpen(dataset, link)) {
+        if (Suspensions.readmitsWhileOpen(dataset, link) || Detaches.isUnvouched(dataset, link)) {
             return false;
         }
         return dataset.isIn(MigrationOrders.Stage.DETACHED)

@@ -10,32 +10,57 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /** The roll of routers. Only a router's own word or an operator's takes one off it. */
-final class Roll {
+public final class Roll {
     /** A router that is calling in confirms within milliseconds, so one that has not after this long is silent. */
     static final Duration CONFIRM_WAIT = Duration.ofSeconds(3);
 
     private Roll() {}
 
-    /** Its confirmations stand across a restart, because a join answers with a table at least that new. */
+    /** Under what name the roll lists the router that has this name and URL. */
+    public static Optional<String> placeOf(State state, String router, String url) {
+        return Stream.of(router, placeBesideNamesake(router, url))
+                .filter(place -> {
+                    RollEntry entry = state.routers().get(place);
+                    return entry != null && entry.url().equals(url);
+                })
+                .findFirst();
+    }
+
+    private static String placeBesideNamesake(String router, String url) {
+        return router + "@" + url;
+    }
+
+    /**
+     * Its confirmations stand across a restart, because a join answers with a table at least that new. A namesake at
+     * another URL may still be serving, and so keeps its place.
+     */
     static void join(Draft draft, Input.Join join) {
         Checks.name("a router", join.router());
         Checks.text("a router's URL", join.url());
-        RollEntry known = draft.state().routers().get(join.router());
-        if (known == null || !known.url().equals(join.url())) {
-            draft.emit(new Event.RoutersSet(
-                    Map.of(join.router(), new RollEntry(join.url(), known == null ? Map.of() : known.confirmed()))));
-            draft.auditRoutine(join.router(), "router_joined", join.router(), Epoch.NONE, join.url());
+        if (placeOf(draft.state(), join.router(), join.url()).isEmpty()) {
+            String place = draft.state().routers().containsKey(join.router())
+                    ? placeBesideNamesake(join.router(), join.url())
+                    : join.router();
+            // Or no command could retire it.
+            Checks.text("a router's name with its URL", place);
+            draft.emit(new Event.RoutersSet(Map.of(place, new RollEntry(join.url(), Map.of()))));
+            draft.auditRoutine(place, "router_joined", place, Epoch.NONE, join.url());
         }
     }
 
-    static void leave(Draft draft, String router) {
-        if (draft.state().routers().containsKey(router)) {
-            draft.emit(new Event.RouterRemoved(router));
-            draft.auditRoutine(router, "router_left", router, Epoch.NONE, "shut down cleanly");
-        }
+    static void leave(Draft draft, Input.Leave leave) {
+        Optional<String> found = leave.url() == null
+                ? Optional.of(leave.router()).filter(draft.state().routers()::containsKey)
+                : placeOf(draft.state(), leave.router(), leave.url());
+        found.ifPresent(place -> {
+            draft.emit(new Event.RouterRemoved(place));
+            draft.auditRoutine(place, "router_left", place, Epoch.NONE, "shut down cleanly");
+        });
     }
 
     static Outcome retire(Draft draft, String router) {

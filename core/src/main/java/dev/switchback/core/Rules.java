@@ -46,7 +46,7 @@ public final class Rules {
                 case Input.Announce announce -> draft.emit(new Event.AnnouncedSet(announce.announced()));
                 case Input.EnrolAgent enrol -> Agents.enrol(draft, enrol);
                 case Input.Join join -> Roll.join(draft, join);
-                case Input.Leave leave -> Roll.leave(draft, leave.router());
+                case Input.Leave leave -> Roll.leave(draft, leave);
                 case Input.Confirm confirm -> Roll.confirm(draft, confirm.routers());
                 case Input.Read _ -> {}
             }

@@ -285,7 +285,7 @@ public final class Statuses {
     }
 
     private Optional<Work.Stall> stall(String migration, Work work) {
-        return work.heldDetach().or(() -> justChanged(migration) ? Optional.empty() : work.outage(OUTAGE_WAIT));
+        return work.heldForAStatement().or(() -> justChanged(migration) ? Optional.empty() : work.outage(OUTAGE_WAIT));
     }
 
     /** A store may have come back just before a command, and the agents must have the time to notice. */

@@ -76,8 +76,11 @@ final class Work {
                 : failed;
     }
 
-    /** A committed detach that some old server will not apply, because it has restarted. */
-    Optional<Stall> heldDetach() {
+    /** A committed detach that some old server will not apply, or a readmit that is withheld, because it has restarted. */
+    Optional<Stall> heldForAStatement() {
+        if (dataset.moving() && dataset.shards().stream().anyMatch(link -> Detaches.isUnvouched(dataset, link))) {
+            return Optional.of(new Stall(Detaches.gate(dataset), null));
+        }
         List<Blocker> held = dataset.isIn(MigrationOrders.Stage.DETACHED) ? Detaches.gate(dataset) : List.of();
         return held.isEmpty()
                 ? Optional.empty()

@@ -188,4 +188,23 @@ class CommandsTest {
                 .startsWith("adopt", "adopted", "start", "copied", "verified", "contract_refused")
                 .hasSize(5 + AuditLog.ROUTINE_KEPT);
     }
+
+    @Test
+    void aTryThatArrivesAfterItsReceiptHasGoneDoesNothing() {
+        Scenario scenario = Scenario.verified();
+        CommandRequest cutover = new CommandRequest("held up", "ann", false, CUTOVER, scenario.state.revision());
+        scenario.send(cutover);
+        scenario.settle().run(Scenario.ROLLBACK).settle();
+        while (scenario.state.receipts().stream()
+                .anyMatch(receipt -> receipt.id().equals(cutover.id()))) {
+            scenario.problem(Scenario.APPROVE);
+        }
+
+        assertThat(scenario.send(cutover))
+                .isInstanceOfSatisfying(
+                        Outcome.Refused.class,
+                        refused -> assertThat(refused.problem().status()).isEqualTo(504));
+        assertThat(scenario.send(new CommandRequest("new", "ann", false, CUTOVER, scenario.state.revision())))
+                .isInstanceOf(Outcome.Accepted.class);
+    }
 }

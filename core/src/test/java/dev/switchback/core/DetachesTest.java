@@ -259,4 +259,59 @@ class DetachesTest {
         assertThat(Scenario.verified().refusal(new Command.Rollback(Scenario.SPLIT, false, false, false, true, false)))
                 .containsExactly("not_a_move");
     }
+
+    /** An emptied server has no run to name. */
+    private static MoveScenario reportEmptied(MoveScenario move) {
+        move.kill(move.main.getFirst())
+                .settle()
+                .lookAtAll()
+                .subList(0, 2)
+                .forEach(look -> move.rules.deliver(new ShardReport(
+                        look.dataset(), look.shard(), 0, look.ordersEpoch(), null, true, look.progress(), null)));
+        return move;
+    }
+
+    @Test
+    void theNewStoreOfAnEmptiedOldServerIsClearedOnlyOnAStatement() {
+        MoveScenario move = reportEmptied(MoveScenario.cutOver());
+        assertThat(move.rules.refusal(REMOVE)).containsExactly("old_store_restarted");
+
+        move.run(MoveScenario.rollback(true, false, true));
+        assertThat(reportEmptied(move).rules.orders().leftovers()).isNotNull();
+    }
+
+    @Test
+    void norIsItClearedIfTheServerIsEmptiedAfterTheDetach() {
+        MoveScenario committed = reportEmptied(MoveScenario.cutOver().run(REMOVE));
+        assertThat(committed.rules.orders().leftovers()).isNull();
+        assertThat(codes(committed.status().blockers())).contains("old_store_restarted");
+
+        MoveScenario reported = reportEmptied(MoveScenario.cutOver().run(DETACH).settle());
+        assertThat(reported.rules.refusal(REMOVE)).containsExactly("old_store_restarted");
+    }
+
+    @Test
+    void anEmptyNewStoreDoesNotVouchForARestartedOldServer() {
+        MoveScenario move = MoveScenario.cutOver();
+        move.links().getFirst().blank = true;
+        move.restart(move.main.getFirst()).restart(move.leave.getFirst()).settle();
+        move.run(ROLLBACK).settle();
+
+        assertThat(move.links().getFirst().inDoubt).isTrue();
+        assertThat(move.status().busy()).isFalse();
+        assertThat(codes(move.status().blockers())).contains("old_store_restarted");
+
+        move.links().getFirst().blank = false;
+        assertThat(move.restart(move.leave.getFirst()).settle().status().phase())
+                .isEqualTo(Phase.VERIFIED);
+    }
+
+    @Test
+    void anEmptyNewStoreIsReadmittedBesideATrustedOldServer() {
+        MoveScenario move = MoveScenario.cutOver();
+        move.links().getFirst().blank = true;
+
+        assertThat(move.restart(move.leave.getFirst()).settle().links().getFirst().blank)
+                .isFalse();
+    }
 }

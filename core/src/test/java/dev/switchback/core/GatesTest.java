@@ -87,7 +87,9 @@ class GatesTest {
                         "router-1 confirmed epoch 0, contract needs 3; restart it or retire it",
                         "router-17 confirmed epoch 2, contract needs 3; restart it or retire it",
                         "router-2 confirmed epoch 0, contract needs 3; restart it or retire it");
-        scenario.confirm("router-1").run(new Command.RetireRouter("router-17")).input(new Input.Leave("router-2"));
+        scenario.confirm("router-1")
+                .run(new Command.RetireRouter("router-17"))
+                .input(new Input.Leave("router-2", "http://router-2"));
         assertThat(scenario.reply(CONTRACT).changed()).isTrue();
     }
 
@@ -155,5 +157,20 @@ class GatesTest {
         assertThat(scenario.settle().refusal(ROLLBACK_ALL)).containsExactly("contracted");
         assertThat(scenario.reply(CONTRACT).changed()).isFalse();
         assertThat(scenario.orders().layout().name()).isEqualTo(SPLIT);
+    }
+
+    @Test
+    void aRouterUnderAnothersNameNeitherConfirmsNorLeavesForIt() {
+        Scenario scenario = Scenario.approved().join("router-1");
+        scenario.input(new Input.Join("router-1", "http://elsewhere"));
+        String place =
+                Roll.placeOf(scenario.state, "router-1", "http://elsewhere").orElseThrow();
+
+        assertThat(scenario.confirm(place).refusal(CONTRACT)).containsExactly("router_unconfirmed");
+
+        scenario.input(new Input.Leave("router-1", "http://router-1"));
+        scenario.input(new Input.Join("router-1", "http://elsewhere"));
+        assertThat(scenario.state.routers()).containsOnlyKeys(place);
+        assertThat(scenario.reply(CONTRACT).changed()).isTrue();
     }
 }

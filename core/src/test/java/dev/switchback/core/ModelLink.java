@@ -42,6 +42,9 @@ final class ModelLink {
     /** The old server has restarted since it was last reconciled with the new one, so it may have lost writes. */
     boolean inDoubt;
 
+    /** The new store has come back empty, and no readmit has begun there. */
+    boolean blank;
+
     List<Blocker> faults = List.of();
     List<String> writers = List.of();
     private LayoutId mirror;
@@ -109,7 +112,7 @@ final class ModelLink {
                     mirror == null || migration.stage() == MigrationOrders.Stage.DETACHED
                             ? null
                             : new MirrorFacts(mirror, verified, verified, false, verifiedRound, faults, List.of()),
-                    new MoveFacts(alone, false, writers, suspended));
+                    new MoveFacts(alone, false, writers, suspended, blank));
         }
         Blocker waiting = reaches(migration)
                 ? null
@@ -181,6 +184,7 @@ final class ModelLink {
 
     private void admit(MigrationOrders migration) {
         admittedBoot = boot(migration);
+        blank = false;
         old.admittedBoot = old.boot();
         target.admittedBoot = target.boot();
     }

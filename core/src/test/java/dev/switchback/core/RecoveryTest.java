@@ -8,9 +8,13 @@ import static dev.switchback.core.Scenario.ROLLBACK_ALL;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.switchback.core.state.State;
+import dev.switchback.protocol.Blocker;
 import dev.switchback.protocol.Epoch;
+import dev.switchback.protocol.operator.Command;
 import dev.switchback.protocol.operator.MigrationStatus.Phase;
 import dev.switchback.protocol.orders.DatasetOrders;
+import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** The controllers go back to an earlier state, and the stores do not. */
@@ -104,5 +108,39 @@ class RecoveryTest {
         assertThat(scenario.refusal(Scenario.RELEASE)).containsExactly("log_behind");
         assertThat(scenario.state.dataset(DATASET).epoch())
                 .isEqualTo(backup.dataset(DATASET).epoch());
+    }
+
+    @Test
+    void aRollbackIsNotAlreadySoUntilEveryStoreHasBeenSeen() {
+        Scenario scenario = Scenario.verified();
+        State backup = scenario.state;
+        scenario.run(CUTOVER).settle();
+
+        restore(scenario, backup).report(0).report(1);
+
+        assertThat(scenario.refusal(ROLLBACK)).containsExactly("recovering");
+        assertThat(scenario.settle().run(ROLLBACK).settle().status().slicesCutOver())
+                .isZero();
+    }
+
+    @Test
+    void aNewStoreThatServedAfterTheBackupIsNotSuspended() {
+        MoveScenario move = MoveScenario.verified();
+        State backup = move.rules.state;
+        move.run(MoveScenario.CUTOVER).settle().run(MoveScenario.ROLLBACK).settle();
+
+        restore(move.rules, backup);
+        move.settle().kill(move.leave.getFirst()).hear(Duration.ofMinutes(1)).tick();
+
+        assertThat(move.rules.actions()).contains("reconciled").doesNotContain("suspend");
+    }
+
+    @Test
+    void noAmendmentTakesTheNumberOfOneThatTheBackupLacks() {
+        MoveScenario move = MoveScenario.verified();
+        move.links().getFirst().faults = List.of(Blocker.of(Blocker.LOG_BEHIND, "it has been amended", ""));
+
+        assertThat(move.report().rules.refusal(new Command.Amend(MoveScenario.MOVE, null)))
+                .containsExactly("log_behind");
     }
 }

@@ -12,6 +12,9 @@ public record Blocker(String code, String message, List<String> keys, String nex
     /** The other layout, which a write must reach too, is out of reach. */
     public static final String MIRROR_UNAVAILABLE = "mirror_unavailable";
 
+    /** A store has been through a step that the controllers know nothing of. */
+    public static final String LOG_BEHIND = "log_behind";
+
     public static Blocker of(String code, String message, String next) {
         return new Blocker(code, message, List.of(), next);
     }

@@ -169,7 +169,11 @@ final class Operator {
             problem.blockers().forEach(blocker -> run.reached.add("refused " + blocker.code()));
             Violation.unless(
                     !(command instanceof Command.Rollback)
-                            || List.of("contracted", "no_such_migration", "old_store_restarted")
+                            || List.of(
+                                            "contracted",
+                                            "no_such_migration",
+                                            "old_store_restarted",
+                                            "old_store_unreachable")
                                     .contains(problem.code()),
                     "the gate of rollback",
                     "it was refused: " + problem.detail());

@@ -4,6 +4,7 @@ import dev.switchback.agent.traffic.Thinning;
 import dev.switchback.agent.worker.MisfitRetry;
 import dev.switchback.agent.worker.Workplace;
 import dev.switchback.protocol.Blocker;
+import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.orders.AgentReport;
 import dev.switchback.protocol.orders.DatasetOrders;
 import dev.switchback.protocol.orders.MigrationOrders;
@@ -169,7 +170,12 @@ public final class LinkWork implements Workplace {
                         progress.verifiedRound(),
                         faults(old.facts().faults(), progress.faults()),
                         old.facts().contractBlockers()),
-                new MoveFacts(ofOld.alone() && !ofOld.suspended(), false, old.writers(), ofOld.suspended()));
+                new MoveFacts(
+                        ofOld.alone() && !ofOld.suspended(),
+                        false,
+                        old.writers(),
+                        ofOld.suspended(),
+                        ofNew.readmit().equals(Epoch.NONE)));
         return Optional.of(new Look(
                 old.number(),
                 facts,

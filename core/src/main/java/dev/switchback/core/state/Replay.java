@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A state's fields, open for one event to change. */
 final class Replay {
-    private static final int RECEIPTS_KEPT = 2048;
+    static final int RECEIPTS_KEPT = 2048;
 
     private State.Revisions revisions;
     private Instant at;

@@ -74,6 +74,11 @@ public record State(
         return revisions.state();
     }
 
+    /** Whether every command that was decided on this revision, or a later one, still has its receipt. */
+    public boolean hasReceiptsSince(long revision) {
+        return receipts.size() < Replay.RECEIPTS_KEPT || receipts.getFirst().decidedOn() <= revision;
+    }
+
     /** The dataset of this name, which must exist. */
     public Dataset dataset(String name) {
         return Objects.requireNonNull(datasets.get(name), name);

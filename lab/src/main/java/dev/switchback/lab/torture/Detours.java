@@ -179,6 +179,9 @@ final class Detours {
                             sinceBackup.run();
                             replaceOnceHarmless(loss, tour, levers, backupSuffices);
                         });
+        if (loss.kind() == Fault.EMPTY_DISK && subject instanceof Subject.Move) {
+            tour.vouchIfAsked();
+        }
         tour.verify();
         return true;
     }

@@ -188,6 +188,17 @@ final class Tour {
         step(command, Pilot::isVerified, Layouts.BOTH);
     }
 
+    /** An empty new store cannot vouch for an old server that another fault has restarted, so the operator must. */
+    void vouchIfAsked() {
+        if (!Pilot.isVerified(pilot.reach(
+                new Command.Verify(name),
+                status -> Pilot.isVerified(status)
+                        || status.blockers().stream()
+                                .anyMatch(blocker -> blocker.code().equals("old_store_restarted"))))) {
+            startAfresh(false, true);
+        }
+    }
+
     void startAfresh(boolean all, boolean detach) {
         boolean removing = all || !detach;
         step(rollback(removing, detach), in(removing ? Phase.ROLLED_BACK : Phase.DETACHED), Layouts.OLD);

@@ -127,6 +127,24 @@ class DetachIT extends MoveScenario {
     }
 
     @Test
+    void aRemovalWaitsForAnOldServerThatIsDownSoThatItsBackupLosesNothing() {
+        startAndCutOver();
+        records.put(ANN, employee(history(1))).expect(201);
+        Runnable restore = cluster.snapshotDisk(Side.OLD.server);
+        putUntilAcknowledged(ANN, 2);
+        awaitRest();
+
+        cluster.kill(Side.OLD.server);
+        awaitStatus("the loss is seen", status -> status.waiting().toString().contains(Side.OLD.server));
+        assertThat(refused("rollback", "--all").codes()).containsOnly("old_store_unreachable");
+
+        restore.run();
+        cluster.restartWhatIsDown();
+        firstAnswer(() -> records.get(ANN)).expect(200);
+        expectPayInBothStores(ANN, "2");
+    }
+
+    @Test
     void aDetachThatWasCommittedInIgnoranceOfARestoreOpensNothing() {
         startAndCutOver();
         records.put(ANN, employee(history(1))).expect(201);

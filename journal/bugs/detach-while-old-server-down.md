@@ -1,0 +1,30 @@
+# A detach while the old server was down left only a way on that lost writes
+Status: partly fixed. Row: L11. Checks: `admitted-rollback-needs-false-statement`
+
+## Who found it
+docs/moves.md admitted it. An independent tester (a model) wrote the check.
+
+## How it showed
+The old server fails, the operator runs `rollback --all`, and the server comes back from a backup. The new store is healthy and has
+every write, but the link serves nothing. Only `--old-store-lost-nothing` led on, and it lost the writes since the backup.
+
+## Cause
+The gate knew of a restart only once the server was back. A detach that is committed may have been applied, though no report says so,
+and so no readmit may follow it.
+
+## Fix
+The command is refused before anything is committed. The leader waits up to 2 s for fresh looks, and refuses with
+`old_store_unreachable` if the latest report of a link found its old server out of reach. No detach could have been applied there anyway.
+The server then comes back to an ordinary readmit. The statement passes this gate, and still covers only the run last seen.
+
+## Test
+`DetachIT.aRemovalWaitsForAnOldServerThatIsDownSoThatItsBackupLosesNothing`, on a real fleet.
+
+## Cost
+A detach takes two looks longer, and up to 2 s in the first moments of an outage. A plain `rollback` never waits.
+
+## What failed on the way
+A readmit after the detach would close the gap, but it is the model's mutant `readmits-detached`, which gives a stale write.
+Refusing unless a fresh look *finds* the old server would refuse the detach whenever looks hang on a frozen new store, which is when it is needed.
+So the gap stays where the failure is not yet known: after the command, while no agent reports, for a host that hangs until its look times out, and under
+`detach_after`. The link is then held as before, and the new store keeps its records.

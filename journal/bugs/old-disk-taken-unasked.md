@@ -1,0 +1,30 @@
+# An old disk was served unasked if the new store came back empty
+Status: fixed. Row: L11. Checks: `admitted-old-disk-taken-unasked`
+
+## Who found it
+docs/controllers.md admitted it. An independent tester (a model) wrote the check.
+
+## How it showed
+After cutover both servers fail. The old one returns from a backup, and the new one empty, as it is before its own restore begins.
+The link opened by itself, and a balance that had been acknowledged and read as 100 read 0. Had the new server stayed down, the link would have waited.
+
+## Cause
+A readmit makes the old server's run trusted, on the ground that the new store has given it what it lacked. An empty one gives nothing.
+
+## Fix
+A link's facts say whether its new store has been through any readmit since it was built (`newIsBlank`). If it has not, the link was once
+attached, and the old server's run is not the trusted one, no readmit is ordered (`Detaches.isUnvouched`). Nor by a plain `rollback` or a
+recovery of the controllers, which could each order one. `status` shows `old_store_restarted`. The link goes on when the new store gets its disk, or on
+the operator's statement. This only withholds a step, so the model in spec/ stands.
+
+## Test
+`DetachesTest`: `anEmptyNewStoreDoesNotVouchForARestartedOldServer`, and `anEmptyNewStoreIsReadmittedBesideATrustedOldServer` for the
+ordinary case. Torture still deals a restart beside an empty disk, and its operator now makes the statement, which is true there.
+
+## Cost
+An old server that merely restarts while the new store is replaced by an empty one now waits for an operator, since its disk cannot be told from an old one.
+
+## What failed on the way
+Two cases stay. If both stores go back to backups, neither can show it. If the old server is restored in the middle of an empty
+store's readmit, that store is no longer blank. "Has not finished its copy" would cover the second, but would stop the link after
+every power cut during a copy, so it was not used.
