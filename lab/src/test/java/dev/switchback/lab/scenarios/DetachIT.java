@@ -109,8 +109,8 @@ class DetachIT extends MoveScenario {
         await(
                 "the restart is known",
                 () -> operator.attempt("rollback", migration, "--detach", "--dry-run")
-                                .exitCode()
-                        != 0);
+                        .output()
+                        .contains("has restarted"));
         assertThat(refused("rollback", "--detach").get("old_store_restarted").toString())
                 .contains(Side.OLD.server, "--old-store-lost-nothing");
         records.get(ANN).expect(503);
@@ -134,11 +134,10 @@ class DetachIT extends MoveScenario {
         putUntilAcknowledged(ANN, 2);
         awaitRest();
 
-        cluster.kill(Side.OLD.server);
+        restore.run();
         awaitStatus("the loss is seen", status -> status.waiting().toString().contains(Side.OLD.server));
         assertThat(refused("rollback", "--all").codes()).containsOnly("old_store_unreachable");
 
-        restore.run();
         cluster.restartWhatIsDown();
         firstAnswer(() -> records.get(ANN)).expect(200);
         expectPayInBothStores(ANN, "2");
