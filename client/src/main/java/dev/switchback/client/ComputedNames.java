@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 record ComputedNames(List<Integer> parameters, boolean unknowable) {
     static final ComputedNames NONE = new ComputedNames(List.of(), false);
 
+    private static final int LONGEST_CALL = 200;
     private static final Pattern MENTION = Pattern.compile("(?i)set_config");
     private static final Pattern PLAIN_NAME = Pattern.compile("(\\?|'[^']*+')( : : \\w++)?");
     private static final Pattern LOCAL = Pattern.compile("(true|'t'|'true')( : : \\w++)?");
@@ -34,7 +35,7 @@ record ComputedNames(List<Integer> parameters, boolean unknowable) {
                 continue;
             }
             List<String> arguments = arguments(words.subList(at + 2, words.size()));
-            if (LOCAL.matcher(arguments.get(arguments.size() - 1)).matches()) {
+            if (isLocal(arguments)) {
                 continue;
             }
             if (!PLAIN_NAME.matcher(arguments.get(0)).matches()) {
@@ -46,13 +47,23 @@ record ComputedNames(List<Integer> parameters, boolean unknowable) {
         return new ComputedNames(parameters, unknowable);
     }
 
-    SqlText.Effects given(IntFunction<@Nullable Object> values) {
-        SqlText.Effects effects = unknowable ? SqlText.Effects.UNTRACEABLE : SqlText.Effects.NONE;
+    /** Whether the call with which this SQL begins lasts only for the transaction. */
+    static boolean isLocal(String fromCall) {
+        List<String> words = SqlText.words(fromCall, LONGEST_CALL);
+        return isLocal(arguments(words.subList(2, words.size())));
+    }
+
+    private static boolean isLocal(List<String> arguments) {
+        return arguments.size() == 3 && LOCAL.matcher(arguments.get(2)).matches();
+    }
+
+    Effects given(IntFunction<@Nullable Object> values) {
+        Effects effects = unknowable ? Effects.of(Effects.Kind.UNTRACEABLE) : Effects.NONE;
         for (int parameter : parameters) {
             effects = effects.and(
                     values.apply(parameter) instanceof String name
-                            ? SqlText.Effects.on(name.toLowerCase(Locale.ROOT))
-                            : SqlText.Effects.UNTRACEABLE);
+                            ? Effects.on(name.toLowerCase(Locale.ROOT))
+                            : Effects.of(Effects.Kind.UNTRACEABLE));
         }
         return effects;
     }

@@ -3,6 +3,8 @@ package dev.switchback.client;
 import dev.switchback.protocol.Backoff;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
@@ -11,17 +13,25 @@ import org.jspecify.annotations.Nullable;
 
 /** The application's connection. It outlives the sessions under it, and takes its settings from one to the next. */
 final class LogicalConnection extends Facade {
+    /** A session that is being left may hang, and its connection waits meanwhile. */
+    private static final Duration FAREWELL = Duration.ofSeconds(2);
+
     private final Stores stores;
     private final @Nullable String placementValue;
     private final Settings settings = new Settings();
     private final Set<LogicalStatement> statements = new HashSet<>();
+    /** Those that it has left, and that its statements keep from their pools. It goes back to them, and so needs no second one. */
+    private final List<Session> lingering = new ArrayList<>();
+
     private volatile @Nullable Session session;
     private volatile boolean aborted;
     private @Nullable Transaction transaction;
     /** The driver would have begun a transaction with it. One of ours holds the fence, so it waits for a statement. */
     private @Nullable Call firstSchema;
 
-    private boolean autoCommit = true;
+    /** Null until the application sets it, and till then the pools decide. */
+    private @Nullable Boolean autoCommit;
+
     private boolean closed;
 
     /** One statement's execution. */
@@ -54,7 +64,11 @@ final class LogicalConnection extends Facade {
             case "abort" -> abort();
             default -> {
                 requireOpen();
-                return handleWhileOpen(call);
+                try {
+                    return handleWhileOpen(call);
+                } finally {
+                    awaitDriver();
+                }
             }
         }
         return null;
@@ -63,7 +77,7 @@ final class LogicalConnection extends Facade {
     private @Nullable Object handleWhileOpen(Call call) throws SQLException {
         switch (call.name()) {
             case "getAutoCommit" -> {
-                return autoCommit;
+                return isAutoCommit();
             }
             case "setAutoCommit" -> setAutoCommit(call.argument(0, Boolean.class));
             case "commit" -> {
@@ -79,9 +93,17 @@ final class LogicalConnection extends Facade {
                 }
             }
             // The begin statement comes first, so that no rollback to a savepoint can let go of the fence.
-            case "setSavepoint", "unwrap" -> {
+            case "setSavepoint" -> {
                 requireManualCommit(call);
                 return execute(on -> call.on(on.connection()));
+            }
+            case "unwrap" -> {
+                requireManualCommit(call);
+                return execute(on -> {
+                    Object driver = call.on(on.connection());
+                    on.expose(driver);
+                    return driver;
+                });
             }
             case "createStatement", "prepareStatement", "prepareCall" -> {
                 LogicalStatement statement = new LogicalStatement(this, call);
@@ -110,27 +132,37 @@ final class LogicalConnection extends Facade {
         return null;
     }
 
-    boolean isAutoCommit() {
-        return autoCommit;
+    boolean isAutoCommit() throws SQLException {
+        if (autoCommit == null && !stores.autoCommit().isDone()) {
+            anySession();
+        }
+        return autoCommit != null ? autoCommit : stores.autoCommit().join();
     }
 
     @Nullable
     Object execute(Execution execution) throws SQLException {
-        return execute(null, SqlText.Effects.NONE, execution);
+        return execute(null, Effects.NONE, execution);
     }
 
     /** Runs it in the open transaction, or in a new one at that isolation; in auto-commit mode, that is settled before this returns. */
     @Nullable
-    Object execute(@Nullable String isolation, SqlText.Effects effects, Execution execution) throws SQLException {
+    Object execute(@Nullable String isolation, Effects effects, Execution execution) throws SQLException {
         requireOpen();
+        joinDriver();
         if (transaction == null) {
-            transaction = new Transaction(stores, placementValue, search(true, isolation));
+            try {
+                transaction = new Transaction(stores, placementValue, search(true, isolation));
+            } finally {
+                awaitDriver();
+            }
         }
         Transaction running = transaction;
+        boolean alone = isAutoCommit();
         try {
             Object result;
             try {
                 Session current = Objects.requireNonNull(session);
+                running.admit(effects);
                 if (firstSchema != null) {
                     settings.make(firstSchema, current);
                     firstSchema = null;
@@ -138,18 +170,18 @@ final class LogicalConnection extends Facade {
                 settings.expect(effects);
                 result = execution.run(current);
             } catch (SQLException failed) {
-                if (!autoCommit) {
+                if (!alone) {
                     throw running.explain(failed);
                 }
                 transaction = null;
                 throw running.failWith(failed);
             }
-            if (autoCommit) {
+            if (alone) {
                 commit();
             }
             return result;
         } finally {
-            if (autoCommit) {
+            if (alone) {
                 rollBack();
             }
         }
@@ -158,7 +190,7 @@ final class LogicalConnection extends Facade {
     /** Large objects are read and written by calls other than executions, and the driver begins a transaction for them. */
     @Nullable
     Object orInTransaction(SQLException failure, Execution again) throws SQLException {
-        if (autoCommit || transaction != null || !SqlFailures.is(failure, "25P01")) {
+        if (!SqlFailures.is(failure, "25P01") || transaction != null || isAutoCommit()) {
             throw explain(failure);
         }
         return execute(again);
@@ -194,61 +226,101 @@ final class LogicalConnection extends Facade {
     }
 
     private Session configuredSession() throws SQLException {
+        joinDriver();
         return transaction != null
                 ? Objects.requireNonNull(session)
                 : search(false, null).session();
     }
 
-    private Search.Found search(boolean begin, @Nullable String isolation) throws SQLException {
-        Session previous = session;
-        Search.Found found = new Search(stores, placementValue, settings, begin, isolation).run(previous);
-        session = found.session();
-        if (previous != null && previous != found.session()) {
-            boolean isReady = !inheritFrom(previous, found.session());
-            previous.retire();
-            if (settings.areAnchored()) {
-                found.session().rollBack();
-                close();
-                throw SqlFailures.misuse(
-                        "the connection is closed: it had to leave "
-                                + previous.server().store()
-                                + ", and its session locks, LISTEN or latest settings could not follow",
-                        "08003");
-            }
-            if (!isReady) {
-                found.session().rollBack();
-                return search(begin, isolation);
+    /** What the application did through the driver's own objects since the last transaction has begun the next one. */
+    private void joinDriver() throws SQLException {
+        Session current = session;
+        if (transaction == null && current != null && current.isInDriversTransaction()) {
+            Search search = new Search(stores, placementValue, settings, true, null);
+            try (Watch unused = watch(current)) {
+                transaction = new Transaction(stores, placementValue, search.joinOn(current));
             }
         }
-        return found;
     }
 
-    /** Gives whether the next session must begin again. The one that is left may hang, so it is asked only if there is a reason. */
-    private boolean inheritFrom(Session left, Session next) {
-        FunctionSettings ofFunctions;
-        try (Watch unused = watch(next)) {
-            ofFunctions = FunctionSettings.of(next);
-        } catch (SQLException unreadable) {
-            return true;
+    private void awaitDriver() {
+        Session current = session;
+        if (transaction == null && current != null && Objects.equals(chosenAutoCommit(), false)) {
+            current.awaitDriver();
         }
-        if (ofFunctions.names().isEmpty()) {
+    }
+
+    private @Nullable Boolean chosenAutoCommit() {
+        return autoCommit != null ? autoCommit : stores.autoCommit().getNow(null);
+    }
+
+    private Search.Found search(boolean begin, @Nullable String isolation) throws SQLException {
+        Session previous = session;
+        lingering.removeIf(left -> !left.lingers());
+        List<Session> own = new ArrayList<>(lingering);
+        if (previous != null) {
+            own.add(previous);
+        }
+        Search.Found found = new Search(stores, placementValue, settings, begin, isolation).run(own);
+        Session next = found.session();
+        if (lingering.remove(next)) {
+            next.resume();
+        }
+        session = next;
+        if (previous == null || previous == next) {
+            return found;
+        }
+        next.rollBack();
+        leave(previous, next);
+        return search(begin, isolation);
+    }
+
+    private void leave(Session left, Session next) throws SQLException {
+        boolean isKnown = true;
+        if (left.isUsed()) {
+            isKnown = inheritFrom(left) || inheritUnseen(next);
+            settings.noteHandoff();
+        }
+        left.retire();
+        lingering.add(left);
+        if (!isKnown || settings.areAnchored()) {
+            close();
+            throw SqlFailures.misuse(
+                    "the connection is closed: it had to leave " + left.server().store()
+                            + ", and its session locks, LISTEN, temporary tables or latest settings could not follow",
+                    "08003");
+        }
+    }
+
+    private boolean inheritFrom(Session left) {
+        try (Watch unused = new Watch(left, stores.routes(), new Backoff(FAREWELL)::isOver)) {
+            settings.inheritFrom(left);
+            return true;
+        } catch (SQLException lost) {
+            left.cut();
             return false;
         }
-        try (Watch unused = new Watch(left, stores.routes(), new Backoff(stores.patience())::isOver)) {
-            settings.inherit(ofFunctions, left);
+    }
+
+    private boolean inheritUnseen(Session next) {
+        try (Watch unused = watch(next)) {
+            settings.inheritUnseen(next);
+            return true;
+        } catch (SQLException lost) {
+            return false;
         }
-        return true;
     }
 
     /** Between transactions it is only noted, because the next one may not run on this session. */
     private void set(Call call) throws SQLException {
         Settings.check(call);
+        joinDriver();
         if (transaction != null) {
             execute(on -> {
                 settings.make(call, on);
                 return null;
             });
-        } else if (!autoCommit && call.name().equals("setSchema")) {
+        } else if (call.name().equals("setSchema") && !isAutoCommit()) {
             firstSchema = call;
         } else {
             settings.note(call);
@@ -258,11 +330,18 @@ final class LogicalConnection extends Facade {
     private void setAutoCommit(boolean on) throws SQLException {
         if (on) {
             commit();
+            rollBack();
         }
         autoCommit = on;
     }
 
     private void commit() throws SQLException {
+        try {
+            joinDriver();
+        } catch (SQLException refused) {
+            rollBack();
+            throw refused;
+        }
         Transaction ending = transaction;
         transaction = null;
         if (firstSchema != null) {
@@ -279,10 +358,13 @@ final class LogicalConnection extends Facade {
     }
 
     private void rollBack() {
+        Session current = session;
         firstSchema = null;
         if (transaction != null) {
             transaction.rollBack();
             transaction = null;
+        } else if (current != null) {
+            current.rollBack();
         }
         readSettingsBack(false);
     }
@@ -306,7 +388,12 @@ final class LogicalConnection extends Facade {
         Session last = session;
         session = null;
         if (last != null) {
-            last.close();
+            // The application may have put its settings back for the pool's next borrower.
+            last.close(() -> {
+                if (last.isUsed() && settings.areLackedBy(last)) {
+                    settings.bringUp(last);
+                }
+            });
         }
     }
 
@@ -315,8 +402,7 @@ final class LogicalConnection extends Facade {
         aborted = true;
         Session current = session;
         if (current != null) {
-            current.cut();
-            current.close();
+            current.close(current::cut);
         }
     }
 
@@ -327,7 +413,7 @@ final class LogicalConnection extends Facade {
     }
 
     private void requireManualCommit(Call call) throws SQLException {
-        if (autoCommit) {
+        if (isAutoCommit()) {
             throw SqlFailures.misuse(call.name() + " needs a transaction; call setAutoCommit(false) first", "25P01");
         }
     }

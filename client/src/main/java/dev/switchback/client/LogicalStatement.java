@@ -11,9 +11,9 @@ final class LogicalStatement extends Facade {
     private final LogicalConnection connection;
     private final Call creation;
     private final Replay replay = new Replay();
-    private final SqlText.Effects prepared;
+    private final Effects prepared;
     private final ComputedNames preparedNames;
-    private SqlText.Effects batched = SqlText.Effects.NONE;
+    private Effects batched = Effects.NONE;
     private volatile @Nullable Statement statement;
     private @Nullable Session session;
     private boolean closed;
@@ -22,7 +22,7 @@ final class LogicalStatement extends Facade {
         this.connection = connection;
         this.creation = creation;
         int firstOption = creation.name().equals("createStatement") ? 0 : 1;
-        this.prepared = firstOption == 1 ? SqlText.vet(creation.argument(0, String.class)) : SqlText.Effects.NONE;
+        this.prepared = firstOption == 1 ? SqlText.vet(creation.argument(0, String.class)) : Effects.NONE;
         this.preparedNames =
                 firstOption == 1 ? ComputedNames.in(creation.argument(0, String.class)) : ComputedNames.NONE;
         if (creation.arguments().size() >= firstOption + 2
@@ -68,7 +68,7 @@ final class LogicalStatement extends Facade {
     }
 
     /** Of the SQL that the call brings, or else of the prepared SQL with its present parameters. */
-    private SqlText.Effects effectsOf(Call call) throws SQLException {
+    private Effects effectsOf(Call call) throws SQLException {
         if (call.arguments().isEmpty()) {
             return prepared.and(preparedNames.given(replay::parameter));
         }
@@ -100,7 +100,21 @@ final class LogicalStatement extends Facade {
         return result;
     }
 
-    private @Nullable Object execute(Call call, SqlText.Effects effects) throws SQLException {
+    /** The driver prepares a statement again when its result has changed type, but not inside a transaction, where all of ours run. */
+    private @Nullable Object execute(Call call, Effects effects) throws SQLException {
+        try {
+            return executeOnce(call, effects);
+        } catch (SQLException failed) {
+            if (!ServerMessages.isOfStalePlan(failed)
+                    || !connection.isAutoCommit()
+                    || call.name().endsWith("Batch")) {
+                throw failed;
+            }
+            return executeOnce(call, effects);
+        }
+    }
+
+    private @Nullable Object executeOnce(Call call, Effects effects) throws SQLException {
         boolean succeeded = false;
         try {
             Object result = connection.execute(isolationSetBy(call), effects, running -> run(call, on(running)));
@@ -109,7 +123,7 @@ final class LogicalStatement extends Facade {
         } finally {
             if (call.name().endsWith("Batch")) {
                 replay.clearBatch();
-                batched = SqlText.Effects.NONE;
+                batched = Effects.NONE;
             }
             // Results that were not settled must not be within reach, nor a batch that was never sent.
             if (!succeeded) {

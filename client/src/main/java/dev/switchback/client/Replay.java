@@ -1,24 +1,15 @@
 package dev.switchback.client;
 
-import java.io.InputStream;
-import java.io.Reader;
-import java.lang.reflect.Array;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
-import java.util.Calendar;
-import java.util.Date;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
-import java.util.UUID;
-import java.util.function.Predicate;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The settings, parameters and batch that a statement has been given, so that another can be given the same. */
@@ -54,7 +45,7 @@ final class Replay {
                         call.arguments().get(0),
                         new Call(
                                 call.method(),
-                                call.arguments().stream().map(Replay::copy).toList()));
+                                call.arguments().stream().map(Snapshots::of).toList()));
             }
         }
     }
@@ -77,12 +68,12 @@ final class Replay {
     }
 
     void onto(Statement statement) throws SQLException {
-        if (batch.stream().anyMatch(call -> holds(call, value -> !isFrozen(value)))) {
+        if (!batch.stream().allMatch(Replay::isIntact)) {
             batch.clear();
             lostBatch = true;
         }
         parameters.forEach((parameter, call) -> {
-            if (holds(call, Replay::isStream)) {
+            if (!isIntact(call)) {
                 lostParameters.add(parameter);
             }
         });
@@ -101,42 +92,7 @@ final class Replay {
         }
     }
 
-    private static boolean holds(Call call, Predicate<Object> test) {
-        return call.arguments().stream().filter(Objects::nonNull).anyMatch(test);
-    }
-
-    /** The driver has taken the value, so the application is free to change its own object. */
-    @SuppressWarnings("JavaUtilDate") // JDBC's own date types extend it.
-    private static @Nullable Object copy(@Nullable Object value) {
-        if (value != null && value.getClass().isArray()) {
-            int length = Array.getLength(value);
-            Object copy = Array.newInstance(value.getClass().getComponentType(), length);
-            System.arraycopy(value, 0, copy, 0, length);
-            return copy;
-        }
-        return value instanceof Date date
-                ? date.clone()
-                : value instanceof Calendar calendar ? calendar.clone() : value;
-    }
-
-    /** Whether it is immutable or our own copy. Anything else may have been changed for a later row of the batch. */
-    private static boolean isFrozen(Object value) {
-        String home = value.getClass().getPackageName();
-        return value.getClass().isArray()
-                || Stream.of(
-                                String.class,
-                                Boolean.class,
-                                Character.class,
-                                UUID.class,
-                                Date.class,
-                                Calendar.class,
-                                Enum.class)
-                        .anyMatch(type -> type.isInstance(value))
-                || (value instanceof Number && (home.equals("java.lang") || home.equals("java.math")))
-                || home.equals("java.time");
-    }
-
-    private static boolean isStream(Object value) {
-        return value instanceof InputStream || value instanceof Reader;
+    private static boolean isIntact(Call call) {
+        return call.arguments().stream().allMatch(Snapshots::isIntact);
     }
 }

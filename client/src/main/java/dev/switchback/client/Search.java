@@ -36,7 +36,7 @@ final class Search {
     private final Backoff backoff;
     private final Map<Server, CompletableFuture<Session>> sessions = new HashMap<>();
     private final Map<String, SQLException> refusals = new LinkedHashMap<>();
-    private @Nullable Session held;
+    private List<Session> held = List.of();
 
     record Found(Session session, @Nullable SqlTicket ticket) {}
 
@@ -55,9 +55,14 @@ final class Search {
         this.backoff = new Backoff(stores.patience());
     }
 
-    /** {@code current} is used if it will do, and stays the caller's to retire. */
-    Found run(@Nullable Session current) throws SQLException {
-        held = current;
+    /** Inside a transaction that the driver has begun by itself, and so on no other server. */
+    Found joinOn(Session session) throws SQLException {
+        return new Found(session, beginOn(session.connection()));
+    }
+
+    /** One of {@code own} is used if it will do. They stay the caller's to retire. */
+    Found run(List<Session> own) throws SQLException {
+        held = own;
         stores.routes().awaitFirst();
         try {
             while (true) {
@@ -130,8 +135,10 @@ final class Search {
     }
 
     private Session session(Server server) throws SQLException {
-        if (held != null && held.server() == server && !held.isBroken()) {
-            return held;
+        for (Session own : held) {
+            if (own.server() == server && !own.isBroken()) {
+                return own;
+            }
         }
         CompletableFuture<Session> connecting = sessions.computeIfAbsent(server, Server::connect);
         boolean unsure = stores.routes().latest() == null;
@@ -154,6 +161,8 @@ final class Search {
     private Found open(Session session) throws SQLException {
         try (Watch unused = new Watch(session, stores.routes(), () -> isInVain(session.server()))) {
             try {
+                stores.autoCommit().complete(session.poolAutoCommit());
+                session.server().meet(session);
                 settings.bringUp(session);
                 return new Found(session, begin ? beginOn(session.connection()) : null);
             } catch (SQLException refused) {

@@ -1,9 +1,12 @@
 package dev.switchback.client;
 
 import java.sql.SQLException;
+import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import javax.sql.DataSource;
+import org.jspecify.annotations.Nullable;
 
 /** One shard of one store. It connects on another thread, because a pool may wait long for a server that is gone. */
 final class Server {
@@ -12,6 +15,7 @@ final class Server {
     private final String store;
     private final DataSource source;
     private final AtomicInteger abandoned = new AtomicInteger();
+    private volatile @Nullable Map<String, @Nullable String> poolSettings;
 
     Server(String store, DataSource source) {
         this.store = store;
@@ -20,6 +24,18 @@ final class Server {
 
     String store() {
         return store;
+    }
+
+    /** Learns what the pool sets on its sessions from the first one, which the application has not yet touched. */
+    void meet(Session session) throws SQLException {
+        if (poolSettings == null) {
+            session.connection().setAutoCommit(true);
+            poolSettings = SessionState.builtInSettings(session.connection());
+        }
+    }
+
+    Map<String, @Nullable String> poolSettings() {
+        return Objects.requireNonNull(poolSettings);
     }
 
     CompletableFuture<Session> connect() {

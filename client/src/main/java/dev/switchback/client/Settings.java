@@ -1,7 +1,6 @@
 package dev.switchback.client;
 
 import java.sql.Connection;
-import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -17,15 +16,6 @@ import org.jspecify.annotations.Nullable;
  * Only the server knows what a transaction's rollbacks left of its changes, so those are read back when it has ended.
  */
 final class Settings {
-    private static final String READ =
-            "SELECT name, pg_catalog.current_setting(name, true) FROM pg_catalog.unnest(?) name";
-    private static final String WRITE = """
-            SELECT pg_catalog.set_config(name, value, false) FROM (VALUES (?, ?)) wanted(name, value)
-            WHERE pg_catalog.current_setting(name, true) IS DISTINCT FROM value""";
-    private static final String IS_ANCHORED = """
-            SELECT EXISTS (SELECT FROM pg_catalog.pg_locks WHERE pid = pg_catalog.pg_backend_pid() AND locktype = 'advisory')
-                OR EXISTS (SELECT FROM pg_catalog.pg_listening_channels())""";
-
     private interface Setting {
         void makeOn(Connection connection) throws SQLException;
     }
@@ -35,6 +25,7 @@ final class Settings {
     private final Map<String, Numbered> settings = new LinkedHashMap<>();
     private final Set<String> variables = new LinkedHashSet<>();
     private final List<Call> undoable = new ArrayList<>();
+    private final Routines routines = new Routines();
     private long latest;
     private boolean variablesTouched;
     private boolean anchorsTouched;
@@ -65,8 +56,8 @@ final class Settings {
     void make(Call setter, Session session) throws SQLException {
         setter.on(session.connection());
         switch (setter.name()) {
-            case "setSchema" -> expect(SqlText.Effects.on("search_path"));
-            case "setClientInfo" -> expect(SqlText.Effects.on("application_name"));
+            case "setSchema" -> expect(Effects.on("search_path"));
+            case "setClientInfo" -> expect(Effects.on("application_name"));
             default -> {
                 note(setter);
                 session.hasSettingsUpTo(latest);
@@ -77,11 +68,13 @@ final class Settings {
     }
 
     /** The open transaction is about to run SQL that may do this. */
-    void expect(SqlText.Effects effects) {
+    void expect(Effects effects) {
         variables.addAll(effects.variables());
-        variablesTouched |= effects.resetsAll() || !effects.variables().isEmpty();
-        anchorsTouched |= effects.anchors();
-        untraceable |= effects.untraceable();
+        routines.note(effects.calls());
+        variablesTouched |=
+                effects.has(Effects.Kind.RESETS_ALL) || !effects.variables().isEmpty();
+        anchorsTouched |= effects.has(Effects.Kind.ANCHORS);
+        untraceable |= effects.has(Effects.Kind.UNTRACEABLE);
     }
 
     boolean areInDoubt() {
@@ -101,10 +94,7 @@ final class Settings {
                 session.hasSettingsUpTo(latest);
             }
             if (anchorsTouched) {
-                try (PreparedStatement statement = session.connection().prepareStatement(IS_ANCHORED);
-                        ResultSet row = statement.executeQuery()) {
-                    anchored = row.next() && row.getBoolean(1);
-                }
+                anchored = SessionState.isAnchored(session.connection());
             }
         } catch (SQLException lost) {
             session.cut();
@@ -116,15 +106,40 @@ final class Settings {
         anchorsTouched = false;
     }
 
-    /** Takes over what functions have set in a session that is being left. */
-    void inherit(FunctionSettings ofFunctions, Session left) {
-        try {
-            bringUp(left);
-            ofFunctions.valuesIn(left).forEach((name, value) -> put(name, on -> write(on, name, value)));
-        } catch (SQLException lost) {
-            // One that the application has named is taken to be as it was last read.
-            untraceable |= !variables.containsAll(ofFunctions.names());
-        }
+    /** Takes over all that a session holds, before it is left. Its SQL does not show what functions and DO blocks did. */
+    void inheritFrom(Session left) throws SQLException {
+        bringUp(left);
+        Connection connection = left.connection();
+        Effects ofFunctions = routines.effectsOn(connection);
+        untraceable |= ofFunctions.has(Effects.Kind.UNTRACEABLE);
+        anchored = SessionState.isAnchored(connection);
+
+        // A built-in one that the application has not made is the server's or the pool's, and may rightly differ in the
+        // next store.
+        Map<String, @Nullable String> builtIn = SessionState.builtInSettings(connection);
+        builtIn.entrySet().removeAll(left.server().poolSettings().entrySet());
+        ofFunctions.variables().stream().filter(name -> name.contains(".")).forEach(variables::add);
+        variables.addAll(builtIn.keySet());
+        readVariables(connection);
+        left.hasSettingsUpTo(latest);
+    }
+
+    /** For a session that could not be asked. Only the next server's functions can tell what it may have held. */
+    void inheritUnseen(Session next) throws SQLException {
+        Effects ofFunctions = routines.effectsOn(next.connection());
+        // One that the application has named is taken to be as it was last read.
+        untraceable |= ofFunctions.has(Effects.Kind.UNTRACEABLE)
+                || ofFunctions.has(Effects.Kind.ANCHORS)
+                || !variables.containsAll(ofFunctions.variables());
+    }
+
+    /** The next session has served others. */
+    void noteHandoff() {
+        put("sequences", SessionState::forgetSequences);
+    }
+
+    boolean areLackedBy(Session session) {
+        return session.settingsUpTo() < latest;
     }
 
     /** Makes those that the session lacks, outside any transaction. */
@@ -132,6 +147,7 @@ final class Settings {
         session.connection().setAutoCommit(true);
         for (Numbered next : settings.values()) {
             if (next.number() > session.settingsUpTo()) {
+                session.markUsed();
                 next.setting().makeOn(session.connection());
                 session.hasSettingsUpTo(next.number());
             }
@@ -139,26 +155,10 @@ final class Settings {
     }
 
     private void readVariables(Connection connection) throws SQLException {
-        try (PreparedStatement statement = connection.prepareStatement(READ)) {
-            statement.setArray(1, connection.createArrayOf("text", variables.toArray()));
-            try (ResultSet rows = statement.executeQuery()) {
-                // A pool resets only what it has seen set, so the calls are kept too. The values then override them.
-                undoable.forEach(this::note);
-                while (rows.next()) {
-                    String name = rows.getString(1);
-                    String value = rows.getString(2);
-                    put(name, on -> write(on, name, value));
-                }
-            }
-        }
-    }
-
-    private static void write(Connection connection, String name, @Nullable String value) throws SQLException {
-        try (PreparedStatement statement = connection.prepareStatement(WRITE)) {
-            statement.setString(1, name);
-            statement.setString(2, value);
-            statement.execute();
-        }
+        Map<String, @Nullable String> values = SessionState.valuesOf(variables, connection);
+        // A pool resets only what it has seen set, so the calls are kept too. The values then override them.
+        undoable.forEach(this::note);
+        values.forEach((name, value) -> put(name, on -> SessionState.write(on, name, value)));
     }
 
     private void put(String name, Setting setting) {

@@ -1,11 +1,14 @@
 package dev.switchback.client;
 
+import dev.switchback.client.Effects.Kind;
 import java.sql.SQLException;
 import java.util.ArrayList;
-import java.util.LinkedHashSet;
+import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -13,17 +16,26 @@ import org.jspecify.annotations.Nullable;
 
 /** Finds the statements that act behind the connection's back: on its transaction, which would skip settling, or on its session. */
 final class SqlText {
+    private static final String DOLLAR_QUOTE = "\\$(?:[\\p{L}_][\\p{L}\\d_]*+)?+\\$";
     private static final Pattern TOKEN = Pattern.compile(
-            "--[^\\r\\n]*+|/\\*|[eE]'|'[^']*+'|\"[^\"]*+\"|\\$(?:[\\p{L}_][\\p{L}\\d_]*+)?+\\$|[\\p{L}_][\\p{L}\\d_$]*+|\\?\\?|\\S");
+            "--[^\\r\\n]*+|/\\*|[eE]'|'[^']*+'|\"[^\"]*+\"|" + DOLLAR_QUOTE + "|[\\p{L}_][\\p{L}\\d_$]*+|\\?\\?|\\S");
     private static final Pattern COMMENT_EDGE = Pattern.compile("/\\*|\\*/");
     private static final Pattern ESCAPE_OR_QUOTE = Pattern.compile("\\\\.|''|'", Pattern.DOTALL);
     private static final Set<String> CONTROL = Set.of("begin", "start", "commit", "end", "abort");
     private static final Pattern SET_ISOLATION =
             Pattern.compile("(?i)\\s*+SET\\s++(?:LOCAL\\s++)?TRANSACTION\\s[^;]{0,40}?"
                     + "(ISOLATION\\s++LEVEL\\s++(?:SERIALIZABLE|REPEATABLE\\s++READ|READ\\s++(?:UN)?COMMITTED))");
-    private static final Pattern SET_CONFIG = Pattern.compile(
-            "(?i)set_config\\s*+\\(\\s*+'([^']++)'(?!\\s*+,\\s*+(?:\\?|'[^']*+')\\s*+,\\s*+true\\s*+\\))");
+    private static final Pattern SET_CONFIG = Pattern.compile("(?i)set_config\\s*+\\(\\s*+'++([\\w.]++)'");
     private static final Pattern SESSION_LOCK = Pattern.compile("(?i)advisory_(?:un)?lock");
+    private static final Pattern CALL = Pattern.compile(
+            "(?i)(?<![\\p{L}\\d_$])(?:call\\s++(?:\"?\\w++\"?\\.)?+\"?([\\p{L}\\d_$]++)|([\\p{L}\\d_$]++)\"?\\s*+\\()");
+    private static final Pattern SET_IN_A_BODY = Pattern.compile(
+            "(?i)\\bset\\s++(?:session\\s++)?(?:role\\b(?!\\s*+=)|time\\s++zone|authorization|[\\w.\"]++(?=\\s*+(?:=|to\\b)))");
+    private static final Pattern COMPUTED_SET = Pattern.compile(
+            "(?i)\\bexecute\\s++(?:format\\s*+\\(\\s*+)?'\\s*+set\\s++(?:session\\s++)?[\\w.]*+(?:%|'\\s*+\\|\\|)");
+    private static final Pattern ANCHOR_IN_A_BODY = Pattern.compile("(?i)\\b(?:listen|temp(?:orary)?\\s++table)\\s");
+    private static final Set<String> OFTEN_SET = Set.of("role", "session_authorization", "search_path", "timezone");
+    private static final Set<String> TEMPORARY = Set.of("temp", "temporary", "pg_temp");
     private static final Map<String, List<String>> SPELLED_OTHERWISE = Map.of(
             "time", List.of("timezone"),
             "schema", List.of("search_path"),
@@ -39,72 +51,97 @@ final class SqlText {
             "constraints", List.of());
     private static final int TELLING_WORDS = 8;
 
-    /**
-     * What SQL may do to its session. It errs on the side of saying too much, which costs a round trip.
-     *
-     * @param anchors it may take or let go of a session lock or a channel
-     * @param untraceable it may make a setting whose name is not known
-     */
-    record Effects(Set<String> variables, boolean resetsAll, boolean anchors, boolean untraceable) {
-        static final Effects NONE = new Effects(Set.of(), false, false, false);
-        static final Effects ANCHORS = new Effects(Set.of(), false, true, false);
-        static final Effects RESETS_ALL = new Effects(Set.of(), true, false, false);
-        static final Effects UNTRACEABLE = new Effects(Set.of(), false, false, true);
-
-        static Effects on(String variable) {
-            return new Effects(Set.of(variable), false, false, false);
-        }
-
-        Effects and(Effects other) {
-            if (other.equals(NONE)) {
-                return this;
-            }
-            Set<String> both = new LinkedHashSet<>(variables);
-            both.addAll(other.variables);
-            return new Effects(
-                    both, resetsAll || other.resetsAll, anchors || other.anchors, untraceable || other.untraceable);
-        }
-    }
-
     private SqlText() {}
 
     /** Refuses control of the transaction. */
     static Effects vet(String sql) throws SQLException {
-        Effects effects = SESSION_LOCK.matcher(sql).find() ? Effects.ANCHORS : Effects.NONE;
-        for (Matcher call = SET_CONFIG.matcher(sql); call.find(); ) {
-            effects = effects.and(Effects.on(call.group(1).toLowerCase(Locale.ROOT)));
+        List<List<String>> statements = statements(sql, false);
+        Optional<String> control = controlIn(statements);
+        if (control.isPresent()) {
+            throw SqlFailures.unsupported(control.get().toUpperCase(Locale.ROOT)
+                    + " cannot be sent as SQL; use the connection's setAutoCommit, commit and rollback");
         }
-        List<String> words = new ArrayList<>();
-        for (String word : words(sql, sql.indexOf(';') >= 0 ? Integer.MAX_VALUE : TELLING_WORDS)) {
-            if (word.equals(";")) {
-                effects = effects.and(vet(words));
-                words.clear();
-            } else if (words.size() < TELLING_WORDS) {
-                words.add(word);
-            }
+        Effects effects = Effects.NONE;
+        for (List<String> statement : statements) {
+            effects = effects.and(effectsOf(statement, sql));
         }
-        return effects.and(vet(words));
+        if (sql.indexOf('\\') >= 0 && controlIn(statements(sql, true)).isPresent()) {
+            effects = effects.and(Effects.of(Kind.HIDES_CONTROL));
+        }
+        return effects.and(ofCallsIn(sql));
+    }
+
+    /** Of procedural code, in which a statement may also stand in a string. Some of the variables may be columns. */
+    static Effects ofBody(String body) {
+        Effects effects = ofCallsIn(body).and(ComputedNames.in(body).given(parameter -> null));
+        for (Matcher set = SET_IN_A_BODY.matcher(body); set.find(); ) {
+            effects = effects.and(settingNamedBy(words(set.group(), TELLING_WORDS)));
+        }
+        if (COMPUTED_SET.matcher(body).find()) {
+            effects = effects.and(Effects.of(Kind.UNTRACEABLE));
+        }
+        return ANCHOR_IN_A_BODY.matcher(body).find() ? effects.and(Effects.of(Kind.ANCHORS)) : effects;
     }
 
     /** In lower case, and without comments. The driver's {@code ??}, which is no parameter, is one word. */
     static List<String> words(String sql, int limit) {
+        return words(sql, limit, false);
+    }
+
+    /** The {@code ISOLATION LEVEL} clause of a leading {@code SET TRANSACTION}. */
+    static @Nullable String isolationSetBy(String sql) {
+        if (!words(sql, 1).contains("set")) {
+            return null;
+        }
+        Matcher set = SET_ISOLATION.matcher(String.join(" ", words(sql, 2 * TELLING_WORDS)));
+        return set.lookingAt() ? set.group(1) : null;
+    }
+
+    private static Effects ofCallsIn(String sql) {
+        Set<String> calls = new HashSet<>();
+        for (Matcher call = CALL.matcher(sql); call.find(); ) {
+            calls.add(call.group(call.group(1) == null ? 2 : 1).toLowerCase(Locale.ROOT));
+        }
+        Effects effects = Effects.calling(calls);
+        for (Matcher call = SET_CONFIG.matcher(sql); call.find(); ) {
+            if (!ComputedNames.isLocal(sql.substring(call.start()))) {
+                effects = effects.and(Effects.on(call.group(1).toLowerCase(Locale.ROOT)));
+            }
+        }
+        return SESSION_LOCK.matcher(sql).find() ? effects.and(Effects.of(Kind.ANCHORS)) : effects;
+    }
+
+    /** The first words of each. */
+    private static List<List<String>> statements(String sql, boolean backslashesEscape) {
+        List<List<String>> statements = new ArrayList<>();
+        List<String> statement = new ArrayList<>();
+        for (String word : words(sql, sql.indexOf(';') >= 0 ? Integer.MAX_VALUE : TELLING_WORDS, backslashesEscape)) {
+            if (word.equals(";")) {
+                statement = new ArrayList<>();
+            } else if (statement.size() < TELLING_WORDS) {
+                if (statement.isEmpty()) {
+                    statements.add(statement);
+                }
+                statement.add(word);
+            }
+        }
+        return statements;
+    }
+
+    private static List<String> words(String sql, int limit, boolean backslashesEscape) {
         List<String> words = new ArrayList<>();
         Matcher token = TOKEN.matcher(sql);
         int at = 0;
         while (words.size() < limit && token.find(at)) {
             String text = token.group();
-            at = endOf(text, sql, token.end());
+            at = backslashesEscape && text.startsWith("'")
+                    ? endOf("e'", sql, token.start() + 1)
+                    : endOf(text, sql, token.end());
             if (!text.startsWith("--") && !text.equals("/*")) {
                 words.add(text.toLowerCase(Locale.ROOT));
             }
         }
         return words;
-    }
-
-    /** The {@code ISOLATION LEVEL} clause of a leading {@code SET TRANSACTION}. */
-    static @Nullable String isolationSetBy(String sql) {
-        Matcher set = SET_ISOLATION.matcher(sql);
-        return set.lookingAt() ? set.group(1) : null;
     }
 
     /** Skips the rest of a comment or a string that the token opens. */
@@ -135,19 +172,36 @@ final class SqlText {
         return from;
     }
 
-    private static Effects vet(List<String> words) throws SQLException {
-        String first = words.isEmpty() ? "" : words.get(0);
-        if (CONTROL.contains(first)
-                || (first.equals("rollback") && !words.contains("to"))
-                || (first.equals("prepare") && words.indexOf("transaction") == 1)) {
-            throw SqlFailures.unsupported(first.toUpperCase(Locale.ROOT)
-                    + " cannot be sent as SQL; use the connection's setAutoCommit, commit and rollback");
-        }
-        return switch (first) {
+    private static Optional<String> controlIn(List<List<String>> statements) {
+        return statements.stream()
+                .filter(words -> CONTROL.contains(words.get(0))
+                        || (words.get(0).equals("rollback") && !words.contains("to"))
+                        || (words.get(0).equals("prepare") && words.indexOf("transaction") == 1))
+                .map(words -> words.get(0))
+                .findFirst();
+    }
+
+    /** Of one statement of the SQL. */
+    private static Effects effectsOf(List<String> words, String sql) {
+        Effects queries = Effects.of(Kind.QUERIES);
+        return switch (words.get(0)) {
             case "set", "reset" -> words.size() > 1 ? settingNamedBy(words) : Effects.NONE;
-            case "listen", "unlisten" -> Effects.ANCHORS;
-            default -> Effects.NONE;
+            case "listen", "unlisten" -> Effects.of(Kind.ANCHORS);
+            case "lock" -> Effects.of(Kind.LOCKS_FIRST);
+            case "show", "notify", "savepoint", "release", "rollback" -> Effects.NONE;
+            case "do" -> queries.and(ofBlock(sql));
+            case "create", "discard" ->
+                Collections.disjoint(words, TEMPORARY) ? queries : queries.and(Effects.of(Kind.ANCHORS));
+            default -> queries;
         };
+    }
+
+    /** Another plain name after SET is more likely a column's. If it is a setting's, the session tells so when it is left. */
+    private static Effects ofBlock(String sql) {
+        Effects ofBody = ofBody(sql.replaceAll(DOLLAR_QUOTE, " "));
+        Set<String> settings = new HashSet<>(ofBody.variables());
+        settings.removeIf(name -> !name.contains(".") && !OFTEN_SET.contains(name));
+        return new Effects(settings, ofBody.calls(), ofBody.kinds());
     }
 
     private static Effects settingNamedBy(List<String> words) {
@@ -163,7 +217,7 @@ final class SqlText {
         }
         String name = dotted.toString().replace("\"", "");
         return name.equals("all")
-                ? Effects.RESETS_ALL
-                : new Effects(Set.copyOf(SPELLED_OTHERWISE.getOrDefault(name, List.of(name))), false, false, false);
+                ? Effects.of(Kind.RESETS_ALL)
+                : Effects.on(SPELLED_OTHERWISE.getOrDefault(name, List.of(name)));
     }
 }

@@ -7,14 +7,30 @@ import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import javax.sql.DataSource;
 import org.jspecify.annotations.Nullable;
 
-/** What all connections of a data source share. */
+/**
+ * What all connections of a data source share.
+ *
+ * @param autoCommit that of the first pool that was reached, with which each connection starts
+ */
 record Stores(
-        String dataset, Map<String, List<Server>> servers, RouteCache routes, Settler settler, Duration patience) {
+        String dataset,
+        Map<String, List<Server>> servers,
+        RouteCache routes,
+        Settler settler,
+        Duration patience,
+        CompletableFuture<Boolean> autoCommit) {
     Stores(Dataset dataset, Map<String, List<DataSource>> shards, Duration patience) {
-        this(dataset.name(), serversOf(shards), new RouteCache(dataset), new Settler(dataset), patience);
+        this(
+                dataset.name(),
+                serversOf(shards),
+                new RouteCache(dataset),
+                new Settler(dataset),
+                patience,
+                new CompletableFuture<>());
     }
 
     /** Null while no router has answered. */

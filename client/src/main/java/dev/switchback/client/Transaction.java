@@ -31,6 +31,7 @@ final class Transaction {
     private final @Nullable String placementValue;
     private final @Nullable SqlTicket ticket;
     private final @Nullable Watch watch;
+    private boolean queried;
     private boolean awaitingReads;
     private boolean commitSent;
     private @Nullable SQLException endedBy;
@@ -48,6 +49,18 @@ final class Transaction {
                     Scope scope = stores.scope(placementValue);
                     return scope != null && scope.supersedes(given);
                 });
+    }
+
+    /** Before the application's SQL runs. */
+    void admit(Effects effects) throws SQLException {
+        if (effects.has(Effects.Kind.HIDES_CONTROL)) {
+            Guard.CONTROL_BEHIND_A_BACKSLASH.check(session.connection());
+        }
+        if (effects.has(Effects.Kind.LOCKS_FIRST) && !queried) {
+            Guard.LOCK_BEFORE_SNAPSHOT.check(session.connection());
+        }
+        queried |= effects.has(Effects.Kind.QUERIES);
+        session.markUsed();
     }
 
     /** What the application is told of a failure before the commit. */
@@ -196,7 +209,7 @@ final class Transaction {
                 id = row.next() ? row.getLong(1) : 0;
             }
             try {
-                Warnings.throwIfStandbysMayLack(statement);
+                ServerMessages.throwIfStandbysMayLack(statement);
             } catch (SQLWarning cancelled) {
                 tellReaders(id, cancelled);
                 throw cancelled;
@@ -217,7 +230,7 @@ final class Transaction {
     }
 
     private void settle(long id) throws SQLException {
-        if (ticket == null) {
+        if (ticket == null || (id == 0 && ticket.onlyForWriters())) {
             return;
         }
         try {

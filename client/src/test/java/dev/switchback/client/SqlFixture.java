@@ -90,6 +90,7 @@ abstract class SqlFixture {
                         .mapToObj(link ->
                                 new SqlTicket.Part(link, Collections.nCopies(Slicing.BUCKETS, new Epoch(epoch))))
                         .toList(),
+                false,
                 false);
     }
 

@@ -16,8 +16,9 @@ import java.util.List;
  * @param layout the authority
  * @param mark counts the writes that had been undone when the transaction began
  * @param undoable this store's writes may yet be undone. The transaction's last statement is then {@link #readsStandStatement}.
+ * @param onlyForWriters the other store is a search index, which can undo nothing, so a transaction that wrote nothing needs no settling
  */
-public record SqlTicket(LayoutId layout, long mark, List<Part> parts, boolean undoable) {
+public record SqlTicket(LayoutId layout, long mark, List<Part> parts, boolean undoable, boolean onlyForWriters) {
     /** An SQLSTATE. The transaction had no effect, and may be tried again, perhaps on the other store. */
     public static final String NOT_AUTHORITY = "SB421";
 

@@ -92,7 +92,8 @@ final class MemoryServer implements Server {
                     new LayoutId(disk.layout),
                     disk.move.undone.size(),
                     List.of(new SqlTicket.Part(disk.move.linkOf(key), epochs)),
-                    !disk.move.isOld);
+                    !disk.move.isOld,
+                    false);
         }
         String found = disk.rows.get(key);
         long id = value == null ? 0 : nextTransaction();

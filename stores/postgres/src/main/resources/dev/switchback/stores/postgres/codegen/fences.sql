@@ -53,7 +53,7 @@ BEGIN
     RAISE SQLSTATE 'SB421' USING MESSAGE = 'switchback: the server has restarted, and waits for the controllers to readmit it';
   END IF;
   IF to_regproc(${feedName} || '.ticket') IS NOT NULL THEN
-    RETURN ${feed}.ticket();
+    RETURN ${feed}.ticket()::jsonb || '{"only_for_writers": true}';
   END IF;
   RETURN NULL;
 END $switchback$;

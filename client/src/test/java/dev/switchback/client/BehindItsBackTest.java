@@ -1,0 +1,140 @@
+package dev.switchback.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.switchback.protocol.data.SettleRequest;
+import dev.switchback.protocol.data.SqlTicket;
+import java.io.IOException;
+import java.io.StringReader;
+import java.sql.Array;
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.SQLException;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
+import org.postgresql.PGConnection;
+import org.postgresql.copy.CopyManager;
+import org.postgresql.util.PGobject;
+
+/** What an application does where the wrapper's own calls do not show it. */
+class BehindItsBackTest extends SqlFixture {
+    @Test
+    void aCopyManagerOfAnEarlierTransactionTakesPartInLaterOnes() throws SQLException, IOException {
+        try (Connection connection = both().getConnection()) {
+            connection.setAutoCommit(false);
+            CopyManager manager = connection.unwrap(PGConnection.class).getCopyAPI();
+            connection.commit();
+
+            copy(manager, "1");
+            connection.rollback();
+            copy(manager, "2");
+            insert(connection, 3);
+            connection.getSchema();
+            connection.rollback();
+            connection.getSchema();
+            copy(manager, "4");
+            connection.commit();
+            assertThat(router.settles().getLast().transaction()).isPositive();
+
+            assertState("23505", () -> copy(manager, "4"));
+            assertState("25P02", () -> insert(connection, 5));
+            connection.rollback();
+            cutOver();
+            insert(connection, 6);
+            assertThatThrownBy(() -> copy(manager, "7")).isInstanceOf(SQLException.class);
+            connection.commit();
+        }
+        assertThat(main.ids()).containsExactly("4");
+        assertThat(leave.ids()).containsExactly("6");
+    }
+
+    private static void copy(CopyManager manager, String id) throws SQLException, IOException {
+        manager.copyIn("COPY notes (id) FROM STDIN", new StringReader(id));
+    }
+
+    @Test
+    void parametersKeepTheValuesThatTheyWereSetWith() throws SQLException {
+        try (Connection connection = both().getConnection();
+                PreparedStatement insert =
+                        connection.prepareStatement("INSERT INTO notes VALUES (?::jsonb::int + (?::int[])[1][1])")) {
+            PGobject json = new PGobject();
+            json.setType("jsonb");
+            int[][] grid = {{0}};
+            for (int row = 1; row <= 2; row++) {
+                json.setValue(row + "0");
+                grid[0][0] = row;
+                insert.setObject(1, json);
+                insert.setObject(2, grid);
+                insert.addBatch();
+            }
+            json.setValue("90");
+            grid[0][0] = 9;
+            cutOver();
+
+            insert.executeBatch();
+            assertState("23505", insert::executeUpdate);
+        }
+        assertThat(leave.ids()).containsExactly("11", "22");
+    }
+
+    @Test
+    void aFreedArrayIsKeptAndAnObjectThatCannotBeMustBeSetAgain() throws SQLException {
+        try (Connection connection = both().getConnection();
+                PreparedStatement counted = connection.prepareStatement("INSERT INTO notes VALUES (?)");
+                PreparedStatement freed = connection.prepareStatement("INSERT INTO notes SELECT unnest(?)")) {
+            AtomicInteger id = new AtomicInteger(1);
+            counted.setObject(1, id, java.sql.Types.INTEGER);
+            id.set(2);
+            Array ids = connection.createArrayOf("int4", new Integer[] {3});
+            freed.setArray(1, ids);
+            ids.free();
+            cutOver();
+
+            assertState("40001", counted::executeUpdate);
+            freed.executeUpdate();
+        }
+        assertThat(leave.ids()).containsExactly("3");
+    }
+
+    @Test
+    void aLockThatShouldComeBeforeTheSnapshotIsRefused() throws SQLException {
+        try (Connection connection = both().getConnection()) {
+            connection.setAutoCommit(false);
+            update(connection, "LOCK notes");
+            connection.commit();
+
+            update(connection, "/* strictly */ SET TRANSACTION ISOLATION LEVEL REPEATABLE READ");
+            update(connection, "SET LOCAL lock_timeout = '1s'");
+            assertState("0A000", () -> update(connection, "LOCK TABLE notes IN SHARE MODE"));
+            assertState("25P02", () -> insert(connection, 1));
+            connection.rollback();
+
+            connection.setTransactionIsolation(Connection.TRANSACTION_SERIALIZABLE);
+            insert(connection, 2);
+            update(connection, "LOCK notes");
+            connection.commit();
+        }
+        assertThat(main.ids()).containsExactly("2");
+    }
+
+    @Test
+    void aCommitBehindABackslashIsRefusedWhereThatIsAnEscape() throws SQLException {
+        try (Connection connection = both().getConnection()) {
+            update(connection, "INSERT INTO notes SELECT length('\\' || '; commit; --')");
+            update(connection, "SET standard_conforming_strings = off");
+            assertState("0A000", () -> update(connection, "INSERT INTO notes SELECT length('\\''); COMMIT; --'"));
+        }
+        assertThat(main.ids()).containsExactly("13");
+    }
+
+    @Test
+    void underAnIndexOnlyAWriterSettles() throws SQLException {
+        main.open(new SqlTicket(OLD, 0, ticket(OLD, 3, 1).parts(), false, true));
+        try (Connection connection = both().getConnection()) {
+            database(connection);
+            insert(connection, 1);
+        }
+        assertThat(router.settles()).singleElement().matches(SettleRequest::concernsWrites);
+    }
+}

@@ -1,0 +1,205 @@
+package dev.switchback.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.zaxxer.hikari.HikariDataSource;
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Stream;
+import javax.sql.DataSource;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What a connection takes from the pools below it, carries between them, and leaves in them. Each pool has one session. */
+class PooledSessionsTest extends SqlFixture {
+    private final HikariDataSource oldPool = pool(main);
+    private final HikariDataSource newPool = pool(leave);
+    private final DataSource wrapped = builder()
+            .patience(Duration.ofSeconds(20))
+            .store("main", List.of(oldPool))
+            .store("leave", List.of(newPool))
+            .build();
+
+    @BeforeEach
+    void furnish() {
+        Stream.of(main, leave).forEach(shard -> shard.execute("""
+                CREATE SCHEMA acme; CREATE SEQUENCE ids; GRANT USAGE ON SCHEMA switchbacksql_notes TO PUBLIC;
+                ALTER FUNCTION switchbacksql_notes.begin SECURITY DEFINER SET search_path = public;
+                CREATE FUNCTION become(who text) RETURNS void LANGUAGE plpgsql AS $$ BEGIN EXECUTE format('SET ROLE %I', who); END $$;
+                CREATE FUNCTION go_east() RETURNS void LANGUAGE plpgsql AS $$ BEGIN SET TIME ZONE 'Asia/Tokyo'; END $$;
+                CREATE FUNCTION claim(job int) RETURNS boolean RETURN pg_try_advisory_lock(job);
+                CREATE FUNCTION keep(name text) RETURNS text RETURN set_config('app.' || name, 'x', false);
+                CREATE FUNCTION keep_tenant() RETURNS text LANGUAGE sql AS $$ SELECT keep('tenant') $$;
+                CREATE FUNCTION keep_by_set(name text) RETURNS void LANGUAGE plpgsql AS $$ BEGIN EXECUTE format('SET app.%I = 1', name); END $$"""));
+    }
+
+    @AfterEach
+    void closePools() {
+        oldPool.close();
+        newPool.close();
+    }
+
+    @Test
+    void aConnectionStartsWithItsPoolsAutoCommit() throws SQLException {
+        oldPool.setAutoCommit(false);
+        try (Connection connection = wrapped.getConnection()) {
+            insert(connection, 1);
+            connection.rollback();
+            insert(connection, 2);
+            connection.commit();
+            insert(connection, 3);
+        }
+        try (Connection connection = wrapped.getConnection()) {
+            assertThat(connection.getAutoCommit()).isFalse();
+            connection.setAutoCommit(true);
+            insert(connection, 4);
+        }
+        assertThat(main.ids()).containsExactly("2", "4");
+    }
+
+    @Test
+    void whatIsSetBackJustBeforeClosingReachesThePool() throws SQLException {
+        try (Connection connection = wrapped.getConnection()) {
+            connection.setSchema("acme");
+            assertThat(one(connection, "SELECT current_schema")).isEqualTo("acme");
+            connection.setSchema("public");
+        }
+        assertThat(one(oldPool, "SELECT current_schema")).isEqualTo("public");
+    }
+
+    @Test
+    void aSessionThatIsLeftAtAHandoffIsNotLentAgain() throws SQLException {
+        try (Connection connection = wrapped.getConnection()) {
+            update(connection, "SET ROLE pg_monitor; SET app.tenant = 'acme'");
+            cutOver();
+            update(connection, "RESET ROLE; RESET app.tenant");
+        }
+        assertThat(one(oldPool, "SELECT concat(current_user, current_setting('app.tenant', true))"))
+                .isEqualTo("postgres");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            SELECT become('pg_monitor')                     | SELECT current_user                  | pg_monitor
+            SELECT go_east()                                | SHOW TimeZone                        | Asia/Tokyo
+            DO $$ BEGIN SET app.tenant = 'acme'; END $$     | SELECT current_setting('app.tenant') | acme
+            DO $$ BEGIN SET work_mem = '9MB'; END $$        | SHOW work_mem                        | 9MB
+            """)
+    void aSettingThatTheSqlDoesNotShowFollowsAHandoff(String sql, String question, String answer) throws SQLException {
+        try (Connection connection = wrapped.getConnection()) {
+            run(connection, sql);
+            cutOver();
+            assertThat(one(connection, question)).isEqualTo(answer);
+            assertThat(database(connection)).isEqualTo(leave.name);
+        }
+    }
+
+    @Test
+    void whatAPoolSetsStaysWithItsStore() throws SQLException {
+        oldPool.setConnectionInitSql("SET search_path = acme, public");
+        try (Connection connection = wrapped.getConnection()) {
+            assertThat(one(connection, "SELECT current_schema")).isEqualTo("acme");
+            cutOver();
+            assertThat(one(connection, "SELECT current_schema")).isEqualTo("public");
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT claim(7)",
+                "CREATE TEMP TABLE notes (id int)",
+                "SELECT keep_tenant()",
+                "SELECT keep_by_set('tenant')",
+                "DO $$ BEGIN PERFORM set_config('app.' || 'tenant', 'x', false); END $$"
+            })
+    void whatCannotFollowClosesTheConnection(String sql) throws SQLException {
+        try (Connection connection = wrapped.getConnection()) {
+            run(connection, sql);
+            cutOver();
+            assertState("08003", () -> insert(connection, 1));
+        }
+        assertThat(leave.ids()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"SELECT claim(7)", "SELECT become('pg_monitor')", "SELECT go_east()"})
+    void soDoesWhatALostSessionMayHaveHeld(String sql) throws SQLException {
+        try (Connection connection = both().getConnection()) {
+            run(connection, sql);
+            main.endSessions();
+            assertState("08003", () -> database(connection));
+        }
+    }
+
+    @Test
+    void anotherBorrowersIdIsNotGivenAfterAHandoff() throws SQLException {
+        one(newPool, "SELECT nextval('ids')");
+        try (Connection connection = wrapped.getConnection()) {
+            one(connection, "SELECT nextval('ids')");
+            cutOver();
+            assertState("55000", () -> one(connection, "SELECT lastval()"));
+        }
+    }
+
+    @Test
+    void anIdleStatementDoesNotKeepItsConnectionFromComingBack() throws SQLException {
+        try (Connection connection = wrapped.getConnection();
+                PreparedStatement idle = connection.prepareStatement("TABLE notes")) {
+            idle.executeQuery();
+            cutOver();
+            update(connection, "SET app.tenant = 'acme'");
+            leave.close();
+            main.open(ticket(OLD, 5, 1));
+            route(OLD, 5, 1);
+
+            assertThat(database(connection)).isEqualTo(main.name);
+            assertThat(one(connection, "SHOW app.tenant")).isEqualTo("acme");
+        }
+    }
+
+    @Test
+    void aStatementWhoseResultChangesTypeIsPreparedAgain() throws SQLException {
+        for (DataSource source : List.of(wrapped, both())) {
+            try (Connection connection = source.getConnection();
+                    PreparedStatement read = connection.prepareStatement("SELECT id FROM notes")) {
+                for (String type : List.of("bigint", "integer")) {
+                    for (int i = 0; i < 8; i++) {
+                        assertThat(read.executeQuery().next()).isFalse();
+                    }
+                    main.execute("ALTER TABLE notes ALTER id TYPE " + type);
+                }
+            }
+        }
+    }
+
+    private static void run(Connection connection, String sql) throws SQLException {
+        try (PreparedStatement statement = connection.prepareStatement(sql)) {
+            statement.execute();
+        }
+    }
+
+    private static String one(DataSource source, String query) throws SQLException {
+        try (Connection connection = source.getConnection()) {
+            return one(connection, query);
+        }
+    }
+
+    private static String one(Connection connection, String query) throws SQLException {
+        return FakeShard.texts(connection, query).getFirst();
+    }
+
+    private static HikariDataSource pool(FakeShard shard) {
+        HikariDataSource pool = new HikariDataSource();
+        pool.setDataSource(shard.source());
+        pool.setMaximumPoolSize(1);
+        return pool;
+    }
+}
