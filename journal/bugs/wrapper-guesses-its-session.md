@@ -1,5 +1,5 @@
 # The wrapper lost a session's state, or left it for the next borrower
-Status: fixed. Row: L15. Checks: `wrapper-schema-left-in-pool` `wrapper-settings-left-in-pool` `wrapper-session-lost-in-silence` `write-setting-named-at-run-time` `wrapper-lastval-after-handoff` `wrapper-rollback-starves-pool`
+Status: fixed. Row: L15. Checks: `wrapper-schema-left-in-pool` `wrapper-settings-left-in-pool` `wrapper-session-lost-in-silence` `write-setting-named-at-run-time` `wrapper-lastval-after-handoff` `wrapper-rollback-starves-pool` `client-wrapper-function-setting-missed`
 
 ## Who found it
 Independent testers (models) of the wrapper and of writes.
@@ -8,7 +8,7 @@ Independent testers (models) of the wrapper and of writes.
 After a handoff a connection went on without its role, time zone, tenant or lock, and with a real table in the place of a temporary one. The session that it left went back to its pool with them. `lastval()` gave another borrower's id. A `setSchema` just before `close()` never reached the pool. After a rollback, workers whose idle statements still held their first session could get no second one.
 
 ## Cause
-The wrapper knew only what the application's SQL text showed, and never asked or cleaned a session.
+The wrapper knew only what the application's SQL text showed, and never asked or cleaned a session. Its pattern for functions' bodies also took any later `, true)` for `is_local`.
 
 ## Fix
 There is one way to leave a session. The wrapper asks it for its roles, its built-in settings, its locks, channels and temporary objects. Settings follow, apart from those that the pool's first session already had, and the rest closes the connection with 08003. The server lists no custom setting, so their names come from `DO` blocks and functions' bodies. If a function that the connection may have run (by name, at any depth, or as a trigger or default) computes a name, that is 08003 too. A used session is then cut, so that its pool drops it, and the next one forgets its sequences.

@@ -11,7 +11,7 @@ After contract, each pooled session failed once with "cached plan must not chang
 The driver prepares again only outside a transaction, and the wrapper runs auto-commit statements inside one.
 
 ## Fix
-In auto-commit mode the wrapper runs such a statement once more. It knows the error by the routine that raised it, since the code is shared and the words may be translated.
+In auto-commit mode the wrapper runs such a statement again, for as long as its patience lasts. It knows the error by the routine that raised it, since the code is shared and the words may be translated.
 
 ## Test
 `PooledSessionsTest.aStatementWhoseResultChangesTypeIsPreparedAgain`, seen to fail before.
@@ -20,4 +20,5 @@ In auto-commit mode the wrapper runs such a statement once more. It knows the er
 HikariCP drops a session on any 0A000, so each costs a login.
 
 ## What failed on the way
-Nothing.
+One more try passed the first test and failed the check: the pool dropped the session, and the next one had the old plan too.
+`soItIsIfEachSessionThatItsPoolLendsHasTheOldPlan` shows that.

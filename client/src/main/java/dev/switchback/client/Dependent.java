@@ -19,6 +19,7 @@ final class Dependent extends Facade {
     private final @Nullable Object statement;
 
     private Dependent(Object target, LogicalConnection connection, @Nullable Object statement) {
+        super(connection.turn());
         this.target = target;
         this.connection = connection;
         this.statement = statement;

@@ -7,11 +7,26 @@ import java.sql.SQLException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.locks.Lock;
 import org.jspecify.annotations.Nullable;
 
 /** Stands in for a JDBC object. Its interfaces have some 600 methods, and all but a few are only passed on. */
 abstract class Facade implements InvocationHandler {
+    /** These are for another thread than the one that waits for the server. */
+    private static final Set<String> OUT_OF_TURN = Set.of("abort", "cancel", "isClosed", "isValid");
+
+    private final Lock turn;
     private @Nullable Object proxy;
+
+    /** A connection and all that it gives out share one lock, or one thread could end another's transaction. */
+    Facade(Lock turn) {
+        this.turn = turn;
+    }
+
+    final Lock turn() {
+        return turn;
+    }
 
     abstract @Nullable Object handle(Call call) throws SQLException;
 
@@ -33,9 +48,22 @@ abstract class Facade implements InvocationHandler {
             case "equals" -> self == call.arguments().get(0);
             case "hashCode" -> System.identityHashCode(self);
             case "toString" -> getClass().getSimpleName() + "@" + Integer.toHexString(System.identityHashCode(self));
-            case "unwrap" -> call.argument(0, Class.class).isInstance(self) ? self : handle(call);
-            case "isWrapperFor" -> call.argument(0, Class.class).isInstance(self) || Objects.equals(handle(call), true);
-            default -> handle(call);
+            case "unwrap" -> call.argument(0, Class.class).isInstance(self) ? self : handleInTurn(call);
+            case "isWrapperFor" ->
+                call.argument(0, Class.class).isInstance(self) || Objects.equals(handleInTurn(call), true);
+            default -> handleInTurn(call);
         };
+    }
+
+    private @Nullable Object handleInTurn(Call call) throws SQLException {
+        if (OUT_OF_TURN.contains(call.name())) {
+            return handle(call);
+        }
+        turn.lock();
+        try {
+            return handle(call);
+        } finally {
+            turn.unlock();
+        }
     }
 }

@@ -9,6 +9,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
 
 /** The application's connection. It outlives the sessions under it, and takes its settings from one to the next. */
@@ -32,7 +33,7 @@ final class LogicalConnection extends Facade {
     /** Null until the application sets it, and till then the pools decide. */
     private @Nullable Boolean autoCommit;
 
-    private boolean closed;
+    private volatile boolean closed;
 
     /** One statement's execution. */
     interface Execution {
@@ -41,6 +42,7 @@ final class LogicalConnection extends Facade {
     }
 
     private LogicalConnection(Stores stores, @Nullable String placementValue) {
+        super(new ReentrantLock());
         this.stores = stores;
         this.placementValue = placementValue;
     }
@@ -204,6 +206,10 @@ final class LogicalConnection extends Facade {
 
     private SQLException explain(SQLException failure) {
         return transaction == null ? failure : transaction.explain(failure);
+    }
+
+    Backoff patience() {
+        return new Backoff(stores.patience());
     }
 
     void forget(LogicalStatement statement) {

@@ -1,5 +1,6 @@
 package dev.switchback.client;
 
+import dev.switchback.protocol.Backoff;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
@@ -19,6 +20,7 @@ final class LogicalStatement extends Facade {
     private boolean closed;
 
     LogicalStatement(LogicalConnection connection, Call creation) throws SQLException {
+        super(connection.turn());
         this.connection = connection;
         this.creation = creation;
         int firstOption = creation.name().equals("createStatement") ? 0 : 1;
@@ -102,15 +104,19 @@ final class LogicalStatement extends Facade {
 
     /** The driver prepares a statement again when its result has changed type, but not inside a transaction, where all of ours run. */
     private @Nullable Object execute(Call call, Effects effects) throws SQLException {
-        try {
-            return executeOnce(call, effects);
-        } catch (SQLException failed) {
-            if (!ServerMessages.isOfStalePlan(failed)
-                    || !connection.isAutoCommit()
-                    || call.name().endsWith("Batch")) {
-                throw failed;
+        Backoff patience = connection.patience();
+        while (true) {
+            try {
+                return executeOnce(call, effects);
+            } catch (SQLException failed) {
+                // A pool drops the session for this error, and the next that it lends may have the old plan too.
+                if (!ServerMessages.isOfStalePlan(failed)
+                        || !connection.isAutoCommit()
+                        || call.name().endsWith("Batch")
+                        || patience.isOver()) {
+                    throw failed;
+                }
             }
-            return executeOnce(call, effects);
         }
     }
 

@@ -4,6 +4,7 @@ import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -16,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 final class Replay {
     private final Map<String, Call> settings = new LinkedHashMap<>();
     private final Map<Object, Call> parameters = new HashMap<>();
+    private final Map<Object, Call> outParameters = new HashMap<>();
     private final List<Call> batch = new ArrayList<>();
 
     // What could not be given to the current statement: streams are read once, and other objects may have changed.
@@ -35,7 +37,7 @@ final class Replay {
             batch.addAll(parameters.values());
             batch.add(call);
         } else if (name.equals("registerOutParameter")) {
-            settings.put(name + call.arguments().get(0), call);
+            outParameters.put(call.arguments().get(0), call);
         } else if (name.startsWith("set") || name.equals("closeOnCompletion")) {
             if (call.method().getDeclaringClass() == Statement.class) {
                 settings.put(name, call);
@@ -78,16 +80,19 @@ final class Replay {
             }
         });
         parameters.keySet().removeAll(lostParameters);
-        for (Call call : settings.values()) {
-            call.on(statement);
-        }
-        for (Call call : batch) {
-            call.on(statement);
-        }
+        make(settings.values(), statement);
+        make(outParameters.values(), statement);
+        make(batch, statement);
         if (statement instanceof PreparedStatement prepared) {
+            // With the parameters, the driver forgets which ones are for output.
             prepared.clearParameters();
+            make(outParameters.values(), statement);
         }
-        for (Call call : parameters.values()) {
+        make(parameters.values(), statement);
+    }
+
+    private static void make(Collection<Call> calls, Statement statement) throws SQLException {
+        for (Call call : calls) {
             call.on(statement);
         }
     }

@@ -44,7 +44,7 @@ final class Server {
             session.completeExceptionally(SqlFailures.noStore("earlier attempts to connect have not ended", null));
             return session;
         }
-        Background.CALLS.execute(() -> {
+        Background.runForCaller(() -> {
             try {
                 session.complete(new Session(this, source.getConnection()));
             } catch (SQLException | RuntimeException failed) {

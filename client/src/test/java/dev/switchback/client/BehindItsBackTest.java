@@ -8,10 +8,15 @@ import dev.switchback.protocol.data.SqlTicket;
 import java.io.IOException;
 import java.io.StringReader;
 import java.sql.Array;
+import java.sql.CallableStatement;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
+import java.sql.Types;
+import java.util.List;
+import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.postgresql.PGConnection;
 import org.postgresql.copy.CopyManager;
@@ -84,7 +89,7 @@ class BehindItsBackTest extends SqlFixture {
                 PreparedStatement counted = connection.prepareStatement("INSERT INTO notes VALUES (?)");
                 PreparedStatement freed = connection.prepareStatement("INSERT INTO notes SELECT unnest(?)")) {
             AtomicInteger id = new AtomicInteger(1);
-            counted.setObject(1, id, java.sql.Types.INTEGER);
+            counted.setObject(1, id, Types.INTEGER);
             id.set(2);
             Array ids = connection.createArrayOf("int4", new Integer[] {3});
             freed.setArray(1, ids);
@@ -126,6 +131,43 @@ class BehindItsBackTest extends SqlFixture {
             assertState("0A000", () -> update(connection, "INSERT INTO notes SELECT length('\\''); COMMIT; --'"));
         }
         assertThat(main.ids()).containsExactly("13");
+    }
+
+    @Test
+    void threadsThatShareAConnectionLoseNoWrite() throws Exception {
+        main.open(null);
+        try (Connection connection = both().getConnection()) {
+            List<Future<Integer>> threads = Stream.of(1000, 2000, 3000)
+                    .map(first -> inBackground(() -> {
+                        for (int id = first; id < first + 200; id++) {
+                            insert(connection, id);
+                        }
+                        return first;
+                    }))
+                    .toList();
+            for (Future<Integer> thread : threads) {
+                thread.get();
+            }
+        }
+        assertThat(main.ids()).hasSize(600);
+    }
+
+    @Test
+    void anOutParameterOutlastsAFailureAndAHandoff() throws SQLException {
+        Stream.of(main, leave)
+                .forEach(shard -> shard.execute("CREATE FUNCTION share(days int) RETURNS int RETURN 100 / days"));
+        try (Connection connection = both().getConnection();
+                CallableStatement call = connection.prepareCall("{? = call share(?)}")) {
+            call.registerOutParameter(1, Types.INTEGER);
+            call.setInt(2, 0);
+            assertState("22012", call::execute);
+            call.setInt(2, 4);
+            cutOver();
+
+            call.execute();
+
+            assertThat(call.getInt(1)).isEqualTo(25);
+        }
     }
 
     @Test

@@ -34,6 +34,7 @@ class PooledSessionsTest extends SqlFixture {
                 ALTER FUNCTION switchbacksql_notes.begin SECURITY DEFINER SET search_path = public;
                 CREATE FUNCTION become(who text) RETURNS void LANGUAGE plpgsql AS $$ BEGIN EXECUTE format('SET ROLE %I', who); END $$;
                 CREATE FUNCTION go_east() RETURNS void LANGUAGE plpgsql AS $$ BEGIN SET TIME ZONE 'Asia/Tokyo'; END $$;
+                CREATE FUNCTION act_for(who text) RETURNS text RETURN set_config('app.tenant', coalesce(who, current_setting('app.usual', true)), false);
                 CREATE FUNCTION claim(job int) RETURNS boolean RETURN pg_try_advisory_lock(job);
                 CREATE FUNCTION keep(name text) RETURNS text RETURN set_config('app.' || name, 'x', false);
                 CREATE FUNCTION keep_tenant() RETURNS text LANGUAGE sql AS $$ SELECT keep('tenant') $$;
@@ -88,6 +89,7 @@ class PooledSessionsTest extends SqlFixture {
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
             SELECT become('pg_monitor')                     | SELECT current_user                  | pg_monitor
+            SELECT act_for('acme')                          | SELECT current_setting('app.tenant') | acme
             SELECT go_east()                                | SHOW TimeZone                        | Asia/Tokyo
             DO $$ BEGIN SET app.tenant = 'acme'; END $$     | SELECT current_setting('app.tenant') | acme
             DO $$ BEGIN SET work_mem = '9MB'; END $$        | SHOW work_mem                        | 9MB
@@ -176,6 +178,45 @@ class PooledSessionsTest extends SqlFixture {
                     }
                     main.execute("ALTER TABLE notes ALTER id TYPE " + type);
                 }
+            }
+        }
+    }
+
+    @Test
+    void soItIsIfEachSessionThatItsPoolLendsHasTheOldPlan() throws SQLException {
+        oldPool.setMaximumPoolSize(3);
+        try (Connection first = wrapped.getConnection();
+                Connection second = wrapped.getConnection();
+                Connection third = wrapped.getConnection()) {
+            for (int i = 0; i < 8; i++) {
+                for (Connection each : List.of(first, second, third)) {
+                    run(each, "SELECT id FROM notes");
+                }
+            }
+        }
+        main.execute("ALTER TABLE notes ALTER id TYPE bigint");
+
+        try (Connection connection = wrapped.getConnection()) {
+            run(connection, "SELECT id FROM notes");
+            assertThat(database(connection)).isEqualTo(main.name);
+        }
+    }
+
+    @Test
+    void aPoolSeesWhatItsBorrowersThreadHandsDown() throws SQLException {
+        InheritableThreadLocal<String> tenant = new InheritableThreadLocal<>();
+        try (HikariDataSource byTenant = new HikariDataSource() {
+            @Override
+            public Connection getConnection() throws SQLException {
+                Connection loan = oldPool.getConnection();
+                update(loan, "SET app.tenant = '" + tenant.get() + "'");
+                return loan;
+            }
+        }) {
+            DataSource source = builder().store("main", List.of(byTenant)).build();
+            for (String who : List.of("acme", "bolt", "acme", "bolt")) {
+                tenant.set(who);
+                assertThat(one(source, "SHOW app.tenant")).isEqualTo(who);
             }
         }
     }
