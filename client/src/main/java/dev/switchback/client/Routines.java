@@ -26,7 +26,8 @@ final class Routines {
               JOIN own ON own.name = called[1])
             SELECT body, oid IN (SELECT oid FROM reached) FROM own
             WHERE body ~* 'set_config|[[:<:]]set[[:space:]]+(session[[:space:]]+)?[[:alnum:]_]+[.]'
-               OR oid IN (SELECT oid FROM reached) AND body ~* '[[:<:]](set|listen|temp|temporary)[[:>:]]|advisory_lock'""";
+                  AND EXISTS (SELECT FROM reached WHERE body ~* '[[:<:]]execute[[:>:]]')
+               OR oid IN (SELECT oid FROM reached) AND body ~* '[[:<:]](set|listen|temp|temporary)[[:>:]]|set_config|advisory_lock'""";
 
     // SET also begins a clause of UPDATE. The server lists no custom setting, and neither of these two.
     private static final String SETTINGS = """
@@ -43,8 +44,8 @@ final class Routines {
     }
 
     /**
-     * By the bodies on this connection's server. Reading a custom setting back costs nothing, so those of all functions count,
-     * in case one was called by a name that was put together at run time.
+     * By the bodies on this connection's server. If one of them has EXECUTE, it may call a function by a name that it puts together,
+     * so then the settings that any function names count too.
      */
     Effects effectsOn(Connection connection) throws SQLException {
         Effects effects = Effects.NONE;
