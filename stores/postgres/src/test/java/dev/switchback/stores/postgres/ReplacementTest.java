@@ -146,6 +146,53 @@ class ReplacementTest {
         }
     }
 
+    @Test
+    void commentsInADraftChangeNothing() throws SQLException {
+        try (Rig rig = plain("")) {
+            rig.adopt().migrate(rig.draft("""
+                            -- ALTER TABLE customers comes later; so does the UPDATE
+                            ALTER TABLE /* ours */ orders ALTER total TYPE bigint -- no TYPE numeric USING yet
+                              USING total::bigint;"""));
+            assertThat(rig.contract().database.texts("SELECT pg_typeof(total) FROM orders"))
+                    .containsExactly("bigint");
+        }
+    }
+
+    @Test
+    void aRightThatTheOwnerGaveUpStaysGivenUp() throws Exception {
+        String setup = """
+                CREATE VIEW v AS SELECT id FROM orders; REVOKE INSERT ON v FROM CURRENT_USER;
+                REVOKE TRUNCATE, REFERENCES ON orders FROM CURRENT_USER; GRANT REFERENCES (id) ON orders TO CURRENT_USER;""";
+        try (Rig rig = plain(setup);
+                Rig twin = plain(setup + "ALTER TABLE orders ALTER total TYPE bigint")) {
+            rig.adopt().migrate(rig.draft("ALTER TABLE orders ALTER total TYPE bigint"));
+            assertThat(SchemaDump.of(rig.contract().release().database.url()))
+                    .isEqualTo(SchemaDump.of(twin.database.url()));
+        }
+    }
+
+    @Test
+    void aWrittenPlanMayRepeatTheOldTablesRights() throws SQLException {
+        try (Rig rig = plain("")) {
+            rig.adopt().migrate(planOf(Json.MAPPER.createObjectNode().put("create", """
+                    CREATE TABLE orders (LIKE orders INCLUDING DEFAULTS, PRIMARY KEY (id)); CREATE INDEX by_code ON orders (code);
+                    GRANT SELECT ON orders TO application"""), rig));
+        }
+    }
+
+    @Test
+    void aCheckThatOldRowsBreakStaysNotValid() throws Exception {
+        String alter = "ALTER TABLE orders ALTER total TYPE bigint";
+        String setup =
+                "UPDATE orders SET total = -1; ALTER TABLE orders ADD CONSTRAINT positive CHECK (total > 0) NOT VALID;";
+        try (Rig rig = plain(setup);
+                Rig twin = plain(setup + alter)) {
+            rig.adopt().migrate(rig.draft(alter)).contract().release();
+            assertThat(SchemaDump.of(rig.database.url())).isEqualTo(SchemaDump.of(twin.database.url()));
+            assertThat(rig.database.texts("SELECT total FROM orders")).containsExactly("-1");
+        }
+    }
+
     /** The server refuses to change the result type of a prepared statement, whatever changed the column. */
     @Test
     void aPreparedStatementGoesOnUnlessItReturnsARetypedColumn() throws SQLException {

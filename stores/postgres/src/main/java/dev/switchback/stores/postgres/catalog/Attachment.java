@@ -1,5 +1,6 @@
 package dev.switchback.stores.postgres.catalog;
 
+import dev.switchback.stores.postgres.sql.Sql;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -57,6 +58,14 @@ public record Attachment(
 
     public String label() {
         return kind.words + " " + name + " on " + relation;
+    }
+
+    public boolean isUnvalidatedCheck() {
+        return kind == Kind.CHECK && !valid;
+    }
+
+    public String dropConstraintFrom(String copy) {
+        return "ALTER TABLE " + copy + " DROP CONSTRAINT " + Sql.identifier(name) + ";";
     }
 
     public String statements() {

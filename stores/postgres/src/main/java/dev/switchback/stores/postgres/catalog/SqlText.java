@@ -23,7 +23,7 @@ public final class SqlText {
                     .formatted(LITERAL, NAME),
             Pattern.DOTALL);
     private static final Pattern LEXEME = Pattern.compile(
-            "--[^\\n]*+|/\\*|%s|%s|(?<tag>\\$[\\p{L}\\p{N}_]*+\\$).*?\\k<tag>|\\S".formatted(LITERAL, NAME),
+            "--[^\\n\\r]*+|/\\*|%s|%s|(?<tag>\\$[\\p{L}\\p{N}_]*+\\$).*?\\k<tag>|\\S".formatted(LITERAL, NAME),
             Pattern.DOTALL);
     private static final Pattern COMMENT_EDGE = Pattern.compile("/\\*|\\*/");
     private static final Pattern QUOTED = Pattern.compile("\"[^\"]*+\"|'[^']*+'");
@@ -66,20 +66,38 @@ public final class SqlText {
 
     /** Where the first word of each statement is. */
     public static List<Integer> statementStarts(String sql) {
-        List<Integer> starts = new ArrayList<>();
+        return statements(sql).stream().map(each -> each.getFirst().start()).toList();
+    }
+
+    /** The words, strings and signs of each statement that has any, without comments and semicolons. */
+    public static List<List<MatchResult>> statements(String sql) {
+        List<List<MatchResult>> statements = new ArrayList<>();
         Matcher lexeme = LEXEME.matcher(sql);
         boolean isFirst = true;
         for (int at = 0; lexeme.find(at); ) {
             boolean opensComment = lexeme.group().equals("/*");
             at = opensComment ? endOfComment(sql, lexeme.start()) : lexeme.end();
-            if (!opensComment && !lexeme.group().startsWith("--")) {
+            if (lexeme.group().equals(";")) {
+                isFirst = true;
+            } else if (!opensComment && !lexeme.group().startsWith("--")) {
                 if (isFirst) {
-                    starts.add(lexeme.start());
+                    statements.add(new ArrayList<>());
                 }
-                isFirst = lexeme.group().equals(";");
+                statements.getLast().add(lexeme.toMatchResult());
+                isFirst = false;
             }
         }
-        return starts;
+        return statements;
+    }
+
+    /** These lexemes, with one space wherever the text has white space or a comment between two. */
+    public static String joined(List<MatchResult> lexemes) {
+        StringBuilder text = new StringBuilder();
+        for (int i = 0; i < lexemes.size(); i++) {
+            text.append(i > 0 && lexemes.get(i - 1).end() < lexemes.get(i).start() ? " " : "")
+                    .append(lexemes.get(i).group());
+        }
+        return text.toString();
     }
 
     /** Such comments nest. */

@@ -38,6 +38,9 @@ public record Table(
         List<String> triggers,
         long rows) {
 
+    /** A condition on {@code m}, a row of pg_class. */
+    public static final String HIDES_ROWS = new Scope().render("catalog/catalog#hides_rows");
+
     /** {@code baseType} has no length or precision, so a cast to it never rounds or cuts a value. */
     public record Column(
             String name,
@@ -106,7 +109,9 @@ public record Table(
             List<String> parentColumns) {}
 
     public static Optional<Table> find(Session session, String name) {
-        return session.texts(new Scope().render("catalog/catalog#table"), name, name).stream()
+        return session
+                .texts(new Scope().with("hidesRows", HIDES_ROWS).render("catalog/catalog#table"), name, name)
+                .stream()
                 .findFirst()
                 .map(json -> Json.read(json, Table.class));
     }

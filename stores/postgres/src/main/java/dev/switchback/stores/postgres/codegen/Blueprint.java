@@ -192,7 +192,8 @@ public record Blueprint(
                 .with("rootKey", keys.of("t.", root.key()))
                 .with("rootKeyColumns", Sql.columns("t.", root.key()))
                 .with("rootKeyDescending", Sql.list(root.key(), column -> "t." + Sql.identifier(column) + " DESC"))
-                .with("rootMatches", keys.matches("t.", root.key()))
+                .with("seesAllRows", pins().seesAllRows(old))
+                .with("rootMatches", keys.matches("t.", root.key()) + " AND " + pins().seesAllRows(old))
                 .with("oldName", Sql.literal(old.layout().name()))
                 .with(
                         "newName",

@@ -39,6 +39,7 @@ final class LayoutCode {
         MappedTable root = old.root();
         String rootKey = Sql.columns("t.", root.key());
         List<String> parts = new ArrayList<>();
+        parts.add(scope.with("hidesRows", Table.HIDES_ROWS).render("codegen/row_security#functions"));
         parts.add(scope.with("recordDefinition", form.definition())
                 .with(
                         "rootKeysBetween",

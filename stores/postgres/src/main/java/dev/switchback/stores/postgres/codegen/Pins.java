@@ -42,9 +42,15 @@ public record Pins(Blueprint blueprint) {
 
     /** A query for the layout's records, in their {@link RecordForm}. */
     public String records(Mapping mapping) {
-        return inUse()
-                ? "SELECT * FROM " + viewOf(mapping)
-                : RecordForm.of(blueprint).query(mapping);
+        return (inUse()
+                        ? "SELECT * FROM " + viewOf(mapping)
+                        : RecordForm.of(blueprint).query(mapping))
+                + " WHERE " + seesAllRows(mapping);
+    }
+
+    /** A condition for a query that reads the layout's tables. See row_security.sql. */
+    String seesAllRows(Mapping mapping) {
+        return code() + ".sees_all_rows(" + Sql.textArray(mapping.tableNames()) + ")";
     }
 
     /**

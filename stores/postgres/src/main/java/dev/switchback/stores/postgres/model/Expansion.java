@@ -76,12 +76,19 @@ public record Expansion(
      * @param lock sent just before that SQL. Holding back a foreign key needs ACCESS EXCLUSIVE on its parent, and working up to that from the weaker lock that creates it would deadlock with the application.
      */
     public static Expansion run(Session session, Layout old, Plan plan, LayoutId layout, String lock) {
+        return run(session, old, plan, layout, lock, () -> {});
+    }
+
+    /** {@code whenCreated} sees the new tables as the plan's SQL has left them. */
+    public static Expansion run(
+            Session session, Layout old, Plan plan, LayoutId layout, String lock, Runnable whenCreated) {
         requireNewNames(session, old, plan);
         List<Doomed> addedColumns = addToOld(session, old, plan, lock);
         List<Doomed> doomed = Doomed.of(session, old, plan);
         List<String> strayChecks = strayChecks(session, old, doomed);
         Staging staging = Staging.of(session, old, plan);
         CatalogChange created = create(session, lock, staging.around(plan.create()));
+        whenCreated.run();
         staging.dress();
         Refusals refusals = new Refusals();
 

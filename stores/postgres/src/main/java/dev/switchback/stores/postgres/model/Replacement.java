@@ -23,7 +23,12 @@ public record Replacement(String table, String staged, List<Part> parts, List<St
             .with("reach", Definitions.scope().render("shard/replace#reach"));
 
     /** A column, default, constraint or index. An {@code arbiter} is one that ON CONFLICT can name. */
-    public record Part(String label, String definition, boolean arbiter) {}
+    public record Part(String label, String definition, boolean arbiter) {
+        /** A check that is NOT VALID takes no scan. */
+        public boolean canBeAddedAtContract() {
+            return definition.startsWith("CHECK") && definition.endsWith(" NOT VALID");
+        }
+    }
 
     /** Shard format 1 has no {@code converted}. */
     public Replacement {
@@ -34,7 +39,7 @@ public record Replacement(String table, String staged, List<Part> parts, List<St
         return new Replacement(table, staged, parts, columns);
     }
 
-    String stagingSchema() {
+    public String stagingSchema() {
         return Sql.identifier(Objects.requireNonNull(
                 SqlText.mentions(staged).iterator().next().schema()));
     }
@@ -68,6 +73,11 @@ public record Replacement(String table, String staged, List<Part> parts, List<St
                 + grants(session, table, staged)
                 + Sql.script(
                         session.texts(SCOPE.render("shard/replace#drop_policies"), (Object) new String[] {staged}));
+    }
+
+    /** Statements that take from the owner of {@code target} the rights that it has given up on {@code source}. */
+    public static String ownersRights(Session session, String source, String target) {
+        return Sql.script(session.texts(SCOPE.render("shard/replace#owners_rights"), target, source));
     }
 
     /** Statements that give {@code target} exactly the grants that {@code source} has now. */

@@ -18,9 +18,9 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.UnaryOperator;
-import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
 /**
@@ -28,33 +28,23 @@ import java.util.stream.Collectors;
  * server says what it does, by running it on those twins in a transaction that is rolled back.
  */
 public record Drafter(Session session, PlanDraft.Question question, UnaryOperator<String> defaultSetting) {
-    private static final String CODE = "cannot_draft";
-
-    private static final String NEW_TYPE = "\\bTYPE\\s+(?<type>(?:[^,;()]|\\([^)]*\\))+?)\\s+USING\\b";
-    private static final Pattern CONVERSION = Pattern.compile("(?i)" + NEW_TYPE);
-
-    /** A USING that only casts the column to its new type, as the copy does anyway. */
-    private static final Pattern CAST = Pattern.compile("(?i)\\s(?<column>\\S+)\\s+(?:SET\\s+DATA\\s+)?" + NEW_TYPE
-            + "\\s+\\k<column>\\s*::\\s*\\k<type>\\s*(?=[,;]|$)");
-
     public PlanDraft draft() {
         String alter = question.request().alter().strip();
-        if (CONVERSION.matcher(CAST.matcher(alter).replaceAll("")).find()) {
-            throw refusal(
-                    "USING converts the values in a way that a rollback would have to undo",
-                    "leave it out if a cast will do; otherwise give the conversion in rows, and its inverse in record");
-        }
+        DraftedSql sql = DraftedSql.of(alter);
         session.begin("ISOLATION LEVEL REPEATABLE READ")
                 .execute("SET LOCAL lock_timeout = '200ms'; SET LOCAL statement_timeout = '10s'");
-        List<TableSpec> altered = altered(alter);
+        List<TableSpec> altered = altered(sql.withoutComments());
+        sql.requireOnlyDefinitions();
         Staging staging = Staging.of(session, question.request().dataset(), altered);
         Map<String, String> shortNames = new HashMap<>();
         staging.replacements().forEach(each -> shortNames.put(each.table(), shortName(each.table())));
-        String create =
-                Sql.script(altered.stream().map(spec -> twin(spec, shortNames)).toList())
-                        + SqlText.renamed(alter, shortNames);
+        String create = Sql.script(altered.stream()
+                        .map(spec -> twin(spec, shortNames, sql))
+                        .toList())
+                + SqlText.renamed(alter, shortNames);
         Expansion.create(session, "", staging.around(create));
-        staging.replacements().forEach(this::requireUndoable);
+        sql.requireLastingClauses();
+        staging.replacements().forEach(each -> requireUndoable(each, sql));
         return new PlanDraft(
                 question.store().name(),
                 question.layout().tables().stream()
@@ -96,7 +86,8 @@ public record Drafter(Session session, PlanDraft.Question question, UnaryOperato
                     "its tables are " + Sql.list(question.layout().tables(), TableSpec::name));
         }
         if (altered.isEmpty()) {
-            throw refusal("the statement names no table to change", "give ALTER TABLE or CREATE INDEX statements");
+            throw DraftedSql.refusal(
+                    "the statement names no table to change", "give ALTER TABLE or CREATE INDEX statements");
         }
         return altered;
     }
@@ -106,13 +97,23 @@ public record Drafter(Session session, PlanDraft.Question question, UnaryOperato
                 .getFirst();
     }
 
-    /** LIKE would give the indexes other names, so they are spelled out. */
-    private String twin(TableSpec spec, Map<String, String> shortNames) {
+    /**
+     * LIKE would give the indexes other names, so they are spelled out. It would also make a NOT VALID check valid, which old rows
+     * may break, so that is left for contract to add.
+     */
+    private String twin(TableSpec spec, Map<String, String> shortNames, DraftedSql sql) {
         String table = Table.require(session, spec.name()).name();
         List<String> statements = new ArrayList<>(
                 List.of("CREATE TABLE %s (LIKE %s INCLUDING ALL EXCLUDING INDEXES EXCLUDING STATISTICS);"
                         .formatted(shortNames.get(table), visibleName(table))));
-        Replacement.attachments(session, List.of(table)).stream()
+        List<Attachment> attached = Replacement.attachments(session, List.of(table));
+        attached.stream()
+                .filter(each -> each.isUnvalidatedCheck()
+                        && !sql.names("VALIDATE", each.name())
+                        && !sql.names("DROP", each.name()))
+                .forEach(
+                        each -> statements.add(each.dropConstraintFrom(Objects.requireNonNull(shortNames.get(table)))));
+        attached.stream()
                 .filter(each ->
                         each.valid() && (each.kind() == Attachment.Kind.UNIQUE || each.kind() == Attachment.Kind.INDEX))
                 .sorted(Comparator.comparing(Attachment::kind))
@@ -124,28 +125,41 @@ public record Drafter(Session session, PlanDraft.Question question, UnaryOperato
         return session.texts("SELECT ?::regclass::text", table).getFirst();
     }
 
-    private void requireUndoable(Replacement replacement) {
-        List<Part> after = Replacement.partsOf(session, replacement.staged());
-        List<String> labels = after.stream().map(Part::label).toList();
+    private void requireUndoable(Replacement replacement, DraftedSql sql) {
+        List<String> labels = Replacement.partsOf(session, replacement.staged()).stream()
+                .map(Part::label)
+                .toList();
         for (Part part : replacement.parts()) {
-            if (!labels.contains(part.label())) {
-                throw refusal(
-                        "the statement drops or renames the " + part.label() + " of " + replacement.table(),
-                        "that needs no copy, so do it to the table itself, and draft the rest");
+            if (!labels.contains(part.label()) && !part.canBeAddedAtContract()) {
+                throw dropped(part.label(), replacement);
             }
+        }
+        List<String> kept = Replacement.attachments(session, List.of(replacement.staged())).stream()
+                .map(Attachment::name)
+                .toList();
+        for (Attachment each : Replacement.attachments(session, List.of(replacement.table()))) {
+            if (sql.names("DROP", each.name()) && !kept.contains(each.name())) {
+                throw dropped("constraint " + each.name(), replacement);
+            }
+        }
+        if (session.isTrue(
+                "SELECT EXISTS (SELECT FROM pg_attribute WHERE attrelid = ?::regclass AND attisdropped)",
+                replacement.staged())) {
+            throw DraftedSql.needsNoCopy("the statement drops a column of " + replacement.table()
+                    + " and adds it again, where the copy would keep its values");
         }
         List<String> had =
                 Table.names(Table.require(session, replacement.table()).columns());
         for (Table.Column column : Table.require(session, replacement.staged()).columns()) {
             if (!had.contains(column.name()) && !column.generated()) {
-                throw refusal(
+                throw DraftedSql.refusal(
                         "the statement adds the column " + column.name() + ", which a rollback would lose",
                         "add it to the table itself, with no default or a constant one, and draft the rest");
             }
         }
     }
 
-    private static ProblemException refusal(String message, String next) {
-        return ProblemException.refused(CODE, message, next);
+    private static ProblemException dropped(String part, Replacement replacement) {
+        return DraftedSql.needsNoCopy("the statement drops or renames the " + part + " of " + replacement.table());
     }
 }

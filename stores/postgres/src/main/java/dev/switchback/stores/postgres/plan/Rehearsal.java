@@ -8,12 +8,14 @@ import dev.switchback.protocol.orders.Inspection;
 import dev.switchback.protocol.spec.Layout;
 import dev.switchback.protocol.spec.Plan;
 import dev.switchback.stores.api.StoreException;
+import dev.switchback.stores.postgres.catalog.Attachment;
 import dev.switchback.stores.postgres.catalog.Doomed;
 import dev.switchback.stores.postgres.catalog.Keys;
 import dev.switchback.stores.postgres.catalog.MappedTable;
 import dev.switchback.stores.postgres.catalog.Mapping;
 import dev.switchback.stores.postgres.catalog.Resolver;
 import dev.switchback.stores.postgres.catalog.Shadows;
+import dev.switchback.stores.postgres.catalog.SqlText;
 import dev.switchback.stores.postgres.catalog.Table;
 import dev.switchback.stores.postgres.codegen.Blueprint;
 import dev.switchback.stores.postgres.codegen.Facts;
@@ -34,6 +36,7 @@ import dev.switchback.stores.postgres.sql.Remarks;
 import dev.switchback.stores.postgres.sql.Scope;
 import dev.switchback.stores.postgres.sql.Sql;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 
@@ -92,7 +95,7 @@ public record Rehearsal(
 
         boolean shadowed = Shadows.create(session, request.layout(), plan, id);
         if (shadowed) {
-            OwnZone.execute(session, real, Sql.lines(old.tables(), table -> fill(old, table, id)));
+            OwnZone.execute(session, real, Sql.lines(old.tables(), table -> fill(session, old, table, id)));
         }
         session.execute("SET LOCAL lock_timeout = '200ms'");
         LayoutId nextId = new LayoutId(request.layout().id().value() + 1);
@@ -101,7 +104,10 @@ public record Rehearsal(
                 request.layout(),
                 plan,
                 nextId,
-                shadowed ? "" : "LOCK TABLE " + String.join(", ", old.tableNames()) + ";");
+                shadowed ? "" : "LOCK TABLE " + String.join(", ", old.tableNames()) + ";",
+                // Against the real tables, because their copies have no rights or row security.
+                () -> replacements.forEach(
+                        new OverwrittenTraits(session, Objects.toString(plan.create(), ""))::requireNone));
         requireSafeguards(session, old, doomed, expansion);
         Conversions.requireSettings(session, expansion.replacements(), plan.create());
         Layout next = request.layout().successor(nextId, plan);
@@ -155,16 +161,23 @@ public record Rehearsal(
         }
     }
 
-    private static String fill(Mapping real, MappedTable table, String schema) {
+    /** LIKE has made the copy's checks valid, also those that old rows may break. */
+    private static String fill(Session session, Mapping real, MappedTable table, String schema) {
         List<Table.Column> writable = table.table().writable();
-        return new Scope()
-                .with("shadow", Shadows.nameOf(table.table(), schema))
-                .with("table", table.name())
-                .with("columns", Sql.columns("", Table.names(writable)))
-                .with("key", Sql.columns("t.", table.key()))
-                .with("root", real.root().name())
-                .with("rootKey", Sql.columns("t.", real.root().key()))
-                .with("sample", SAMPLE)
-                .render("shard/shard#fill_shadow");
+        String shadow = Shadows.nameOf(table.table(), schema);
+        List<Attachment> unvalidated = Replacement.attachments(session, List.of(table.name())).stream()
+                .filter(each -> each.isUnvalidatedCheck() && each.relation().equals(table.name()))
+                .toList();
+        return Sql.lines(unvalidated, check -> check.dropConstraintFrom(shadow))
+                + new Scope()
+                        .with("shadow", shadow)
+                        .with("table", table.name())
+                        .with("columns", Sql.columns("", Table.names(writable)))
+                        .with("key", Sql.columns("t.", table.key()))
+                        .with("root", real.root().name())
+                        .with("rootKey", Sql.columns("t.", real.root().key()))
+                        .with("sample", SAMPLE)
+                        .render("shard/shard#fill_shadow")
+                + Sql.lines(unvalidated, check -> SqlText.renamed(check.sql(), Map.of(table.name(), shadow)));
     }
 }

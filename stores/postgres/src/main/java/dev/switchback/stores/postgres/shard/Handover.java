@@ -178,13 +178,28 @@ record Handover(
         attached.forEach(each -> script.add(again(each, made)));
         foreignKeys.forEach(key -> script.add(key.add() + key.commentAgain()));
         script.add(rememberUnvalidated(names));
+        // Last, because the statements above may need them.
+        Stream.concat(
+                        oldRelations().stream(),
+                        sequences.stream().filter(Sequence::identity).map(Sequence::name))
+                .forEach(relation -> script.add(Replacement.ownersRights(session, relation, relation)));
         qualifying.restoreSearchPath();
         return Sql.script(script);
     }
 
-    private static String again(Attachment attachment, List<String> statisticsMade) {
+    /** Whether this is a NOT VALID check of an old table that the new one lacks. */
+    boolean adds(Attachment attachment) {
+        return attachment.isUnvalidatedCheck()
+                && !session.isTrue(
+                        "SELECT EXISTS (SELECT FROM pg_constraint WHERE conrelid = ?::regclass AND conname = ?)",
+                        Staging.stagedNames(replacements).get(attachment.table()),
+                        attachment.name());
+    }
+
+    private String again(Attachment attachment, List<String> statisticsMade) {
         return switch (attachment.kind()) {
-            case CHECK, UNIQUE -> attachment.after();
+            case CHECK -> adds(attachment) ? attachment.statements() : attachment.after();
+            case UNIQUE -> attachment.after();
             case INDEX -> attachment.valid() ? attachment.after() : "";
             case FOREIGN_KEY -> "";
             case STATISTICS -> statisticsMade.contains(attachment.name()) ? "" : attachment.statements();

@@ -102,6 +102,9 @@ public record HandoverCheck(Handover handover, Expansion expansion) {
                         "run amend, or drop it from " + replacement.staged())));
         for (Part part : present) {
             Optional<Part> namesake = namesake(part, made);
+            if (namesake.isEmpty() && part.canBeAddedAtContract()) {
+                continue;
+            }
             if (namesake.isEmpty()) {
                 blockers.add(Blocker.of(
                         CODE,
@@ -143,6 +146,8 @@ public record HandoverCheck(Handover handover, Expansion expansion) {
                 String drop =
                         "DROP %s IF EXISTS %s ON %s;".formatted(each.kind(), Sql.identifier(each.name()), each.table());
                 attempt(each.label(), drop + each.sql(), names);
+            } else if (handover.adds(each)) {
+                attempt(each.label(), each.sql(), names);
             }
         }
         session().execute("ROLLBACK TO trial; RELEASE trial");

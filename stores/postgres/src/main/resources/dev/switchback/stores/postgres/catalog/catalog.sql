@@ -15,11 +15,7 @@ SELECT json_build_object(
       (3, m.relpersistence <> 'p', 'is unlogged or temporary, so a crash would empty it', format('run ALTER TABLE %s SET LOGGED', m.oid::regclass)),
       (4, c.relkind = 'r' AND EXISTS (SELECT FROM pg_inherits WHERE m.oid IN (inhrelid, inhparent)), 'uses inheritance, which is not supported',
        'attach the children as partitions of a partitioned table, or part them with NO INHERIT'),
-      (5, m.oid = c.oid AND row_security_active(m.oid) AND NOT (
-            SELECT bool_or(polpermissive AND polcmd = '*' AND lets_all_through) AND bool_and(polpermissive OR lets_all_through)
-            FROM pg_policy, LATERAL (SELECT pg_get_expr(polqual, polrelid) IS NOT DISTINCT FROM 'true' AND coalesce(pg_get_expr(polwithcheck, polrelid), 'true') = 'true') p(lets_all_through)
-            WHERE polrelid = m.oid AND EXISTS (SELECT FROM unnest(polroles) role WHERE role = 0 OR pg_has_role(role, 'USAGE'))) IS TRUE
-          AND pg_has_role(m.relowner, 'USAGE'),
+      (5, m.oid = c.oid AND ${hidesRows} AND pg_has_role(m.relowner, 'USAGE'),
        'forces row-level security, which would hide rows from the copy',
        format('run CREATE POLICY switchback ON %s TO %I USING (true) and keep restrictive policies off that role, or give it BYPASSRLS', m.oid::regclass, current_user)),
       (6, m.relhasrules AND EXISTS (SELECT FROM pg_rewrite WHERE ev_class = m.oid), 'has rules, which are not supported', 'replace them with triggers'),
@@ -83,6 +79,13 @@ SELECT json_build_object(
 FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace,
      LATERAL (SELECT ARRAY(SELECT relid::oid FROM pg_partition_tree(c.oid) WHERE level > 0 ORDER BY level, relid::text COLLATE "C") AS members OFFSET 0) tree
 WHERE c.oid = coalesce(to_regclass(?), to_regclass(quote_ident(?)))
+
+-- name: hides_rows
+-- A condition: row security may hide rows of the table m from the current role, or refuse its writes.
+row_security_active(m.oid) AND NOT (
+  SELECT bool_or(polpermissive AND polcmd = '*' AND lets_all_through) AND bool_and(polpermissive OR lets_all_through)
+  FROM pg_policy, LATERAL (SELECT pg_get_expr(polqual, polrelid) IS NOT DISTINCT FROM 'true' AND coalesce(pg_get_expr(polwithcheck, polrelid), 'true') = 'true') p(lets_all_through)
+  WHERE polrelid = m.oid AND EXISTS (SELECT FROM unnest(polroles) role WHERE role = 0 OR pg_has_role(role, 'USAGE'))) IS TRUE
 
 -- name: columns_used
 SELECT format('%I.%I', n.nspname, c.relname) AS table, a.attname AS column

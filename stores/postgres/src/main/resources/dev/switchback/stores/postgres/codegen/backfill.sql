@@ -115,7 +115,7 @@ DECLARE
 BEGIN
   _sample := ARRAY(SELECT ${rootKey} FROM ${rootTable} t TABLESAMPLE SYSTEM (_percent) ORDER BY ${rootKeyColumns});
   _records := cardinality(_sample) * 100 / _percent;
-  _last := (SELECT ${rootKey} FROM ${root} t ORDER BY ${rootKeyDescending} LIMIT 1);
+  _last := (SELECT ${rootKey} FROM ${root} t WHERE ${seesAllRows} ORDER BY ${rootKeyDescending} LIMIT 1);
   _bounds := ARRAY(
     SELECT DISTINCT bound FROM (
       SELECT _sample[cardinality(_sample) * i / parts] FROM least(64, _records / 1000) parts, generate_series(1, parts - 1) i

@@ -20,7 +20,7 @@ CREATE FUNCTION ${code}.keys_between(_after ${code}.key, _upto ${code}.key, _lim
 RETURNS ${code}.key[] LANGUAGE plpgsql STABLE AS $switchback$
 #variable_conflict use_column
 BEGIN
-  RETURN ARRAY(SELECT ${rootKey} FROM (${rootKeysBetween}) t);
+  RETURN ARRAY(SELECT ${rootKey} FROM (${rootKeysBetween}) t WHERE ${seesAllRows});
 END $switchback$;
 
 CREATE FUNCTION ${code}.have_roots(_keys ${code}.key[]) RETURNS boolean[] LANGUAGE plpgsql STABLE AS $switchback$

@@ -83,7 +83,7 @@ BEGIN
     UPDATE ${state}.ranges SET verified_to = NULL, verified = false, verified_records = 0;
     -- What has been inserted since the last round gets a range with an end.
     SELECT * INTO _open FROM ${state}.ranges WHERE upto IS NULL;
-    _last := (SELECT ${rootKey} FROM ${root} t ORDER BY ${rootKeyDescending} LIMIT 1);
+    _last := (SELECT ${rootKey} FROM ${root} t WHERE ${seesAllRows} ORDER BY ${rootKeyDescending} LIMIT 1);
     IF _last.k1 IS NOT NULL AND (_open.after IS NULL OR _last > (${code}.keys_of(_open.after))[1]) THEN
       UPDATE ${state}.ranges SET upto = ${code}.parts_of(_last) WHERE id = _open.id;
       INSERT INTO ${state}.ranges (id, after, copied) VALUES (_open.id + 1, ${code}.parts_of(_last), true);

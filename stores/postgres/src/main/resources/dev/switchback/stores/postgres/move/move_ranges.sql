@@ -270,7 +270,7 @@ BEGIN
     UPDATE ${move}.ranges SET verified_to = NULL, verified = false, verified_records = 0 WHERE link = _link;
     -- What has been inserted since the last round gets a range with an end.
     SELECT * INTO _open FROM ${move}.ranges WHERE link = _link AND upto IS NULL;
-    _last := (SELECT ${rootKey} FROM ${root} t ORDER BY ${rootKeyDescending} LIMIT 1);
+    _last := (SELECT ${rootKey} FROM ${root} t WHERE ${seesAllRows} ORDER BY ${rootKeyDescending} LIMIT 1);
     IF _last.k1 IS NOT NULL AND (_open.after IS NULL OR _last > ${code}.key_of(_open.after)) THEN
       UPDATE ${move}.ranges SET upto = ${code}.parts_of(_last) WHERE link = _link AND id = _open.id;
       INSERT INTO ${move}.ranges (link, id, after, copied) VALUES (_link, _open.id + 1, ${code}.parts_of(_last), true);

@@ -101,6 +101,40 @@ SELECT format('DO %L;', format($do$
     WHERE x.grantee <> relowner), '')
 FROM source
 
+-- name: owners_rights
+-- Each REVOKE comes first, since it takes the right on the columns too.
+WITH source AS (SELECT c.*, ?::text AS target FROM pg_class c WHERE c.oid = ?::regclass)
+SELECT format('REVOKE %s ON %s FROM %s;', x.privilege_type, target, relowner::regrole)
+FROM source, aclexplode(acldefault(CASE relkind WHEN 'S' THEN 's' ELSE 'r' END::"char", relowner)) x
+WHERE relacl IS NOT NULL AND (relowner, x.privilege_type) NOT IN (SELECT grantee, privilege_type FROM aclexplode(relacl))
+UNION ALL
+SELECT format('GRANT %s (%I) ON %s TO %s;', x.privilege_type, attname, target, relowner::regrole)
+FROM source JOIN pg_attribute ON attrelid = source.oid AND NOT attisdropped, aclexplode(attacl) x WHERE x.grantee = relowner
+ORDER BY 1 DESC
+
+-- name: rights
+SELECT coalesce(string_agg(DISTINCT concat_ws(' ', held.name, x.grantee, x.privilege_type, x.is_grantable), ', '), '')
+FROM pg_class c, LATERAL (SELECT coalesce(c.relacl, acldefault('r', c.relowner)), NULL
+                          UNION ALL SELECT attacl, attname FROM pg_attribute WHERE attrelid = c.oid) held(acl, name), aclexplode(held.acl) x
+WHERE c.oid = ?::regclass
+
+-- name: overwritten
+-- What the plan's SQL may have given the new table that is neither the default nor the old table's, and a query that says if it has.
+${pair}
+SELECT what, format('SELECT %L::boolean', given) AS test
+FROM pair, pg_class o, pg_class n, LATERAL (VALUES
+  ('the row-level security', n.relrowsecurity > o.relrowsecurity OR n.relforcerowsecurity > o.relforcerowsecurity),
+  ('the owner', n.relowner NOT IN (o.relowner, quote_ident(current_user)::regrole))) trait(what, given)
+WHERE o.oid = old_id AND n.oid = new_id
+UNION ALL
+SELECT format('the identity column %I', c.name),
+       format('SELECT %L OR is_called OR last_value <> %s FROM %s',
+              a.attidentity <> c.attidentity OR n.seqincrement NOT IN (1, o.seqincrement) OR n.seqstart NOT IN (1, o.seqstart) OR n.seqcycle > o.seqcycle,
+              n.seqstart, n.seqrelid::regclass)
+FROM pair, namesake c, pg_attribute a, pg_sequence o, pg_sequence n
+WHERE c.attidentity <> '' AND (a.attrelid, a.attname) = (new_id, c.name) AND a.attidentity <> ''
+  AND o.seqrelid = pg_get_serial_sequence(old_id::text, c.name)::regclass AND n.seqrelid = pg_get_serial_sequence(new_id::text, c.name)::regclass
+
 -- name: comments
 WITH o AS (SELECT ?::regclass::oid AS id),
 piece(class, id, part) AS (SELECT 'pg_class'::regclass, id, n FROM o, generate_series(0, (SELECT relnatts FROM pg_class WHERE oid = o.id)) n)

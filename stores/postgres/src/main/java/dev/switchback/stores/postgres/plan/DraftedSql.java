@@ -1,0 +1,224 @@
+package dev.switchback.stores.postgres.plan;
+
+import dev.switchback.protocol.ProblemException;
+import dev.switchback.stores.postgres.catalog.SqlText;
+import dev.switchback.stores.postgres.catalog.Table;
+import dev.switchback.stores.postgres.sql.Sql;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import java.util.regex.MatchResult;
+
+/**
+ * The statements that a plan is drafted from. They only ever run on empty twins, so each must be of a kind whose whole effect
+ * is on a definition that the twin keeps through contract. What is not known to be is refused.
+ */
+record DraftedSql(List<Words> statements) {
+    private static final List<String> STATEMENTS = List.of(
+            "ALTER TABLE",
+            "CREATE INDEX",
+            "CREATE UNIQUE INDEX",
+            "CREATE TYPE",
+            "CREATE DOMAIN",
+            "CREATE COLLATION",
+            "CREATE FUNCTION",
+            "CREATE SEQUENCE",
+            "CREATE EXTENSION",
+            "SET");
+
+    /** The twin shows whether those that add, drop or rename something can be undone. */
+    private static final List<String> TABLE_CLAUSES = List.of(
+            "ADD", "DROP", "RENAME", "VALIDATE", "ALTER CONSTRAINT", "SET (", "SET TABLESPACE", "SET ACCESS METHOD");
+
+    private static final List<String> COLUMN_CLAUSES = List.of(
+            "TYPE",
+            "SET DATA TYPE",
+            "SET DEFAULT",
+            "DROP DEFAULT",
+            "SET NOT NULL",
+            "DROP NOT NULL",
+            "SET STORAGE",
+            "SET COMPRESSION",
+            "SET EXPRESSION",
+            "DROP EXPRESSION",
+            "ADD GENERATED");
+
+    /** A statement, or a part of one. */
+    record Words(List<MatchResult> all) {
+        boolean startsWith(String keywords) {
+            List<String> wanted = List.of(keywords.toLowerCase(Locale.ROOT).split(" ", -1));
+            return all.size() >= wanted.size()
+                    && all.subList(0, wanted.size()).stream()
+                            .map(word -> word.group().toLowerCase(Locale.ROOT))
+                            .toList()
+                            .equals(wanted);
+        }
+
+        boolean startsWithAny(List<String> choices) {
+            return choices.stream().anyMatch(this::startsWith);
+        }
+
+        /** Without these keywords, if it starts with them. */
+        Words after(String keywords) {
+            return startsWith(keywords) ? skip(keywords.split(" ", -1).length) : this;
+        }
+
+        Words skip(int count) {
+            return new Words(all.subList(Math.min(count, all.size()), all.size()));
+        }
+
+        /** The parts between the separators that are in no brackets. */
+        List<Words> split(String separator) {
+            List<Words> parts = new ArrayList<>();
+            int start = 0;
+            int depth = 0;
+            for (int i = 0; i < all.size(); i++) {
+                String word = all.get(i).group();
+                depth += word.equals("(") || word.equals("[") ? 1 : word.equals(")") || word.equals("]") ? -1 : 0;
+                if (depth == 0 && word.equalsIgnoreCase(separator)) {
+                    parts.add(new Words(all.subList(start, i)));
+                    start = i + 1;
+                }
+            }
+            parts.add(skip(start));
+            return parts;
+        }
+
+        List<String> spelled() {
+            return all.stream().map(word -> Table.spelled(word.group())).toList();
+        }
+
+        String first() {
+            return all.isEmpty() ? "" : spelled().getFirst();
+        }
+
+        String text() {
+            return SqlText.joined(all);
+        }
+    }
+
+    /** One of the actions of an ALTER TABLE. */
+    private record Clause(String table, Words words) {
+        boolean isOfColumn() {
+            return words.startsWith("ALTER") && !words.startsWith("ALTER CONSTRAINT");
+        }
+
+        String column() {
+            return words.after("ALTER").after("COLUMN").first();
+        }
+
+        Words ofColumn() {
+            return words.after("ALTER").after("COLUMN").skip(1);
+        }
+
+        boolean retypes() {
+            return isOfColumn() && ofColumn().after("SET DATA").startsWith("TYPE");
+        }
+
+        /** Whether it has a USING that does more than cast the column to its new type, as the copy does anyway. */
+        boolean converts() {
+            List<Words> parts = ofColumn().after("SET DATA").after("TYPE").split("USING");
+            if (parts.size() == 1) {
+                return false;
+            }
+            List<String> cast = new ArrayList<>(List.of(column(), ":", ":"));
+            cast.addAll(parts.getFirst().spelled());
+            return parts.size() > 2 || !parts.getLast().spelled().equals(cast);
+        }
+
+        boolean lastsThroughContract() {
+            return isOfColumn()
+                    ? ofColumn().startsWithAny(COLUMN_CLAUSES)
+                    : words.startsWithAny(TABLE_CLAUSES) && !words.startsWith("SET TABLESPACE pg_default");
+        }
+    }
+
+    static DraftedSql of(String sql) {
+        return new DraftedSql(SqlText.statements(sql).stream().map(Words::new).toList());
+    }
+
+    String withoutComments() {
+        return Sql.join(";\n", statements, Words::text);
+    }
+
+    /** To be asked before any of them runs. */
+    void requireOnlyDefinitions() {
+        boolean altered = false;
+        for (Words each : statements) {
+            if (!each.startsWithAny(STATEMENTS)) {
+                throw refusal(
+                        "the statement "
+                                + SqlText.joined(each.all().stream().limit(2).toList())
+                                + " would reach only an empty twin of the table",
+                        "run it by itself, before start or after contract; a draft takes ALTER TABLE and CREATE INDEX");
+            }
+            if (altered && each.startsWith("SET")) {
+                throw refusal(
+                        "a SET comes after an ALTER TABLE, and the copy converts all values under the same settings",
+                        "put it first");
+            }
+            altered |= each.startsWith("ALTER TABLE");
+        }
+        Set<List<String>> retyped = new HashSet<>();
+        for (Clause each : clauses().stream().filter(Clause::retypes).toList()) {
+            if (each.converts()) {
+                throw refusal(
+                        "USING converts the values in a way that a rollback would have to undo",
+                        "leave it out if a cast will do; otherwise give the conversion in rows, and its inverse in record");
+            }
+            if (!retyped.add(List.of(each.table(), each.column()))) {
+                throw refusal(
+                        "the statement changes the type of " + each.column() + " twice, and the copy casts it once",
+                        "give only the last type");
+            }
+        }
+    }
+
+    /** To be asked once the server has run them, so that it is the one to name a mistake in their syntax. */
+    void requireLastingClauses() {
+        for (Clause each : clauses()) {
+            if (!each.lastsThroughContract()) {
+                throw needsNoCopy("contract gives the new table the old one's row-level security, owner, identity,"
+                        + " triggers and settings, which would undo "
+                        + each.words().text());
+            }
+        }
+    }
+
+    /** Whether a clause with this verb, such as DROP, names the constraint. */
+    boolean names(String verb, String constraint) {
+        return clauses().stream()
+                .map(Clause::words)
+                .filter(words -> words.startsWith(verb + " CONSTRAINT"))
+                .anyMatch(words -> words.skip(2).after("IF EXISTS").first().equals(constraint));
+    }
+
+    private List<Clause> clauses() {
+        List<Clause> clauses = new ArrayList<>();
+        for (Words each : statements) {
+            if (each.startsWith("ALTER TABLE")) {
+                Words named = each.after("ALTER TABLE")
+                        .after("IF EXISTS")
+                        .after("ONLY")
+                        .after("(");
+                Words table = named.skip(1).startsWith(".") ? named.skip(2) : named;
+                table.skip(1)
+                        .after(")")
+                        .after("*")
+                        .split(",")
+                        .forEach(words -> clauses.add(new Clause(table.first(), words)));
+            }
+        }
+        return clauses;
+    }
+
+    static ProblemException needsNoCopy(String message) {
+        return refusal(message, "that needs no copy, so do it to the table itself, and draft the rest");
+    }
+
+    static ProblemException refusal(String message, String next) {
+        return ProblemException.refused("cannot_draft", message, next);
+    }
+}
