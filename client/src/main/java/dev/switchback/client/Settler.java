@@ -78,7 +78,8 @@ final class Settler {
             return;
         }
         SwitchbackException first = failures.get(0);
-        if (transaction == 0) {
+        // For one that wrote, stale_read says that it was undone for no fault of its own.
+        if (transaction == 0 || (parts.size() == 1 && first.code().equals("stale_read"))) {
             throw SqlFailures.runAgain(first.getMessage(), first);
         }
         if (failures.stream().filter(failure -> failure.code().equals("misfit")).count() == parts.size()) {

@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -97,6 +98,38 @@ final class LinkConfirmer implements Confirmer {
         return replies;
     }
 
+    /** A rejection is a read. It stands if nothing has been undone between the round before it and the round after. */
+    @Override
+    public Function<DataReply, Optional<DataReply>> judgeOfRejections(Pending write) {
+        if (!mayUndo()) {
+            return Optional::of;
+        }
+        Operation first = write.operations().getFirst();
+        AtomicLong markBefore = new AtomicLong();
+        return rejection -> {
+            Outbox.Taken taken;
+            try {
+                taken = end.courier().settle(SQL_PATIENCE).get();
+            } catch (ExecutionException late) {
+                return Optional.of(mirrorUnavailable("the other store has not confirmed what was read" + because()));
+            } catch (InterruptedException stopping) {
+                Thread.currentThread().interrupt();
+                return Optional.of(READ_AGAIN);
+            }
+            if (!stands(taken, first.epoch(), markBefore.getAndSet(taken.mark()))) {
+                return Optional.empty();
+            }
+            return Optional.of(taken.alone() ? rejection : unlessUnvouched(first, rejection));
+        };
+    }
+
+    private DataReply unlessUnvouched(Operation operation, DataReply reply) {
+        List<Epoch> vouched = vouchedEpochs();
+        return vouches(vouched, slicing.sliceOf(operation.key()).bucket(), operation.epoch())
+                ? reply
+                : notVouched(vouched);
+    }
+
     /** The old store holds every settled version, so it can list a link whose slices are split between the stores. */
     @Override
     public CompletableFuture<DataReply> confirm(ListRequest request, Answers answers) {
@@ -137,7 +170,8 @@ final class LinkConfirmer implements Confirmer {
             Optional<String> why =
                     wrote ? outbox.whyUndone(taken, request.mark(), request.transaction()) : Optional.empty();
             if (why.isPresent() || !wrote) {
-                return why.map(this::undone).orElseGet(() -> staleRead("a write that it may have seen was undone"));
+                return why.map(reason -> reason.equals(Outbox.BUSY) ? staleRead(reason) : undone(reason))
+                        .orElseGet(() -> staleRead("a write that it may have seen was undone"));
             }
         }
         // A transaction's writes may be to other tables alone, so that it settled proves nothing about the fence.
@@ -243,6 +277,12 @@ final class LinkConfirmer implements Confirmer {
     }
 
     private DataReply undone(String reason) {
+        if (reason.equals(Outbox.BUSY)) {
+            return DataReply.failed(503, "shard_busy", reason);
+        }
+        if (reason.startsWith(Outbox.PARTLY)) {
+            return unknown(reason);
+        }
         return DataReply.failed(
                 422, "misfit", "the write does not fit the old store, which is kept until contract: " + reason);
     }

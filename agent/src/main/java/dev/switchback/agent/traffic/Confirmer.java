@@ -6,6 +6,7 @@ import dev.switchback.stores.api.Answers;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 
 /** Stands between a store's answers and their clients, where another store must agree first. */
 public interface Confirmer {
@@ -18,6 +19,14 @@ public interface Confirmer {
 
     /** The reply for each request, once it may be given. None of them fails. */
     List<CompletableFuture<DataReply>> confirm(List<Pending> group, Answers answers);
+
+    /**
+     * Judges each rejection of one write, which may tell of another write that is then undone. The function may block. It gives the
+     * reply, or nothing if the write should be tried again.
+     */
+    default Function<DataReply, Optional<DataReply>> judgeOfRejections(Pending write) {
+        return Optional::of;
+    }
 
     CompletableFuture<DataReply> confirm(ListRequest request, Answers answers);
 }

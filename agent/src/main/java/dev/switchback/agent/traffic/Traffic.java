@@ -78,7 +78,7 @@ public final class Traffic {
         this.latency = shared.latency();
         this.shadowReads = shared.shadowReads();
         Duration headStart = slicing.target() == null ? Gathering.USUAL : HEAD_START_IN_A_MOVE;
-        this.writes = new Lanes(WRITE_LANES, headStart, shared.threads(), this::write);
+        this.writes = new Lanes(WRITE_LANES, headStart, confirmer.mayUndo(), shared.threads(), this::write);
         this.reads = new Lanes(READ_LANES, headStart, shared.threads(), this::read);
     }
 
@@ -203,7 +203,8 @@ public final class Traffic {
                 group.forEach(this::writeApart);
             } else if (oneIsAtFault && group.size() > 1) {
                 halves(group, this::write);
-            } else if (e.kind() == StoreException.Kind.CONTENDED) {
+            } else if (e.kind() == StoreException.Kind.CONTENDED
+                    || (e.kind() == StoreException.Kind.REJECTED && confirmer.mayUndo() && !isTooLarge(e))) {
                 group.forEach(this::writeApart);
             } else {
                 group.forEach(pending -> pending.answer(failedWrite(e)));
@@ -226,14 +227,17 @@ public final class Traffic {
     private void writeApart(Pending pending) {
         // The first try is short, so that the innocent writes of a failed group do not queue behind the guilty ones.
         AtomicBoolean first = new AtomicBoolean(true);
+        var judge = confirmer.judgeOfRejections(pending);
         inTurn(waitingApart, pending, () -> {
             try {
                 return Optional.of(send(List.of(pending), first.getAndSet(false) ? Duration.ofMillis(5) : LONE_ROW_WAIT)
                         .getFirst());
             } catch (StoreException e) {
-                return e.kind() == StoreException.Kind.CONTENDED
-                        ? Optional.empty()
-                        : Optional.of(CompletableFuture.completedFuture(failedWrite(e)));
+                return switch (e.kind()) {
+                    case CONTENDED -> Optional.empty();
+                    case REJECTED -> judge.apply(failedWrite(e)).map(CompletableFuture::completedFuture);
+                    default -> Optional.of(CompletableFuture.completedFuture(failedWrite(e)));
+                };
             }
         });
     }

@@ -10,6 +10,12 @@ import java.util.Optional;
 /** How one end of a link sends its writes to the other, and receives the other's. */
 public interface Outbox {
 
+    /** The reason for undoing a write that is not at fault, and may be sent again. */
+    String BUSY = "a row that it needs in the old store was locked";
+
+    /** Begins the reason for undoing a transaction that has written other tables too. */
+    String PARTLY = "its writes to the dataset were undone, and those to other tables stay: ";
+
     /**
      * The outbox and the fences, from one snapshot.
      *

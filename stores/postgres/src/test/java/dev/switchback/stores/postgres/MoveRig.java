@@ -467,6 +467,10 @@ final class MoveRig implements AutoCloseable {
                     row.getLong(2),
                     false);
             Database.execute(connection, sql);
+            if (ticket.undoable()) {
+                statement.execute(
+                        SqlTicket.readsStandStatement(orders.name()).replace("?, ?", "NULL, " + ticket.mark()));
+            }
             connection.commit();
             long deadline = System.nanoTime() + PATIENCE.toNanos();
             DataReply reply;

@@ -42,6 +42,10 @@ class OwnParcelTest {
         move("", withParts, cutOver).stopAgent();
         String parts = withParts ? ", \"parts\": [{\"n\": 1}, {\"n\": 2}]" : "";
         OwnParcel overtaken = write(Kind.PATCH, "1", "{\"price\": 1.1}");
+        if (cutOver) {
+            // The new store takes no write on top of an entry.
+            authority().alter(sql("DELETE FROM ${move}.outbox"));
+        }
         List<OwnParcel> parcels = List.of(
                 write(Kind.PATCH, "1", "{\"price\": 1.10, \"spec\": {\"a\": [null]}" + parts + "}"),
                 write(Kind.PATCH, "2", "{}"),
@@ -53,7 +57,7 @@ class OwnParcelTest {
         assertThat(receiver().landOwn(List.of(overtaken))).isFalse();
         assertThat(receiver().landOwn(parcels.subList(0, 1))).isFalse();
         assertStoresAgree();
-        assertThat(sender().holdsTransactions()).isFalse();
+        assertThat(sender().holdsTransactions()).isEqualTo(cutOver);
         for (OwnParcel own : parcels) {
             assertThat(sender().clearOwn(Map.of(own.key(), own.version()))).isTrue();
         }

@@ -1,8 +1,10 @@
 package dev.switchback.stores.postgres.codegen;
 
+import dev.switchback.stores.api.Outbox;
 import dev.switchback.stores.postgres.catalog.Keys;
 import dev.switchback.stores.postgres.catalog.MappedTable;
 import dev.switchback.stores.postgres.catalog.Table;
+import dev.switchback.stores.postgres.jdbc.Errors;
 import dev.switchback.stores.postgres.model.Move;
 import dev.switchback.stores.postgres.model.Transplant;
 import dev.switchback.stores.postgres.sql.Names;
@@ -10,9 +12,8 @@ import dev.switchback.stores.postgres.sql.Scope;
 import dev.switchback.stores.postgres.sql.Sql;
 import java.util.List;
 import java.util.function.Function;
-import java.util.stream.IntStream;
 
-/** Fills in move_fences.sql, move_journal.sql, move_landing.sql, move_outbox.sql, move_own.sql, move_ranges.sql, move_sequences.sql, move_tombstones.sql and move_warming.sql. */
+/** Fills in the templates of a move's functions. */
 public record MoveCode(Blueprint blueprint, Move move, LayoutCode layouts) {
 
     private static final String IN_LINK = " AND link = _link";
@@ -22,6 +23,14 @@ public record MoveCode(Blueprint blueprint, Move move, LayoutCode layouts) {
 
     /** A write's own parcel is held beside its reply, and no limit on replies counts it. */
     private static final int OWN_PARCEL_BYTES = 32 << 10;
+
+    /** The most that one transaction may write in the new store until contract, since it travels in one parcel. */
+    private static final int UNIT_RECORDS = 20_000;
+
+    private static final int UNIT_BYTES = 16 << 20;
+
+    /** Added to an entry's xid, it tells that the transaction has written tables outside the dataset too. */
+    private static final long WIDE = 1L << 62;
 
     /** A writer that asks after more than this many later undoings is told that its outcome is unknown. */
     public static final int UNDONE_KEPT = 10_000;
@@ -42,6 +51,12 @@ public record MoveCode(Blueprint blueprint, Move move, LayoutCode layouts) {
                 .with("parcelBytes", PARCEL_BYTES)
                 .with("ownBytes", OWN_PARCEL_BYTES)
                 .with("undoneKept", UNDONE_KEPT)
+                .with("wide", WIDE)
+                .with("keysBeingPut", keys.names().setting("keys_being_put"))
+                .with("writer", keys.names().setting("writer"))
+                .with("writtenLink", keys.names().setting("written_link"))
+                .with("tiesBefore", keys.names().setting("ties_before"))
+                .with("rekeyed", keys.names().setting("rekeyed"))
                 .with("isOld", move.isOld())
                 .with("sequences", Sql.textArray(sequences))
                 .with("hasSequences", !sequences.isEmpty())
@@ -83,11 +98,19 @@ public record MoveCode(Blueprint blueprint, Move move, LayoutCode layouts) {
 
     private String outbox() {
         Scope scope = scope().with("tables", MappedTable.asOids(blueprint.tables()))
-                .with("keysWithinRecords", Sql.textArray(keysWithinRecords()))
+                .with(
+                        "systemClasses",
+                        Sql.textArray(Errors.SYSTEM_CLASSES.stream().sorted().toList()))
+                .with("busy", Sql.literal(Outbox.BUSY))
+                .with("partly", Sql.literal(Outbox.PARTLY))
+                .with("unitRecords", UNIT_RECORDS)
+                .with("unitBytes", UNIT_BYTES)
                 .with("driftOfKeys", drift(blueprint.tables(), layouts::heldForKeys));
         return LatePosts.added(scope, scope.get("code"), scope.get("move"), "v")
                         .with("entries", scope.render("move/move_outbox#entries"))
                         .render("move/move_outbox#functions")
+                + "\n" + scope.render("move/move_effects#functions")
+                + "\n" + scope.render("move/move_transactions#functions")
                 + "\n" + scope.render("move/move_landing#functions");
     }
 
@@ -103,27 +126,6 @@ public record MoveCode(Blueprint blueprint, Move move, LayoutCode layouts) {
                         .with("loadOld", layouts.loadOne(blueprint.pins().records(blueprint.old())))
                         .with("isUsual", scope.render("move/move_own#usual_in_" + (move.isOld() ? "old" : "new")))
                         .render("move/move_own#functions");
-    }
-
-    /** The foreign keys that can only join rows of one record, each as {@code table name}. */
-    private List<String> keysWithinRecords() {
-        return blueprint.tables().stream()
-                .flatMap(child -> child.table().foreignKeys().stream()
-                        .filter(key -> key.table().equals(child.name())
-                                && blueprint.tables().stream().anyMatch(parent -> joins(key, child, parent))))
-                .map(key -> key.table() + " " + key.name())
-                .toList();
-    }
-
-    private static boolean joins(Table.ForeignKey key, MappedTable child, MappedTable parent) {
-        return key.parent().equals(parent.name())
-                && IntStream.range(0, child.key().size()).allMatch(part -> {
-                    int place = key.columns().indexOf(child.key().get(part));
-                    return place >= 0
-                            && key.parentColumns()
-                                    .get(place)
-                                    .equals(parent.key().get(part));
-                });
     }
 
     private String ranges() {

@@ -28,7 +28,7 @@ public final class Errors {
     public static final String REWRITTEN = "switchback_rewritten";
 
     /** The classes in which the server or our own SQL is at fault. A user's trigger may raise any other. */
-    private static final Set<String> SYSTEM_CLASSES = Set.of(
+    public static final Set<String> SYSTEM_CLASSES = Set.of(
             "0A", "0B", "0L", "0P", "24", "25", "26", "28", "2B", "2D", "34", "3B", "3D", "3F", "40", "42", "53", "55",
             "57", "58", "72", "F0", "HV", "SB", "XX");
 

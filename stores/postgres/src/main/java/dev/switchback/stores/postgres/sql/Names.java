@@ -39,6 +39,11 @@ public record Names(String dataset, String state, String code) {
         return Sql.identifier("switchbackix_" + dataset);
     }
 
+    /** As a literal, the name of a setting of this dataset's own. */
+    public String setting(String purpose) {
+        return Sql.literal("switchback." + purpose + "_" + (dataset.hashCode() & Integer.MAX_VALUE));
+    }
+
     public Scope scope() {
         int lock = dataset.hashCode() & Integer.MAX_VALUE;
         return new Scope()

@@ -158,7 +158,7 @@ FROM ${state}.fences f, ${state}.boot, ${state}.state
 WHERE f.slice = ${sliceOfK} AND admitted AND started_at = pg_postmaster_start_time() AND generation = ${generation}
 
 -- name: before_write_in_move
-  _ignored := set_config(${wrapped}, 'all', true);
+  _ignored := concat(set_config(${wrapped}, 'all', true), CASE WHEN NOT ${isOld} AND _answer.mark IS NOT NULL THEN ${code}.begin_undoable('routed') END);
 
 -- name: is_unsettled_in_move
 EXISTS (SELECT FROM ${move}.outbox t WHERE t.link = ${linkOfK} AND ${versionMatches} OFFSET 0)

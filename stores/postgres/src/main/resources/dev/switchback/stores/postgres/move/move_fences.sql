@@ -192,6 +192,9 @@ BEGIN
     RAISE SQLSTATE 'SB421' USING MESSAGE = 'switchback: the layouts have just changed', HINT = 'Retry the transaction.';
   END IF;
   PERFORM set_config(${wrapped}, CASE WHEN _placement IS NULL THEN 'all' ELSE (_open[1]).link::text END, true);
+  IF NOT ${isOld} THEN
+    PERFORM ${code}.begin_undoable('sql');
+  END IF;
   RETURN (
     SELECT json_build_object('layout', (SELECT layout FROM ${state}.state), 'mark', ${code}.undone_mark(), 'parts', json_agg(part),
                              'undoable', NOT ${isOld})
@@ -210,10 +213,13 @@ DECLARE
   _links integer[] := ARRAY(SELECT link FROM ${move}.links);
   _value ${move}.outbox.${placementPart}%TYPE := _placement;
   _awaited tid[];
-  _began timestamptz := clock_timestamp();
+  _began timestamptz;
 BEGIN
   IF _own IS NULL THEN RETURN true; END IF;
-  _awaited := ARRAY(SELECT ctid FROM ${move}.outbox WHERE link = ANY (_links) AND xid <> _own AND (${placementPart} = _value OR _value IS NULL));
+  PERFORM ${code}.end_undoable();
+  _awaited := ARRAY(SELECT ctid FROM ${move}.outbox WHERE link = ANY (_links) AND xid % ${wide} <> _own
+                    AND (${placementPart} = _value OR _value IS NULL OR (${keyNames}) IN (SELECT * FROM unnest(${code}.own_keys()))));
+  _began := clock_timestamp();
   -- Its snapshot would never show them go.
   IF _awaited <> '{}' AND current_setting('transaction_isolation') NOT LIKE 'read%committed' THEN RETURN false; END IF;
   WHILE EXISTS (SELECT FROM ${move}.outbox WHERE ctid = ANY (_awaited)) LOOP

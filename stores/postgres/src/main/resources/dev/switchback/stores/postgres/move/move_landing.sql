@@ -26,18 +26,22 @@ BEGIN
   ON CONFLICT (${keyNames}) DO UPDATE SET epoch = excluded.epoch, counter = excluded.counter;
 END $switchback$;
 
--- Whether deleting records and storing them again has no other effect.
+-- Whether deleting records and storing them again loses no column and fires no trigger. Whether it sets off an action, put finds out.
 CREATE FUNCTION ${code}.may_replace() RETURNS boolean LANGUAGE sql STABLE AS $switchback$
   SELECT (SELECT shape FROM ${state}.state) = ${code}.shape()
-     AND NOT EXISTS (SELECT FROM pg_constraint k JOIN pg_class c ON c.oid = k.conrelid JOIN pg_namespace n ON n.oid = c.relnamespace
-                     WHERE confrelid = ANY (${tables}) AND confdeltype IN ('c', 'n', 'd')
-                       AND format('%I.%I %s', nspname, relname, conname) <> ALL (${keysWithinRecords}))
      AND NOT EXISTS (SELECT FROM pg_trigger WHERE ${isOld} AND tgrelid = ANY (${tables}) AND NOT tgisinternal AND tgname NOT LIKE 'switchback\_%'
                        AND strpos(pg_get_triggerdef(oid), ${landing}) = 0)
 $switchback$;
 
--- Records that have swapped unique values can be updated in no order, so with _replace their rows go first.
-CREATE FUNCTION ${code}.put(_keys ${code}.key[], _records ${code}.record[], _replace boolean) RETURNS void LANGUAGE plpgsql AS $switchback$
+-- Stores the records and reads them back. No UPDATE can swap unique values or set an identity column, so with _replace the rows go first.
+-- A row whose key has changed is deleted and inserted too, so a delete action in another table stands only if _may_cascade and
+-- nothing was inserted. Within these records an action may do anything, since the reading back judges it; capture refuses the rest.
+CREATE FUNCTION ${code}.put(_keys ${code}.key[], _records ${code}.record[], _replace boolean, _may_cascade boolean DEFAULT false)
+RETURNS void LANGUAGE plpgsql AS $switchback$
+DECLARE
+  _before ${code}.tie[] := ${code}.ties();
+  _tie text;
+  _ignored text := set_config(${keysBeingPut}, _keys::text, true);
 BEGIN
   SET CONSTRAINTS ALL DEFERRED;
   IF _replace THEN
@@ -45,10 +49,24 @@ BEGIN
   END IF;
   PERFORM ${code}.store_exactly(_keys, _records);
   SET CONSTRAINTS ALL IMMEDIATE;
+  _ignored := set_config(${keysBeingPut}, '', true);
+  SELECT label INTO _tie FROM ${code}.written_since(_before) WHERE acts_on_delete AND parent_lost AND child_changed AND (parent_gained OR NOT _may_cascade);
+  IF FOUND THEN
+    RAISE restrict_violation USING MESSAGE = format('storing it would set off the ON DELETE action of %s', _tie);
+  END IF;
+  PERFORM ${code}.require_same(_keys, _records, ${code}.load_old(_keys));
 END $switchback$;
 
--- Stores the items and reads them back, in one subtransaction. When that fails, halving finds the units at fault.
-CREATE FUNCTION ${code}.try_items(_items ${code}.item[], _replace boolean) RETURNS SETOF ${code}.rejection LANGUAGE plpgsql AS $switchback$
+-- Whether put might succeed with _replace, after this error.
+CREATE FUNCTION ${code}.is_clash(_state text, _constraint text) RETURNS boolean LANGUAGE sql STABLE AS $switchback$
+  SELECT _state IN ('23505', '23P01')
+      OR _constraint = 'switchback_misfit' AND EXISTS (SELECT FROM pg_attribute WHERE attrelid = ANY (${tables}) AND attidentity = 'a')
+$switchback$;
+
+-- Stores the items in one subtransaction. When that fails, halving finds the units at fault. The _impatient count a lock as a fault,
+-- unless the unit has written other tables too, and so would be undone only in part.
+CREATE FUNCTION ${code}.try_items(_link integer, _items ${code}.item[], _replace boolean, _impatient boolean)
+RETURNS SETOF ${code}.rejection LANGUAGE plpgsql AS $switchback$
 #variable_conflict use_column
 DECLARE
   _keys ${code}.key[];
@@ -56,6 +74,9 @@ DECLARE
   _unfit boolean;
   _reason text;
   _units bigint[];
+  _middle bigint;
+  _context text;
+  _constraint text;
 BEGIN
   SELECT array_agg(key), array_agg(record), bool_or(unfit) INTO _keys, _records, _unfit FROM unnest(_items);
   IF _unfit THEN
@@ -69,19 +90,42 @@ BEGIN
       RAISE check_violation USING MESSAGE = _reason;
     END IF;
   END IF;
-  PERFORM ${code}.put(_keys, _records, _replace);
-  PERFORM ${code}.require_same(_keys, _records, ${code}.load_old(_keys)), ${code}.set_versions(_items);
+  -- A restored disk may have rows that were pointed elsewhere before the delete. The new store's own tables know nothing of the old one's.
+  PERFORM ${code}.put(_keys, _records, _replace, ${isOld} AND NOT doubt) FROM ${move}.links WHERE link = _link;
+  PERFORM ${code}.set_versions(_items);
   IF NOT ${isOld} AND EXISTS (SELECT FROM ${move}.misfits) THEN
     DELETE FROM ${move}.misfits
     WHERE ctid = ANY (ARRAY(SELECT (SELECT t.ctid FROM ${move}.misfits t WHERE ${versionMatches}) FROM unnest(_keys) k));
   END IF;
-EXCEPTION WHEN ${dataErrors} THEN
+EXCEPTION WHEN OTHERS OR query_canceled OR assert_failure THEN
+  GET STACKED DIAGNOSTICS _context = PG_EXCEPTION_CONTEXT, _constraint = CONSTRAINT_NAME;
   _units := ARRAY(SELECT DISTINCT unit FROM unnest(_items) ORDER BY 1);
-  IF cardinality(_units) = 1 THEN
-    RETURN NEXT ROW(_units[1], ${reasonOfError}, SQLERRM, SQLSTATE IN ('23505', '23P01'));
+  _reason := CASE WHEN SQLSTATE = '55P03' AND _impatient AND _units[1] < ${wide} THEN ${busy}
+                  ELSE ${code}.reason_to_refuse(SQLSTATE, SQLERRM, _context) END;
+  IF _reason IS NULL THEN
+    RAISE;
+  ELSIF cardinality(_units) = 1 THEN
+    RETURN NEXT ROW(_units[1], _reason, SQLERRM, ${code}.is_clash(SQLSTATE, _constraint));
   ELSE
-    RETURN QUERY SELECT * FROM ${code}.try_items(ARRAY(SELECT i FROM unnest(_items) i WHERE unit <= _units[cardinality(_units) / 2]), _replace);
-    RETURN QUERY SELECT * FROM ${code}.try_items(ARRAY(SELECT i FROM unnest(_items) i WHERE unit > _units[cardinality(_units) / 2]), _replace);
+    _middle := _units[cardinality(_units) / 2];
+    RETURN QUERY SELECT * FROM ${code}.try_items(_link, ARRAY(SELECT i FROM unnest(_items) i WHERE unit <= _middle), _replace, _impatient);
+    RETURN QUERY SELECT * FROM ${code}.try_items(_link, ARRAY(SELECT i FROM unnest(_items) i WHERE unit > _middle), _replace, _impatient);
+  END IF;
+END $switchback$;
+
+-- Removes the rows of misfits, but for those that another table of this store needs. They stay as they were until their record fits.
+CREATE FUNCTION ${code}.vacate(_keys ${code}.key[]) RETURNS void LANGUAGE plpgsql AS $switchback$
+DECLARE
+  _half integer := cardinality(_keys) / 2;
+  _context text;
+BEGIN
+  PERFORM ${code}.put(_keys, '{}', false);
+EXCEPTION WHEN OTHERS OR query_canceled OR assert_failure THEN
+  GET STACKED DIAGNOSTICS _context = PG_EXCEPTION_CONTEXT;
+  IF ${code}.reason_to_refuse(SQLSTATE, SQLERRM, _context) IS NULL THEN
+    RAISE;
+  ELSIF _half > 0 THEN
+    PERFORM ${code}.vacate(_keys[:_half]), ${code}.vacate(_keys[_half + 1:]);
   END IF;
 END $switchback$;
 
@@ -91,19 +135,21 @@ $switchback$;
 
 -- The new store keeps what it cannot hold as misfits. The old store refuses it and returns those keys, or says why it may not.
 -- Of the keys in _intact it is known to hold the last acknowledged version.
-CREATE FUNCTION ${code}.store_items(_link integer, _items ${code}.item[], _intact ${code}.key[], OUT _refused ${code}.key[], OUT _doubt text)
+CREATE FUNCTION ${code}.store_items(_link integer, _items ${code}.item[], _intact ${code}.key[], _impatient boolean DEFAULT false,
+                                    OUT _refused ${code}.key[], OUT _doubt text)
 LANGUAGE plpgsql AS $switchback$
 #variable_conflict use_column
 DECLARE
-  _rejections ${code}.rejection[] := ARRAY(SELECT r FROM ${code}.try_items(_items, false) r);
+  _rejections ${code}.rejection[] := ARRAY(SELECT r FROM ${code}.try_items(_link, _items, false, _impatient) r);
   _still bigint[];
   _keys ${code}.key[];
 BEGIN
   IF _rejections <> '{}' THEN
     -- One record may have wanted a unique value that a later one gave up.
-    _rejections := ARRAY(SELECT r FROM ${code}.try_items(${code}.rejected(_items, _rejections), false) r);
+    _rejections := ARRAY(SELECT r FROM ${code}.try_items(_link, ${code}.rejected(_items, _rejections), false, _impatient) r);
     IF EXISTS (SELECT FROM unnest(_rejections) WHERE clash) AND ${code}.may_replace() THEN
-      _still := ARRAY(SELECT r.unit FROM ${code}.try_items(${code}.rejected(_items, ARRAY(SELECT r FROM unnest(_rejections) r WHERE clash)), true) r);
+      _still := ARRAY(SELECT r.unit FROM ${code}.try_items(
+        _link, ${code}.rejected(_items, ARRAY(SELECT r FROM unnest(_rejections) r WHERE clash)), true, _impatient) r);
       _rejections := ARRAY(SELECT r FROM unnest(_rejections) r WHERE NOT clash OR unit IN (SELECT unnest(_still)));
     END IF;
   END IF;
@@ -113,7 +159,7 @@ BEGIN
   _items := ${code}.rejected(_items, _rejections);
   _keys := ARRAY(SELECT key FROM unnest(_items));
   IF NOT ${isOld} THEN
-    PERFORM ${code}.store_old(_keys, '{}'), ${code}.set_versions(_items);
+    PERFORM ${code}.vacate(_keys), ${code}.set_versions(_items);
     INSERT INTO ${move}.misfits
     SELECT _link, (key).*, ${code}.label_of(key), reason, detail, record::text FROM unnest(_items) i JOIN unnest(_rejections) r USING (unit)
     ON CONFLICT (${keyNames}) DO UPDATE SET reason = excluded.reason, detail = excluded.detail, record = excluded.record;
@@ -153,7 +199,7 @@ BEGIN
 END $switchback$;
 
 -- Stores those of the parcel's records that the mirror lacks. The link must be locked.
-CREATE FUNCTION ${code}.store_newer(_link integer, _parcel ${code}.parcel, OUT _refused ${code}.key[], OUT _doubt text)
+CREATE FUNCTION ${code}.store_newer(_link integer, _parcel ${code}.parcel, _impatient boolean DEFAULT false, OUT _refused ${code}.key[], OUT _doubt text)
 LANGUAGE plpgsql AS $switchback$
 #variable_conflict use_column
 DECLARE
@@ -181,7 +227,8 @@ BEGIN
     IF ${code}.owes() THEN
       PERFORM ${code}.save_owed(ARRAY(SELECT key FROM unnest(_items)));
     END IF;
-    SELECT * INTO _refused, _doubt FROM ${code}.store_items(_link, _items, CASE WHEN _parcel.settled IS NOT NULL THEN ${code}.intact(_link, _parcel) END);
+    SELECT * INTO _refused, _doubt
+    FROM ${code}.store_items(_link, _items, CASE WHEN _parcel.settled IS NOT NULL THEN ${code}.intact(_link, _parcel) END, _impatient);
     IF NOT ${isOld} AND EXISTS (SELECT FROM unnest(_items) WHERE unfit) THEN
       -- A record that could not be read is kept as it came, since this is its second copy.
       UPDATE ${move}.misfits t SET record = sent.written
@@ -199,20 +246,23 @@ LANGUAGE plpgsql ${pinned} SET lock_timeout = '2s' AS $switchback$
 DECLARE
   _refused ${code}.key[];
   _began timestamptz := clock_timestamp();
+  _impatient boolean := false;
   _ignored text := ${code}.enter_as_mirror(_link, _parcel.stamps::bigint[]);
 BEGIN
   -- A row that is locked in the new store is most likely a chunk's, which needs the link's lock to commit. Leaving the block frees that.
+  -- One in the old store is the application's, and must not hold up the whole link: after a wait, the write that needs it is refused.
   LOOP
     BEGIN
       _ignored := ${code}.lock_link(_link);
-      _ignored := set_config('lock_timeout', CASE WHEN ${isOld} THEN '2s' ELSE '1ms' END, true);
-      SELECT * INTO _refused, doubt FROM ${code}.store_newer(_link, _parcel);
+      _ignored := set_config('lock_timeout', CASE WHEN NOT ${isOld} THEN '1ms' WHEN _impatient THEN '10ms' ELSE '500ms' END, true);
+      SELECT * INTO _refused, doubt FROM ${code}.store_newer(_link, _parcel, _impatient);
       _ignored := set_config('lock_timeout', '2s', true);
       EXIT;
     EXCEPTION WHEN lock_not_available THEN
       IF clock_timestamp() >= _began + interval '2 seconds' THEN
         RAISE;
       END IF;
+      _impatient := ${isOld} AND NOT (SELECT doubt OR reconciling FROM ${move}.links WHERE link = _link);
     END;
   END LOOP;
   IF ${hasSequences} THEN

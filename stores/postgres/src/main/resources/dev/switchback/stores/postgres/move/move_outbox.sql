@@ -32,8 +32,15 @@ END $switchback$;
 
 ${latePosts}
 
+-- _together ties the records to all else that the transaction writes.
 CREATE FUNCTION ${code}.post(_keys ${code}.key[], _together boolean) RETURNS void LANGUAGE plpgsql AS $switchback$
+DECLARE
+  _writer text := current_setting(${writer}, true);
 BEGIN
+  IF _writer IN ('routed', 'group') THEN
+    PERFORM ${code}.require_settled(_keys), ${code}.require_undoable();
+    _together := _writer = 'routed';
+  END IF;
   INSERT INTO ${move}.outbox
 ${entries};
 END $switchback$;
@@ -41,12 +48,21 @@ END $switchback$;
 -- What our triggers do about a write by SQL.
 CREATE FUNCTION ${code}.capture(_keys ${code}.key[]) RETURNS void LANGUAGE plpgsql AS $switchback$
 DECLARE
-  _open ${move}.fences[] := ${code}.enter_slices(true, ARRAY(SELECT DISTINCT ${sliceOfK} FROM unnest(_keys) k));
+  _open ${move}.fences[];
+  _being_put text := current_setting(${keysBeingPut}, true);
   _wrapped text := coalesce(current_setting(${wrapped}, true), '');
   _who text;
   _lately timestamptz;
   _together CONSTANT boolean := true;
 BEGIN
+  -- Any role can make that setting, so it counts only in a session that could drop our triggers anyway.
+  IF _being_put <> '' AND pg_has_role(session_user, current_user, 'MEMBER') THEN
+    IF EXISTS (SELECT unnest(_keys) EXCEPT SELECT unnest(_being_put::${code}.key[])) THEN
+      RAISE restrict_violation USING MESSAGE = 'a foreign key''s action or a trigger would change another record, in one store only';
+    END IF;
+    RETURN;
+  END IF;
+  _open := ${code}.enter_slices(true, ARRAY(SELECT DISTINCT ${sliceOfK} FROM unnest(_keys) k));
   IF _wrapped = '' THEN
     IF NOT ${isOld} AND EXISTS (SELECT FROM unnest(_open) WHERE NOT alone) THEN
       RAISE SQLSTATE 'SB421' USING MESSAGE = 'switchback: until contract, SQL may write this store only through the DataSource wrapper';
@@ -61,6 +77,14 @@ BEGIN
     RAISE SQLSTATE 'SB421' USING MESSAGE = 'switchback: the transaction began for a placement value of another shard';
   END IF;
   PERFORM ${code}.bump(_keys, 1), set_config('switchback.captured', 'on', true);
+  IF NOT ${isOld} THEN
+    PERFORM ${code}.keep_to_link(link) FROM unnest(_open) WHERE NOT alone;
+    IF current_setting(${writer}, true) = 'group' THEN
+      RAISE lock_not_available USING MESSAGE = 'a write whose triggers write records needs a transaction of its own';
+    ELSIF current_setting(${writer}, true) = 'routed' THEN
+      PERFORM ${code}.require_settled(_keys);
+    END IF;
+  END IF;
   IF ${manySoFar} AND current_setting(${landing}, true) IS DISTINCT FROM 'on' THEN
     IF (SELECT ${inSavepoint} FROM unnest(_keys[:1]) k, LATERAL (SELECT xmin FROM ${state}.versions t WHERE ${versionMatches} OFFSET 0) v) THEN
       INSERT INTO ${code}.late_posts
@@ -68,7 +92,8 @@ ${entries};
       RETURN;
     END IF;
   END IF;
-  PERFORM ${code}.post(_keys, _together);
+  INSERT INTO ${move}.outbox
+${entries};
 END $switchback$;
 
 -- Where the tables' rows are not exactly the ones that these records give.
@@ -106,8 +131,9 @@ DECLARE
 BEGIN
   SELECT * INTO _records, _unfit FROM ${code}.read_out(_keys);
   IF NOT ${isOld} AND EXISTS (SELECT FROM ${move}.misfits) THEN
-    _records := ARRAY(SELECT coalesce((SELECT t.record::${code}.record FROM ${move}.misfits t WHERE ${versionMatches}), r.record)
-                      FROM (SELECT unnest(_keys) AS key, unnest(_records) AS record) r, LATERAL (SELECT (r.key).*) k);
+    _records := ARRAY(SELECT CASE WHEN m.kept THEN m.record::${code}.record ELSE r.record END
+                      FROM (SELECT unnest(_keys) AS key, unnest(_records) AS record) r CROSS JOIN LATERAL (SELECT (r.key).*) k
+                      LEFT JOIN LATERAL (SELECT true AS kept, t.record FROM ${move}.misfits t WHERE ${versionMatches} OFFSET 0) m ON true);
   END IF;
   SELECT array_agg(coalesce(v.epoch, 0)), array_agg(coalesce(v.counter, 0)), array_agg(${sliceOfK}) INTO _parcel.epochs, _parcel.counters, _slices
   FROM unnest(_keys) k LEFT JOIN LATERAL (SELECT epoch, counter FROM ${state}.versions t WHERE ${versionMatches} OFFSET 0) v ON true;
@@ -154,7 +180,7 @@ BEGIN
     tie AS (SELECT DISTINCT a.xid, b.xid AS other FROM entry a JOIN entry b USING (${keyNames})),
     reach AS (SELECT DISTINCT xid, xid AS root FROM entry UNION SELECT tie.other, reach.root FROM reach JOIN tie USING (xid))
     SELECT unit FROM unnest(_keys) WITH ORDINALITY k
-    FULL JOIN (SELECT ${keyNames}, min(root) AS unit FROM entry JOIN reach USING (xid) GROUP BY ${keyNames}) u USING (${keyNames})
+    FULL JOIN (SELECT ${keyNames}, max(root) AS unit FROM entry JOIN reach USING (xid) GROUP BY ${keyNames}) u USING (${keyNames})
     ORDER BY k.ordinality LIMIT cardinality(_keys));
 END $switchback$;
 
@@ -177,8 +203,25 @@ BEGIN
   RETURN NULL;
 END $switchback$;
 
+-- The oldest units of a backlog, as many as fill a parcel, and the last one whole.
+CREATE FUNCTION ${code}.first_units(_link integer, _limit integer) RETURNS ${code}.key[] LANGUAGE plpgsql STABLE AS $switchback$
+#variable_conflict use_column
+DECLARE
+  _keys ${code}.key[] := ARRAY(SELECT DISTINCT ROW(${keyNames})::${code}.key FROM ${move}.outbox WHERE link = _link);
+  _units bigint[] := ${code}.units(_link, _keys);
+  _last integer;
+BEGIN
+  SELECT array_agg(key ORDER BY unit % ${wide} NULLS FIRST, key), array_agg(unit ORDER BY unit % ${wide} NULLS FIRST, key) INTO _keys, _units
+  FROM (SELECT unnest(_keys) AS key, unnest(_units) AS unit) u;
+  _last := coalesce(${code}.parcelful(_keys[:_limit]), _limit);
+  WHILE _units[_last + 1] = _units[_last] LOOP
+    _last := _last + 1;
+  END LOOP;
+  RETURN _keys[:_last];
+END $switchback$;
+
 -- All of the link's outbox, which is whole transactions. A backlog goes in parts. The old store may refuse a transaction, so the
--- new one sends whole slices. The new store refuses nothing, so the old one may send the records in _first ahead of their turn.
+-- new one sends whole units. The new store refuses nothing, so the old one may send the records in _first ahead of their turn.
 CREATE FUNCTION ${code}.take(_link integer, _limit integer, _first text[], OUT admitted_at bigint, OUT reconciling boolean, OUT alone boolean,
   OUT epochs bigint[], OUT mark bigint, OUT more boolean, OUT parcel ${code}.parcel)
 LANGUAGE plpgsql STABLE ${pinned} SET lock_timeout = '2s' AS $switchback$
@@ -187,7 +230,6 @@ DECLARE
   _ignored text := pg_advisory_xact_lock_shared(${structureLock});
   _keys ${code}.key[];
   _fitting integer;
-  _slice integer;
   _settled bigint[];
 BEGIN
   SELECT bool_and(f.alone), array_agg(f.epoch ORDER BY f.bucket) INTO alone, epochs FROM ${code}.valid_fences f WHERE link = _link;
@@ -207,11 +249,10 @@ BEGIN
     _keys := ARRAY(SELECT unnest(_keys) UNION SELECT ROW(k.*)::${code}.key FROM unnest(${code}.keys_of(_first)) k
                    WHERE EXISTS (SELECT FROM ${move}.outbox t WHERE link = _link AND ${versionMatches} OFFSET 0));
   ELSIF more THEN
-    _slice := (SELECT ${sliceOfK} FROM unnest(_keys[:1]) k);
-    _keys := ARRAY(SELECT DISTINCT ROW(${keyNames})::${code}.key FROM ${move}.outbox k WHERE link = _link AND ${sliceOfK} = _slice);
+    _keys := ${code}.first_units(_link, _limit);
   END IF;
   IF _keys <> '{}' THEN
-    parcel := ${code}.pack(_link, _keys, CASE WHEN NOT ${isOld} AND cardinality(_keys) > 1 THEN ${code}.units(_link, _keys) END);
+    parcel := ${code}.pack(_link, _keys, CASE WHEN NOT ${isOld} THEN ${code}.units(_link, _keys) END);
     -- Its entries are cleared before any acknowledgement, but a restart may have brought them back.
     IF NOT ${isOld} AND take.reconciling AND NOT (SELECT doubt FROM ${move}.links WHERE link = _link) THEN
       _settled := ARRAY(SELECT (SELECT min(counter) - 1 FROM ${move}.outbox t WHERE link = _link AND ${versionMatches}) FROM unnest(_keys) k);
@@ -262,16 +303,21 @@ BEGIN
 END $switchback$;
 
 -- Takes the mirror's records as the next version of each.
-CREATE FUNCTION ${code}.overwrite(_items ${code}.item[]) RETURNS void LANGUAGE plpgsql AS $switchback$
+CREATE FUNCTION ${code}.overwrite(_items ${code}.item[], _may_cascade boolean DEFAULT false) RETURNS void LANGUAGE plpgsql AS $switchback$
 DECLARE
   _keys ${code}.key[] := ARRAY(SELECT key FROM unnest(_items));
   _records ${code}.record[] := ARRAY(SELECT record FROM unnest(_items));
+  _constraint text;
 BEGIN
   PERFORM set_config(${landing}, 'on', true);
   BEGIN
-    PERFORM ${code}.put(_keys, _records, false);
-  EXCEPTION WHEN unique_violation OR exclusion_violation THEN
-    PERFORM ${code}.put(_keys, _records, ${code}.may_replace());
+    PERFORM ${code}.put(_keys, _records, false, _may_cascade);
+  EXCEPTION WHEN integrity_constraint_violation THEN
+    GET STACKED DIAGNOSTICS _constraint = CONSTRAINT_NAME;
+    IF NOT (${code}.is_clash(SQLSTATE, _constraint) AND ${code}.may_replace()) THEN
+      RAISE;
+    END IF;
+    PERFORM ${code}.put(_keys, _records, true, _may_cascade);
   END;
   PERFORM ${code}.bump(_keys, 1);
   PERFORM ${code}.post(_keys, true);
@@ -301,7 +347,8 @@ BEGIN
     WHERE link = _link AND ${versionMatches} RETURNING t.*, k.reason, (t.epoch, t.counter) > (k.epoch, k.counter) AS lost)
   INSERT INTO ${move}.undone (link, ${keyNames}, epoch, counter, xid, reason) SELECT link, ${keyNames}, epoch, counter, xid, reason FROM entry WHERE lost;
   DELETE FROM ${move}.undone WHERE id <= ${code}.undone_mark() - ${undoneKept};
-  PERFORM ${code}.overwrite(_theirs);
+  -- What points at a row that an undone write inserted was written with it, and goes with it.
+  PERFORM ${code}.overwrite(_theirs, true);
 END $switchback$;
 
 -- Of a version, or of an SQL transaction. Only the run of the server that took the write can say.
@@ -315,8 +362,8 @@ BEGIN
   IF (SELECT admitted_at FROM ${move}.links WHERE link = _link) <> _admitted_at THEN
     RAISE SQLSTATE 'SB503' USING MESSAGE = 'the server has restarted';
   END IF;
-  SELECT min(reason) INTO _reason FROM ${move}.undone t
-  WHERE id > _mark AND link = _link AND (xid = _xid OR ${versionMatches} AND (epoch, counter) = (_epoch, _counter));
+  SELECT CASE WHEN max(xid) = _xid + ${wide} THEN ${partly} ELSE '' END || min(reason) INTO _reason FROM ${move}.undone t
+  WHERE id > _mark AND link = _link AND (xid % ${wide} = _xid OR ${versionMatches} AND (epoch, counter) = (_epoch, _counter));
   IF _reason IS NULL AND _mark < ${code}.undone_mark() - ${undoneKept} THEN
     RAISE SQLSTATE 'SB503' USING MESSAGE = 'so many writes have been undone since, that this one may have been forgotten';
   END IF;
@@ -330,6 +377,11 @@ END $switchback$;
 
 -- name: written
   IF _keys <> '{}' THEN
+    IF NOT ${isOld} AND TG_OP = 'UPDATE' AND current_setting(${tiesBefore}, true) NOT IN ('', '{}') THEN
+      IF EXISTS (SELECT ${identity} FROM ${oldRows} t EXCEPT SELECT ${identity} FROM ${newRows} t) THEN
+        _ignored := set_config(${rekeyed}, 'on', true);
+      END IF;
+    END IF;
     _ignored := ${code}.capture(_keys);
   END IF;
 
@@ -341,6 +393,9 @@ END $switchback$;
   _ignored := set_config(${wrapped}, 'all', true);
   IF _mark IS NOT NULL THEN
     RETURN NEXT ROW(0, 'MIRRORED', 0::bigint, _mark, NULL::text, NULL::text[])::${code}.result;
+    IF NOT ${isOld} THEN
+      _ignored := ${code}.begin_undoable(CASE WHEN _atomic OR cardinality(_all) = 1 THEN 'routed' ELSE 'group' END);
+    END IF;
   END IF;
 
 -- name: after_read

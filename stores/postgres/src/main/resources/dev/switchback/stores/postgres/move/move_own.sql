@@ -44,9 +44,7 @@ BEGIN
   k := _key;
   _given := _written;
   _ignored := ${code}.lock_link(_link);
-  IF NOT ${isOld} THEN
-    _ignored := set_config('lock_timeout', '1ms', true);
-  END IF;
+  _ignored := set_config('lock_timeout', '1ms', true);
 
   INSERT INTO ${state}.versions AS v
   SELECT ${keyOfK}, _epoch, _counter, 0 FROM ${code}.valid_fences f
@@ -64,6 +62,9 @@ BEGIN
 ${update}
   END IF;
   IF _stored IS NOT TRUE THEN
+    IF NOT ${isOld} AND ${code}.ties() <> '{}' THEN
+      RAISE feature_not_supported;
+    END IF;
     SET CONSTRAINTS ALL DEFERRED;
     _ignored := ${code}.store_exactly_one(k, _given);
     SET CONSTRAINTS ALL IMMEDIATE;
@@ -139,7 +140,11 @@ FROM ${move}.fences f, ${state}.state WHERE f.slice = ${sliceOfK} AND generation
       _link integer := ${sliceOfK} / ${buckets};
       _apart boolean;
     BEGIN
-      INSERT INTO ${move}.outbox VALUES (_link, ${keyOfK}, _answer.epoch, _answer.counter, 0)
+      IF NOT ${isOld} THEN
+        _ignored := concat(${code}.require_settled(ARRAY[k]), ${code}.require_undoable());
+      END IF;
+      INSERT INTO ${move}.outbox
+      VALUES (_link, ${keyOfK}, _answer.epoch, _answer.counter, CASE WHEN ${isOld} THEN 0 ELSE pg_current_xact_id()::text::bigint END)
       RETURNING NOT EXISTS (SELECT FROM ${move}.outbox t WHERE t.link = _link AND ${versionMatches} AND t.xid <> 0)
         AND (${isOld} OR NOT EXISTS (SELECT FROM ${move}.misfits t WHERE ${versionMatches})) INTO _apart;
       -- What the user's deferred triggers write is part of this transaction too.

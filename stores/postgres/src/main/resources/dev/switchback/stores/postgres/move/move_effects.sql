@@ -1,0 +1,56 @@
+-- What the user's keys and triggers do when a record is stored: whose fault an error is, and which other tables were written.
+
+-- name: functions
+-- Why a record is refused, in words that are free of its values. Null if the error is no fault of the record's, and may pass.
+-- SB421 is the fence of another dataset, which a key or trigger has written.
+CREATE FUNCTION ${code}.reason_to_refuse(sqlstate text, sqlerrm text, context text) RETURNS text LANGUAGE sql STABLE AS $switchback$
+  SELECT CASE WHEN raised THEN 'a trigger or function raised SQLSTATE ' || SQLSTATE
+              WHEN SQLSTATE = 'SB421' THEN 'a foreign key or trigger would write another dataset, which this store may not write now'
+              WHEN class <> ALL (${systemClasses} || '08'::text) THEN ${reasonOfError}
+              WHEN users AND class NOT IN ('08', '25', '40', '53', '57', '58', 'XX', 'SB') AND SQLSTATE <> '55P03'
+                THEN 'a trigger or function failed with SQLSTATE ' || SQLSTATE END
+  FROM left(SQLSTATE, 2) class, substring(context FROM '(?n)^(?:PL/\w+|SQL) function (.*)') innermost,
+       LATERAL (SELECT innermost !~ '^"?switchback(fn|old|new|ix|sql)_' AS users) u,
+       LATERAL (SELECT users AND context ~ '^PL/pgSQL function [^\n]* at (RAISE|ASSERT)(\n|$)' AS raised) r
+$switchback$;
+
+-- Rows that this session has written. The server's counts run on across transactions, so only their differences tell anything.
+CREATE TYPE ${code}.counts AS (inserted numeric, updated numeric, deleted numeric);
+
+CREATE FUNCTION ${code}.counts_of(_table oid) RETURNS ${code}.counts LANGUAGE plpgsql AS $switchback$
+DECLARE
+  -- A server that does not count must be taken to have written.
+  _blind numeric := CASE WHEN current_setting('track_counts')::boolean THEN 0 ELSE random() END;
+BEGIN
+  RETURN (SELECT ROW(sum(pg_stat_get_xact_tuples_inserted(part)) + _blind, sum(pg_stat_get_xact_tuples_updated(part)) + _blind,
+                     sum(pg_stat_get_xact_tuples_deleted(part)) + _blind)::${code}.counts
+          FROM (SELECT _table UNION SELECT relid::oid FROM pg_partition_tree(_table)) t(part));
+END $switchback$;
+
+-- A foreign key from another table into one of the dataset's.
+CREATE TYPE ${code}.tie AS (id oid, label text, acts_on_delete boolean, parent ${code}.counts, child ${code}.counts);
+
+CREATE FUNCTION ${code}.ties() RETURNS ${code}.tie[] LANGUAGE plpgsql AS $switchback$
+BEGIN
+  -- By way of their triggers, since no index finds a key by its parent.
+  RETURN ARRAY(
+    SELECT ROW(k.oid, format('the foreign key %I on %s', k.conname, k.conrelid::regclass), k.confdeltype NOT IN ('a', 'r'),
+               ${code}.counts_of(k.confrelid), ${code}.counts_of(k.conrelid))::${code}.tie
+    FROM pg_constraint k
+    WHERE k.oid = ANY (ARRAY(SELECT tgconstraint FROM pg_trigger WHERE tgrelid = ANY (
+            ${tables}::oid[] || ARRAY(SELECT relid::oid FROM unnest(${tables}) t(whole), pg_partition_tree(whole)))))
+      AND k.contype = 'f' AND k.conparentid = 0 AND coalesce(pg_partition_root(k.conrelid), k.conrelid) <> ALL (${tables}));
+END $switchback$;
+
+-- What has been written on either side of each tie since _before was taken.
+CREATE FUNCTION ${code}.written_since(_before ${code}.tie[])
+RETURNS TABLE (label text, acts_on_delete boolean, parent_gained boolean, parent_lost boolean, child_gained boolean, child_changed boolean)
+LANGUAGE plpgsql AS $switchback$
+BEGIN
+  IF _before <> '{}' THEN
+    RETURN QUERY
+      SELECT b.label, b.acts_on_delete, (a.parent).inserted <> (b.parent).inserted, (a.parent).deleted <> (b.parent).deleted,
+             (a.child).inserted <> (b.child).inserted, ((a.child).updated, (a.child).deleted) <> ((b.child).updated, (b.child).deleted)
+      FROM unnest(_before) b JOIN unnest(${code}.ties()) a USING (id);
+  END IF;
+END $switchback$;

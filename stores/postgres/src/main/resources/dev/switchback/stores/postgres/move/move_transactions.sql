@@ -1,0 +1,95 @@
+-- What the new store asks of a transaction until contract. The old store judges it after its commit, so it must be one that can be
+-- carried there as a whole and by itself, and undone as a whole.
+
+-- name: functions
+-- _writer is 'sql', 'routed', or 'group' for the routed writes of several clients, each of which must be undone alone.
+CREATE FUNCTION ${code}.begin_undoable(_writer text) RETURNS void LANGUAGE plpgsql AS $switchback$
+BEGIN
+  PERFORM set_config(${writer}, _writer, true), set_config(${tiesBefore}, ${code}.ties()::text, true);
+END $switchback$;
+
+-- Each link is judged by an old shard of its own.
+CREATE FUNCTION ${code}.keep_to_link(_link integer) RETURNS void LANGUAGE plpgsql AS $switchback$
+BEGIN
+  IF current_setting(${writtenLink}, true) NOT IN ('', _link::text) THEN
+    RAISE feature_not_supported USING MESSAGE = 'switchback: until contract, one transaction may not write records of two of the old store''s shards',
+      HINT = 'Use a transaction for each.';
+  END IF;
+  PERFORM set_config(${writtenLink}, _link::text, true);
+END $switchback$;
+
+-- Of a record's unsettled writes the old store would see only the last, and answer for all. The agent tries again, after this pause.
+CREATE FUNCTION ${code}.require_settled(_keys ${code}.key[]) RETURNS void LANGUAGE plpgsql AS $switchback$
+BEGIN
+  IF EXISTS (SELECT FROM unnest(_keys) k, LATERAL (SELECT FROM ${move}.outbox t WHERE t.link = ${linkOfK} AND ${versionMatches}
+                                                   AND t.xid <> pg_current_xact_id()::text::bigint OFFSET 0) unsettled) THEN
+    PERFORM pg_sleep(0.005);
+    RAISE lock_not_available USING MESSAGE = 'an earlier write of the record has yet to settle';
+  END IF;
+END $switchback$;
+
+-- What this transaction has written so far, if a trigger of ours has seen any of it.
+CREATE FUNCTION ${code}.own_keys() RETURNS ${code}.key[] LANGUAGE plpgsql AS $switchback$
+DECLARE
+  _link integer := nullif(current_setting(${writtenLink}, true), '');
+  _own bigint := pg_current_xact_id_if_assigned()::text;
+BEGIN
+  RETURN ARRAY(SELECT ROW(k.*)::${code}.key
+               FROM (SELECT ${keyNames} FROM ${move}.outbox WHERE link = _link AND xid = _own UNION SELECT ${keyNames} FROM ${code}.late_posts) k
+               LIMIT ${unitRecords} + 1);
+END $switchback$;
+
+-- It travels in one parcel, which an agent must hold and the old store must store within one call.
+CREATE FUNCTION ${code}.require_portable(_keys ${code}.key[]) RETURNS void LANGUAGE plpgsql AS $switchback$
+DECLARE
+  _bytes bigint := 0;
+BEGIN
+  FOR _from IN 1 .. cardinality(_keys) BY 16 LOOP
+    _bytes := _bytes + octet_length((${code}.read_out(_keys[_from:_from + 15]))._records::text);
+    IF _bytes > ${unitBytes} OR cardinality(_keys) > ${unitRecords} THEN
+      RAISE program_limit_exceeded USING
+        MESSAGE = format('switchback: until contract, one transaction may write %s records of %s in all', ${unitRecords}, pg_size_pretty(${unitBytes}::bigint)),
+        HINT = 'Split it up.';
+    END IF;
+  END LOOP;
+END $switchback$;
+
+-- An undoing puts back the dataset's records and nothing else. It could not restore the rows that an action changed in a table of this
+-- store's own, nor remove a row that they have come to point at. A routed write changes those rows only by an action.
+CREATE FUNCTION ${code}.require_undoable() RETURNS void LANGUAGE plpgsql AS $switchback$
+DECLARE
+  _tie text;
+  _rekeyed boolean := current_setting(${rekeyed}, true) IS NOT DISTINCT FROM 'on';
+BEGIN
+  IF current_setting(${tiesBefore}, true) NOT IN ('', '{}') THEN
+    SELECT label INTO _tie FROM ${code}.written_since(current_setting(${tiesBefore})::${code}.tie[])
+    WHERE child_changed AND (parent_lost OR parent_gained OR _rekeyed OR current_setting(${writer}) <> 'sql')
+       OR child_gained AND (parent_gained OR _rekeyed) AND NOT acts_on_delete;
+    IF FOUND THEN
+      RAISE restrict_violation USING MESSAGE = format(
+        'switchback: until contract this write must be one that can be undone, and it changes both sides of %s; write each side in a transaction of its own', _tie);
+    END IF;
+  END IF;
+  IF current_setting(${writtenLink}, true) <> '' THEN
+    PERFORM ${code}.require_portable(${code}.own_keys());
+  END IF;
+END $switchback$;
+
+-- Before a wrapped transaction commits. If it has written other tables too, a copy of one of its entries says so, with a wide xid.
+CREATE FUNCTION ${code}.end_undoable() RETURNS void LANGUAGE plpgsql AS $switchback$
+DECLARE
+  _own bigint := pg_current_xact_id()::text;
+BEGIN
+  IF coalesce(current_setting(${writtenLink}, true), '') = '' THEN
+    RETURN;
+  END IF;
+  PERFORM ${code}.require_undoable();
+  IF EXISTS (SELECT FROM pg_locks l, LATERAL (SELECT * FROM pg_class WHERE oid = l.relation OFFSET 0) c
+             WHERE l.pid = pg_backend_pid() AND l.mode = 'RowExclusiveLock' AND c.relkind IN ('r', 'f') AND c.relpersistence <> 't'
+               AND c.relnamespace::regnamespace::text !~ '^(pg_catalog$|"?switchback(fn|old|new|ix|mv)?_)'
+               AND coalesce(pg_partition_root(c.oid), c.oid) <> ALL (${tables})) THEN
+    INSERT INTO ${move}.outbox
+    SELECT link, ${keyNames}, epoch, counter, xid + ${wide} FROM (
+      SELECT * FROM ${move}.outbox WHERE link = current_setting(${writtenLink})::integer AND xid = _own UNION ALL TABLE ${code}.late_posts) own LIMIT 1;
+  END IF;
+END $switchback$;

@@ -1,0 +1,165 @@
+package dev.switchback.stores.postgres;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.switchback.protocol.Json;
+import dev.switchback.protocol.data.Operation;
+import dev.switchback.protocol.data.Operation.Kind;
+import dev.switchback.stores.api.StoreException;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** After a move's cutover, the old store judges each transaction whole, and each write of a record by itself. */
+class WholeTransactionTest {
+    private static final List<String> TABLES = List.of("accounts");
+    private static final String SCHEMA = """
+            CREATE TABLE branches (id integer PRIMARY KEY);
+            INSERT INTO branches VALUES (1), (2);
+            CREATE TABLE accounts (id integer PRIMARY KEY, balance integer, branch integer REFERENCES branches, name text UNIQUE);
+            INSERT INTO accounts SELECT i, 0, 1 FROM generate_series(1, 1200) i;
+            """;
+    private static final String ROLL_UP = """
+            CREATE FUNCTION roll_up() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+              UPDATE accounts SET balance = balance + NEW.balance - OLD.balance WHERE id = 1;
+              RETURN NULL;
+            END $$;
+            CREATE TRIGGER roll_up AFTER UPDATE ON accounts FOR EACH ROW WHEN (NEW.id > 1) EXECUTE FUNCTION roll_up();
+            """;
+    private static final String HISTORY = """
+            CREATE TABLE history (n serial, balance integer);
+            CREATE FUNCTION keep() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN INSERT INTO history (balance) VALUES (NEW.balance); RETURN NULL; END';
+            CREATE TRIGGER keep AFTER UPDATE ON accounts FOR EACH ROW EXECUTE FUNCTION keep();
+            """;
+
+    private MoveRig rig;
+
+    private MoveRig cutOver(String setup) throws SQLException {
+        rig = new MoveRig(SCHEMA + setup, Json.MAPPER.readTree("{\"accounts\": [\"id\"]}"));
+        return rig.start().fill().cutOver();
+    }
+
+    @AfterEach
+    void close() throws SQLException {
+        rig.close();
+    }
+
+    @Test
+    void aTransactionOfMoreThanAParcelIsUndoneWhole() throws SQLException {
+        List<String> before = cutOver("").old.rowsOf(TABLES);
+
+        assertThat(rig.wrapped("UPDATE accounts SET balance = 1, branch = CASE id WHEN 7 THEN 99 ELSE 1 END")
+                        .toString())
+                .contains("422");
+
+        assertBothStoresHold(before);
+    }
+
+    @Test
+    void aRoutedWriteIsUndoneWithWhatItsTriggersWrote() throws SQLException {
+        List<String> before = cutOver(ROLL_UP).old.rowsOf(TABLES);
+
+        assertThat(rig.send(Kind.PATCH, "2", "{\"balance\": 5, \"branch\": 99}").toString())
+                .contains("422");
+
+        assertBothStoresHold(before);
+    }
+
+    @Test
+    void writesWhoseTriggersWriteRecordsShareNoTransaction() throws SQLException {
+        cutOver(ROLL_UP).stopAgent();
+
+        assertContended(patch("2", "{\"balance\": 5}"), patch("3", "{\"balance\": 5}"));
+    }
+
+    @Test
+    void noWriteGoesOnTopOfOneThatIsUnsettled() throws SQLException {
+        cutOver(ROLL_UP).stopAgent();
+        rig.writeUnsettled("1", "{\"branch\": 99}");
+
+        assertContended(patch("1", "{\"branch\": 1}"));
+        assertContended(patch("2", "{\"balance\": 5}"));
+    }
+
+    @Test
+    void aValueThatOnlyAnUndoneWriteHadIsNotCalledTaken() throws SQLException {
+        cutOver("").writeUnsettled("1", "{\"name\": \"ann\", \"branch\": 99}");
+
+        Rig.served(rig.send(Kind.PATCH, "2", "{\"name\": \"ann\"}"));
+
+        assertThat(rig.send(Kind.PATCH, "3", "{\"name\": \"ann\"}").toString()).contains("409");
+    }
+
+    @Test
+    void aTriggerThatStaysSeesEachOfManyWritesToOneRecord() throws SQLException {
+        cutOver(HISTORY);
+
+        List<CompletableFuture<String>> acknowledged = IntStream.rangeClosed(1, 20)
+                .mapToObj(balance -> CompletableFuture.supplyAsync(
+                        () -> rig.send(Kind.PATCH, "1", "{\"balance\": " + balance + "}")
+                                        .toString()
+                                        .startsWith("Served")
+                                ? String.valueOf(balance)
+                                : null,
+                        Thread::startVirtualThread))
+                .toList();
+
+        List<String> balances = acknowledged.stream()
+                .map(CompletableFuture::join)
+                .filter(each -> each != null)
+                .toList();
+        assertThat(rig.old.texts("SELECT balance FROM history")).isNotEmpty().containsAll(balances);
+    }
+
+    @Test
+    void aTransactionOfWhichAPartStaysIsNotCalledUndone() throws SQLException {
+        cutOver("").next.getFirst().alter("CREATE TABLE letters (body text); GRANT ALL ON letters TO application");
+
+        assertThat(rig.wrapped("UPDATE accounts SET branch = 99 WHERE id = 1; INSERT INTO letters VALUES ('moved')")
+                        .toString())
+                .contains("504", "other tables");
+    }
+
+    @Test
+    void aTransactionThatNoAgentCouldCarryIsRefusedBeforeItCommits() throws SQLException {
+        List<String> before = cutOver("ALTER TABLE accounts ADD note text").old.rowsOf(TABLES);
+
+        assertThatThrownBy(() -> rig.wrapped("UPDATE accounts SET note = repeat('x', 1 << 20) WHERE id <= 20"))
+                .hasFieldOrPropertyWithValue("SQLState", "54000");
+        assertThatThrownBy(() -> rig.wrapped("INSERT INTO accounts SELECT generate_series(2000, 22000)"))
+                .hasFieldOrPropertyWithValue("SQLState", "54000");
+
+        assertBothStoresHold(before);
+    }
+
+    @Test
+    void aLockedRowOfTheOldStoreHoldsUpOnlyTheWriteThatNeedsIt() throws SQLException {
+        cutOver("").old.write("BEGIN; SELECT FROM branches WHERE id = 2 FOR UPDATE");
+
+        assertThat(rig.send(Kind.PATCH, "1", "{\"branch\": 2}").toString()).contains("503", "locked");
+        Rig.served(rig.send(Kind.PATCH, "2", "{\"balance\": 5}"));
+
+        rig.old.write("COMMIT");
+        Rig.served(rig.send(Kind.PATCH, "1", "{\"branch\": 2}"));
+    }
+
+    private Operation patch(String key, String body) {
+        return rig.operation(Kind.PATCH, List.of(key), body);
+    }
+
+    private void assertContended(Operation... group) {
+        assertThatThrownBy(() -> rig.side(false).shard().authority().write(List.of(group), Duration.ofMillis(50)))
+                .isInstanceOfSatisfying(
+                        StoreException.class, e -> assertThat(e.kind()).isEqualTo(StoreException.Kind.CONTENDED));
+    }
+
+    private void assertBothStoresHold(List<String> rows) throws SQLException {
+        assertThat(rig.newRows(TABLES)).containsExactlyInAnyOrderElementsOf(rows);
+        assertThat(rig.old.rowsOf(TABLES)).containsExactlyInAnyOrderElementsOf(rows);
+    }
+}
