@@ -24,20 +24,28 @@ All storing goes through `put`: landings, undoings, repairs and the removal of a
 - It reads back, and replaces the rows if an identity column differs.
 - It names its keys in a setting. Our trigger passes over those, and refuses any other record.
 - It watches each foreign key from another table, by the server's counts of rows written in this transaction, which need no rights on that table.
-  A delete action stands only in the old store, outside a readmit, and if nothing was inserted into the key's parent.
+  A delete action stands only in the old store, outside a readmit, and in a step that changed no row's key. The new store says which did (move_steps.sql).
+  Where it cannot, the action stands if nothing was inserted into the key's parent. A changed key is also refused where a trigger stays, which would take it for a delete.
 - `reason_to_refuse` takes any error that the user's function raised itself, and any lasting one from within it, and keeps the message out of the reason.
 - A misfit whose rows another table needs keeps them. Its record is in the overflow table either way.
 - The new store refuses, before the commit, a transaction that changes both sides of a key from a table of its own. An undoing could not take that back,
   or, for an inserted parent that has gained children, could not run at all.
 
+That left deleting a manager refused, since the new store lacks a key between records until contract, and only the old one ran its action. The new store now
+has a trigger for each such key (move_actions.sql), made from the move's design, so a running move gets it with its next functions.
+
 ## Test
-`LandingEffectsTest`. Without the fix 16 of its first 17 cases failed. The other holds that an ordinary delete still cascades.
+`LandingEffectsTest`. Without the fix 16 of its first 17 cases failed. The other holds that an ordinary delete still cascades. Five later cases failed on the first form of
+the fix, which had no steps and no actions.
 
 ## Cost
 A catalog query for each parcel, and for each transaction in the new store. Not measured. The refusals are in docs/moves.md. A restore across a cascading delete
 now waits for an operator, where it used to go on unaided. With `track_counts` off, every table is taken to have been written, so a dataset with such a key
-has most writes refused.
+has most writes refused. A key into a partitioned table, or between new shards, still has its action refused: a row that changes partitions would fire our delete trigger.
 
 ## What failed on the way
+The first form guessed at a changed key: a delete and an insert in one unit. That refused a plain `DELETE` followed by an `INSERT`, and, by reading, let
+`DELETE ... id = 2; UPDATE ... SET id = 2 WHERE id = 1` cascade from 1, since nothing is inserted in its sum.
+
 Refusing the move at `start`, when another dataset's key cascades into it, was the plan for `core-two-moves-cascade-wedges`. That check starts just such a move in
 its set-up, and the move is valid, so the other dataset's fence became one more reason to refuse a single write.

@@ -1,5 +1,5 @@
 # After a move's cutover, a transaction was kept in part, and a write was judged by a later one
-Status: fixed. Row: L10. Checks: `move-half-undone` `admitted-transaction-kept-in-part` `move-trigger-half-undone` `wrapper-other-table-lost`
+Status: fixed, but for the bound on steps at the end. Row: L10. Checks: `move-half-undone` `admitted-transaction-kept-in-part` `move-trigger-half-undone` `wrapper-other-table-lost`
 `move-rejected-but-acknowledged` `move-audit-rows` `dba-move-audit-skips-writes` `move-big-shift` `admitted-large-transaction-kills-agents`
 
 ## Who found it
@@ -24,16 +24,19 @@ For the new store, until contract (move_transactions.sql):
 - A rejection is given once a round before it and a round after it show that nothing was undone, and the old store vouches.
 - A transaction that could not be one parcel is refused before its commit: over two links, over 20,000 records, or over 16 MB.
 - One that also wrote other tables, as its locks tell, leaves a marked entry. If it is undone, its writer hears 08007 and what stays, and not 23000.
+- The new store keeps the records as each statement, or each operation of a batch, left them, and the old store goes through those steps (move_steps.sql).
+  They travel beside the parcel, and an earlier release's functions on either side do without them.
 
 These only narrow what the model in spec/ allows, so it is unchanged.
 
 ## Test
-`WholeTransactionTest`. All of its first nine cases failed without the fix. `OwnParcelTest` wrote one record twice in the new store with no settling
+`WholeTransactionTest`. All of its first nine cases failed without the fix, and two more without the steps. `OwnParcelTest` wrote one record twice in the new store with no settling
 between, which is no longer possible, and now removes the first entry. `MoveRig.wrapped` now ends with `reads_stand`, as the wrapper does.
 
 ## Cost
 A hot record takes one write for each round trip to the old store. A rejected write runs twice or more, and waits for a round. A wrapped commit reads its records once
-more, to measure them, and reads `pg_locks`. None of this is measured. The three refusals are new.
+more, to measure them, and reads `pg_locks`. Each of its statements also reads and keeps its records, so a parcel is up to twice as large. None of this is measured. The three refusals are new.
 
 ## What failed on the way
-Nothing.
+Steps have a bound of 2 MB, because 1,000 inserts into one record would otherwise keep it 1,000 times. Past that, and for SQL on a mapped layout, a trigger that stays sees the
+sum of the transaction's remaining statements.

@@ -10,6 +10,7 @@ import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What the user's keys and triggers do when a record lands in the other store of a move. */
@@ -58,7 +59,8 @@ class LandingEffectsTest {
             strings = {
                 "UPDATE teams SET id = 9 WHERE id = 1",
                 "UPDATE members SET id = 11 WHERE id = 10",
-                "UPDATE members SET team = 2 WHERE id = 10"
+                "UPDATE members SET team = 2 WHERE id = 10",
+                "DELETE FROM teams WHERE id = 2; UPDATE teams SET id = 2 WHERE id = 1"
             })
     void aChangedKeySetsOffNoDeleteAction(String change) throws SQLException {
         move(PAYSLIPS).cutOver();
@@ -77,6 +79,52 @@ class LandingEffectsTest {
         Rig.served(rig.wrapped("DELETE FROM teams WHERE id = 2"));
 
         assertThat(rig.old.texts("TABLE payslips")).containsExactly("30");
+    }
+
+    @Test
+    void soDoesOneThatComesWithAnInsert() throws SQLException {
+        move(PAYSLIPS).cutOver();
+
+        Rig.served(rig.wrapped("DELETE FROM members WHERE id = 10; INSERT INTO members VALUES (11, 1, 'north')"));
+        Rig.served(rig.wrapped("DELETE FROM members WHERE id = 20; INSERT INTO members VALUES (20, 2, 'north')"));
+
+        assertThat(rig.old.texts("TABLE payslips")).containsExactly("30");
+    }
+
+    @Test
+    void aChangedKeySetsOffNoDeleteTrigger() throws SQLException {
+        move("""
+                CREATE TABLE badges AS SELECT id AS member FROM members;
+                CREATE FUNCTION hand_in() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN DELETE FROM badges WHERE member = OLD.id; RETURN NULL; END';
+                CREATE TRIGGER hand_in AFTER DELETE ON members FOR EACH ROW EXECUTE FUNCTION hand_in();
+                """).cutOver();
+
+        assertThat(rig.wrapped("UPDATE members SET team = 2 WHERE id = 10").toString())
+                .contains("422");
+
+        assertThat(rig.old.texts("TABLE badges")).hasSize(3);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"SET NULL, 2: 3:2", "SET DEFAULT, 2:3 3:2", "CASCADE, ''"})
+    void anActionBetweenRecordsRunsAfterCutover(String action, String left) throws SQLException {
+        move("ALTER TABLE teams ADD \"Part of\" integer DEFAULT 3 REFERENCES teams ON DELETE " + action
+                        + "; UPDATE teams SET \"Part of\" = nullif(id - 1, 0)")
+                .cutOver();
+
+        Rig.served(rig.send(Kind.DELETE, "1", null));
+
+        assertThat(String.join(" ", rig.old.texts("SELECT concat(id, ':', \"Part of\") FROM teams ORDER BY id")))
+                .isEqualTo(left);
+        assertStoresAgree();
+        Rig.served(rig.wrapped("DELETE FROM teams WHERE id = 2"));
+        assertStoresAgree();
+        assertThat(rig.verify()
+                        .contract()
+                        .next
+                        .getFirst()
+                        .texts("SELECT tgname FROM pg_trigger WHERE tgname ~ 'action'"))
+                .isEmpty();
     }
 
     @Test

@@ -4,11 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.switchback.protocol.Json;
 import dev.switchback.protocol.data.Operation.Kind;
+import dev.switchback.protocol.spec.Placement;
 import dev.switchback.stores.api.Journal;
 import dev.switchback.stores.api.Ranges;
 import dev.switchback.stores.postgres.sql.Names;
 import dev.switchback.stores.postgres.sql.Scope;
 import java.sql.SQLException;
+import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -38,6 +40,21 @@ class MoveRestoreTest {
     @AfterEach
     void close() throws SQLException {
         rig.close();
+    }
+
+    @Test
+    void aUniqueValueThatRecordsOfTwoLinksHaveSwappedIsTakenBack() throws SQLException {
+        rig.old.alter("UPDATE jobs SET tries = id; ALTER TABLE jobs ADD UNIQUE (tries)");
+        rig.start(Json.MAPPER.createObjectNode(), 2, new Placement("id", Placement.Rule.MODULO, List.of()))
+                .fill();
+        Database.Backup backup = rig.backUp(rig.old);
+        rig.old.write("UPDATE jobs SET tries = -tries WHERE id < 3; UPDATE jobs SET tries = 3 + tries WHERE id < 3");
+        List<String> swapped = rig.newRows(List.of("jobs"));
+
+        rig.restore(backup);
+
+        assertThat(rig.old.rowsOf(List.of("jobs"))).containsExactlyInAnyOrderElementsOf(swapped);
+        assertThat(rig.verify().faults()).isEmpty();
     }
 
     @ParameterizedTest

@@ -57,7 +57,7 @@ class OwnParcelTest {
         assertThat(receiver().landOwn(List.of(overtaken))).isFalse();
         assertThat(receiver().landOwn(parcels.subList(0, 1))).isFalse();
         assertStoresAgree();
-        assertThat(sender().holdsTransactions()).isEqualTo(cutOver);
+        assertThat(sender().holdsTransactions()).isFalse();
         for (OwnParcel own : parcels) {
             assertThat(sender().clearOwn(Map.of(own.key(), own.version()))).isTrue();
         }

@@ -62,9 +62,13 @@ final class Rig implements AutoCloseable {
     private Amendment amendment;
 
     Rig(String schema, JsonNode tables) throws SQLException {
-        database = new Database(schema);
+        this(new Database(schema), Fixtures.DATASET, tables);
+    }
+
+    Rig(Database database, String name, JsonNode tables) {
+        this.database = database;
         store = new StoreSpec("main", List.of(database.url()));
-        dataset = Fixtures.dataset(tables);
+        dataset = new DatasetSpec(name, store.name(), Fixtures.dataset(tables).tables(), null);
     }
 
     static Rig ofCase(String name) throws SQLException {

@@ -7,6 +7,7 @@ import dev.switchback.protocol.Json;
 import dev.switchback.protocol.data.Operation;
 import dev.switchback.protocol.data.Operation.Kind;
 import dev.switchback.stores.api.StoreException;
+import dev.switchback.stores.postgres.sql.Names;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
@@ -114,6 +115,31 @@ class WholeTransactionTest {
                 .filter(each -> each != null)
                 .toList();
         assertThat(rig.old.texts("SELECT balance FROM history")).isNotEmpty().containsAll(balances);
+    }
+
+    @Test
+    void itSeesEachWriteOfABatchAndOfATransactionToo() throws SQLException {
+        cutOver(HISTORY);
+
+        Rig.served(rig.batch(List.of(patch("1", "{\"balance\": 1}"), patch("1", "{\"balance\": 2}"))));
+        Rig.served(rig.wrapped("UPDATE accounts SET balance = 3; UPDATE accounts SET balance = 4"));
+
+        assertThat(rig.old.texts("SELECT balance || 'x' || count(*) FROM history GROUP BY balance ORDER BY max(n)"))
+                .containsExactly("1x1", "2x1", "3x1200", "4x1200");
+        assertThat(rig.next.getFirst().texts(Names.of(Fixtures.DATASET).scope().fill("SELECT 1 FROM ${code}.steps")))
+                .isEmpty();
+    }
+
+    @Test
+    void aLaterStatementDoesNotExcuseOneThatBreaksARule() throws SQLException {
+        List<String> before = cutOver("").old.rowsOf(TABLES);
+
+        assertThat(rig.wrapped(
+                                "UPDATE accounts SET branch = 99 WHERE id = 1; UPDATE accounts SET branch = 2 WHERE id = 1")
+                        .toString())
+                .contains("422");
+
+        assertBothStoresHold(before);
     }
 
     @Test

@@ -5,6 +5,7 @@ import dev.switchback.stores.postgres.catalog.Keys;
 import dev.switchback.stores.postgres.catalog.MappedTable;
 import dev.switchback.stores.postgres.catalog.Table;
 import dev.switchback.stores.postgres.jdbc.Errors;
+import dev.switchback.stores.postgres.jdbc.OtherMoves;
 import dev.switchback.stores.postgres.model.Move;
 import dev.switchback.stores.postgres.model.Transplant;
 import dev.switchback.stores.postgres.sql.Names;
@@ -56,6 +57,9 @@ public record MoveCode(Blueprint blueprint, Move move, LayoutCode layouts) {
                 .with("writer", keys.names().setting("writer"))
                 .with("writtenLink", keys.names().setting("written_link"))
                 .with("tiesBefore", keys.names().setting("ties_before"))
+                .with("progress", keys.names().setting("progress"))
+                .with("told", keys.names().setting("told"))
+                .with("acting", keys.names().setting("acting"))
                 .with("rekeyed", keys.names().setting("rekeyed"))
                 .with("isOld", move.isOld())
                 .with("sequences", Sql.textArray(sequences))
@@ -92,6 +96,7 @@ public record MoveCode(Blueprint blueprint, Move move, LayoutCode layouts) {
                 layouts.storeExactly(),
                 outbox(),
                 ownParcels(),
+                Sql.lines(KeyAction.of(blueprint), action -> action.function(scope())),
                 ranges(),
                 scope().render("move/move_warming#functions"));
     }
@@ -105,13 +110,17 @@ public record MoveCode(Blueprint blueprint, Move move, LayoutCode layouts) {
                 .with("partly", Sql.literal(Outbox.PARTLY))
                 .with("unitRecords", UNIT_RECORDS)
                 .with("unitBytes", UNIT_BYTES)
+                .with("reachedCode", Sql.literal(OtherMoves.CODE))
+                .with("keepsTables", blueprint.old().adopted())
                 .with("driftOfKeys", drift(blueprint.tables(), layouts::heldForKeys));
         return LatePosts.added(scope, scope.get("code"), scope.get("move"), "v")
                         .with("entries", scope.render("move/move_outbox#entries"))
                         .render("move/move_outbox#functions")
                 + "\n" + scope.render("move/move_effects#functions")
                 + "\n" + scope.render("move/move_transactions#functions")
-                + "\n" + scope.render("move/move_landing#functions");
+                + "\n" + scope.render("move/move_steps#functions")
+                + "\n" + scope.render("move/move_landing#functions")
+                + "\n" + scope.render("move/move_held_back#functions");
     }
 
     private String ownParcels() {

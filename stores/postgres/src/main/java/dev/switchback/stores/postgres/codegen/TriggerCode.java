@@ -106,6 +106,10 @@ public final class TriggerCode {
                 all.add(byRow(table, "closed()"));
             }
         }
+        for (KeyAction action : KeyAction.of(blueprint)) {
+            String name = "0_switchback_action_" + action.number();
+            all.add(trigger(action.parent(), name, "AFTER UPDATE OR DELETE", ROW, "true", action.call()));
+        }
         return String.join("\n", all)
                 + Partitions.of(scope, blueprint.tableNames()).cover();
     }

@@ -25,6 +25,7 @@ public final class Session implements AutoCloseable {
     private final Connection connection;
     private final SessionSettings settings;
     private final Standbys standbys;
+    private final OtherMoves otherMoves = new OtherMoves();
     private boolean began;
     private Runnable afterClose = () -> {};
     private Runnable afterBreak = () -> {};
@@ -89,6 +90,11 @@ public final class Session implements AutoCloseable {
         return answer;
     }
 
+    /** For a write that has committed. See {@link OtherMoves}. */
+    public void awaitOtherMoves() {
+        otherMoves.await(this);
+    }
+
     public boolean isPooled() {
         return settings.isPooled();
     }
@@ -143,7 +149,9 @@ public final class Session implements AutoCloseable {
 
     private boolean send(Statement statement, Sending sending) throws SQLException {
         try {
-            return sending.run();
+            boolean hasResult = sending.run();
+            otherMoves.note(statement);
+            return hasResult;
         } finally {
             // A session that is ended during its wait gets the warning too.
             standbys.check(statement);

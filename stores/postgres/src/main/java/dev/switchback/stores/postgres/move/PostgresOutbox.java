@@ -26,6 +26,7 @@ public final class PostgresOutbox implements Outbox {
 
     private static final int RECORDS_AT_ONCE = 1_000;
     private static final int RECORDS_BESIDE_WAITERS = 400;
+    private static final String UNDEFINED_FUNCTION = "42883";
     private static final Duration VACUUM_LIMIT = Duration.ofMinutes(1);
 
     private final Site site;
@@ -33,6 +34,7 @@ public final class PostgresOutbox implements Outbox {
     private final Scope scope;
     private final String take;
     private final String land;
+    private final String landInSteps;
     private final String clear;
     private final String landOwn;
     private final String clearOwn;
@@ -42,9 +44,13 @@ public final class PostgresOutbox implements Outbox {
         this.site = site;
         this.link = link;
         this.scope = site.names().scope();
+        // An earlier release's function gives no steps, and the name then finds the outer column.
         take = scope.fill(
-                "SELECT admitted_at, reconciling, alone, epochs, mark, more, (parcel).* FROM ${code}.take(?, ?, ?::text[])");
+                "SELECT taken.* FROM (SELECT NULL::text AS steps) absent, LATERAL (SELECT admitted_at, reconciling, alone,"
+                        + " epochs, mark, more, steps, (parcel).* FROM ${code}.take(?, ?, ?::text[])) taken");
         land = scope.fill("SELECT doubt, reasons, (parcel).* FROM ${code}.land(?, " + Parcels.ARGUMENT + ")");
+        landInSteps =
+                scope.fill("SELECT doubt, reasons, (parcel).* FROM ${code}.land(?, " + Parcels.ARGUMENT + ", ?::text)");
         clear = scope.fill("SELECT ${code}.clear(?, ?, ?, ?, ?)");
         landOwn = scope.fill("${code}.land_own(?, ?, ?, ?, ?, ?, ?)");
         clearOwn = scope.fill("SELECT ${code}.clear_own(?, ?::text[], ?, ?)");
@@ -62,7 +68,7 @@ public final class PostgresOutbox implements Outbox {
                                 Parcels.epochs(row, 4),
                                 row.getLong(5),
                                 row.getBoolean(6),
-                                Parcels.read(row, 7)),
+                                Parcels.withSteps(Parcels.read(row, 8), row.getString(7))),
                         link,
                         first.isEmpty() ? RECORDS_AT_ONCE : RECORDS_BESIDE_WAITERS,
                         Parcels.parts(first))
@@ -71,7 +77,19 @@ public final class PostgresOutbox implements Outbox {
 
     @Override
     public Optional<Rejection> land(Parcel parcel) {
-        return call(land, PostgresOutbox::rejection, link, parcel).getFirst();
+        Parcel bare = Parcels.withoutSteps(parcel);
+        try {
+            if (bare.parts().size() < parcel.parts().size()) {
+                return call(landInSteps, PostgresOutbox::rejection, link, parcel)
+                        .getFirst();
+            }
+        } catch (StoreException e) {
+            // An earlier release's function takes no steps.
+            if (!e.code().equals(UNDEFINED_FUNCTION)) {
+                throw e;
+            }
+        }
+        return call(land, PostgresOutbox::rejection, link, bare).getFirst();
     }
 
     private static Optional<Rejection> rejection(ResultSet row) throws SQLException {
@@ -147,7 +165,7 @@ public final class PostgresOutbox implements Outbox {
                 scope.fill("SELECT ${code}.undo(?, " + Parcels.ARGUMENT + ", " + Parcels.ARGUMENT + ", ?::text[])"),
                 _ -> true,
                 link,
-                sent,
+                Parcels.withoutSteps(sent),
                 rejection.held(),
                 rejection.reasons());
     }
@@ -190,7 +208,9 @@ public final class PostgresOutbox implements Outbox {
 
     private <T> List<T> call(String sql, Session.Row<T> reader, @Nullable Object... values) {
         try (Session session = site.server().courier()) {
-            return session.query(sql, reader, Parcels.parameters(values));
+            List<T> rows = session.query(sql, reader, Parcels.parameters(values));
+            session.awaitOtherMoves();
+            return rows;
         }
     }
 }

@@ -189,7 +189,7 @@ final class Packer {
             remarks.note("The " + key.label()
                     + " joins different records, so the new store gets it at contract, as NOT VALID."
                     + " Until then the old store enforces it."
-                    + (key.cascades() ? " Its action does not work for slices that are cut over." : ""));
+                    + (key.cascades() ? " Its action fails if it reaches a slice that the other store serves." : ""));
         } else {
             crossings.keyAcrossShards(key);
         }

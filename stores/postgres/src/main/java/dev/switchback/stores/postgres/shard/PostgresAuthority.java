@@ -209,7 +209,9 @@ final class PostgresAuthority implements Authority {
 
     private <T> T callOnce(Supplier<Session> sessions, Function<Session, T> work) {
         try (Session session = sessions.get()) {
-            return standstill.call(() -> work.apply(session));
+            T answer = standstill.call(() -> work.apply(session));
+            session.awaitOtherMoves();
+            return answer;
         }
     }
 

@@ -33,27 +33,51 @@ CREATE FUNCTION ${code}.may_replace() RETURNS boolean LANGUAGE sql STABLE AS $sw
                        AND strpos(pg_get_triggerdef(oid), ${landing}) = 0)
 $switchback$;
 
--- Stores the records and reads them back. No UPDATE can swap unique values or set an identity column, so with _replace the rows go first.
--- A row whose key has changed is deleted and inserted too, so a delete action in another table stands only if _may_cascade and
--- nothing was inserted. Within these records an action may do anything, since the reading back judges it; capture refuses the rest.
-CREATE FUNCTION ${code}.put(_keys ${code}.key[], _records ${code}.record[], _replace boolean, _may_cascade boolean DEFAULT false)
-RETURNS void LANGUAGE plpgsql AS $switchback$
+-- The records that put is storing, if it is. Any role can make that setting, so it counts only in a session that could drop our triggers.
+CREATE FUNCTION ${code}.keys_being_put() RETURNS text LANGUAGE plpgsql STABLE AS $switchback$
+BEGIN
+  RETURN CASE WHEN pg_has_role(session_user, current_user, 'MEMBER') THEN nullif(current_setting(${keysBeingPut}, true), '') END;
+END $switchback$;
+
+-- No UPDATE can swap unique values or set an identity column, so with _replace the rows go first. _cascades says when a delete action in
+-- another table stands: 'always', 'never', or 'alone', which is if nothing was inserted, for a delete may be half of a changed key.
+CREATE FUNCTION ${code}.store_watched(_keys ${code}.key[], _records ${code}.record[], _replace boolean, _cascades text) RETURNS void LANGUAGE plpgsql AS $switchback$
 DECLARE
   _before ${code}.tie[] := ${code}.ties();
   _tie text;
-  _ignored text := set_config(${keysBeingPut}, _keys::text, true);
 BEGIN
-  SET CONSTRAINTS ALL DEFERRED;
   IF _replace THEN
     PERFORM ${code}.store_exactly(_keys, '{}');
   END IF;
   PERFORM ${code}.store_exactly(_keys, _records);
-  SET CONSTRAINTS ALL IMMEDIATE;
-  _ignored := set_config(${keysBeingPut}, '', true);
-  SELECT label INTO _tie FROM ${code}.written_since(_before) WHERE acts_on_delete AND parent_lost AND child_changed AND (parent_gained OR NOT _may_cascade);
+  SELECT label INTO _tie FROM ${code}.written_since(_before)
+  WHERE acts_on_delete AND parent_lost AND child_changed AND (_replace OR _cascades = 'never' OR _cascades = 'alone' AND parent_gained);
   IF FOUND THEN
     RAISE restrict_violation USING MESSAGE = format('storing it would set off the ON DELETE action of %s', _tie);
   END IF;
+END $switchback$;
+
+-- Stores the records, by way of the steps, and reads them back. Within these records an action may do anything, since the reading back
+-- judges it. capture refuses one that reaches others.
+CREATE FUNCTION ${code}.put(_keys ${code}.key[], _records ${code}.record[], _replace boolean, _cascades text DEFAULT 'never', _steps ${code}.step[] DEFAULT NULL)
+RETURNS void LANGUAGE plpgsql AS $switchback$
+#variable_conflict use_column
+DECLARE
+  _step record;
+  _rekeyed boolean := EXISTS (SELECT FROM unnest(_steps) WHERE rekeyed);
+  _ignored text := set_config(${keysBeingPut}, _keys::text, true);
+BEGIN
+  IF _rekeyed AND NOT ${code}.may_replace() THEN
+    RAISE restrict_violation USING MESSAGE = 'it changes a row''s key, which a trigger that stays, or a column that the move lacks, would take for a delete';
+  END IF;
+  SET CONSTRAINTS ALL DEFERRED;
+  FOR _step IN SELECT array_agg(key) AS keys, array_agg(record::${code}.record) AS records, bool_or(rekeyed) AS rekeyed
+               FROM unnest(_steps) WHERE ended GROUP BY xid, step ORDER BY xid, step LOOP
+    PERFORM ${code}.store_watched(_step.keys, _step.records, _replace, CASE WHEN _step.rekeyed OR _cascades = 'never' THEN 'never' ELSE 'always' END);
+  END LOOP;
+  PERFORM ${code}.store_watched(_keys, _records, _replace, CASE WHEN _rekeyed THEN 'never' ELSE _cascades END);
+  SET CONSTRAINTS ALL IMMEDIATE;
+  _ignored := set_config(${keysBeingPut}, '', true);
   PERFORM ${code}.require_same(_keys, _records, ${code}.load_old(_keys));
 END $switchback$;
 
@@ -63,22 +87,26 @@ CREATE FUNCTION ${code}.is_clash(_state text, _constraint text) RETURNS boolean 
       OR _constraint = 'switchback_misfit' AND EXISTS (SELECT FROM pg_attribute WHERE attrelid = ANY (${tables}) AND attidentity = 'a')
 $switchback$;
 
--- Stores the items in one subtransaction. When that fails, halving finds the units at fault. The _impatient count a lock as a fault,
--- unless the unit has written other tables too, and so would be undone only in part.
-CREATE FUNCTION ${code}.try_items(_link integer, _items ${code}.item[], _replace boolean, _impatient boolean)
+-- How to land a parcel. The impatient count a lock as a fault.
+CREATE TYPE ${code}.manner AS (steps ${code}.step[], impatient boolean);
+
+-- Stores the items in one subtransaction. When that fails, halving finds the units at fault. A lock is no fault of a unit that
+-- has written other tables too, which would be undone only in part.
+CREATE FUNCTION ${code}.try_items(_link integer, _items ${code}.item[], _replace boolean, _manner ${code}.manner)
 RETURNS SETOF ${code}.rejection LANGUAGE plpgsql AS $switchback$
 #variable_conflict use_column
 DECLARE
   _keys ${code}.key[];
   _records ${code}.record[];
   _unfit boolean;
+  _routed boolean;
   _reason text;
   _units bigint[];
   _middle bigint;
   _context text;
   _constraint text;
 BEGIN
-  SELECT array_agg(key), array_agg(record), bool_or(unfit) INTO _keys, _records, _unfit FROM unnest(_items);
+  SELECT array_agg(key), array_agg(record), bool_or(unfit), bool_and(unit < 0) INTO _keys, _records, _unfit, _routed FROM unnest(_items);
   IF _unfit THEN
     RAISE check_violation USING MESSAGE = CASE WHEN EXISTS (SELECT FROM unnest(_items) WHERE unfit AND record::text IS NULL)
       THEN 'it has a value that a type of this store lacks, which amend may give it' ELSE 'its rows hold something that the record cannot tell exactly' END;
@@ -91,7 +119,10 @@ BEGIN
     END IF;
   END IF;
   -- A restored disk may have rows that were pointed elsewhere before the delete. The new store's own tables know nothing of the old one's.
-  PERFORM ${code}.put(_keys, _records, _replace, ${isOld} AND NOT doubt) FROM ${move}.links WHERE link = _link;
+  -- A record that travels apart had a routed write, which changes no key.
+  PERFORM ${code}.put(_keys, _records, _replace, CASE WHEN doubt OR NOT ${isOld} THEN 'never' WHEN _routed THEN 'always' ELSE 'alone' END,
+                      ${code}.steps_to(_items, _manner.steps))
+  FROM ${move}.links WHERE link = _link;
   PERFORM ${code}.set_versions(_items);
   IF NOT ${isOld} AND EXISTS (SELECT FROM ${move}.misfits) THEN
     DELETE FROM ${move}.misfits
@@ -100,7 +131,7 @@ BEGIN
 EXCEPTION WHEN OTHERS OR query_canceled OR assert_failure THEN
   GET STACKED DIAGNOSTICS _context = PG_EXCEPTION_CONTEXT, _constraint = CONSTRAINT_NAME;
   _units := ARRAY(SELECT DISTINCT unit FROM unnest(_items) ORDER BY 1);
-  _reason := CASE WHEN SQLSTATE = '55P03' AND _impatient AND _units[1] < ${wide} THEN ${busy}
+  _reason := CASE WHEN SQLSTATE = '55P03' AND _manner.impatient AND _units[1] < ${wide} THEN ${busy}
                   ELSE ${code}.reason_to_refuse(SQLSTATE, SQLERRM, _context) END;
   IF _reason IS NULL THEN
     RAISE;
@@ -108,8 +139,8 @@ EXCEPTION WHEN OTHERS OR query_canceled OR assert_failure THEN
     RETURN NEXT ROW(_units[1], _reason, SQLERRM, ${code}.is_clash(SQLSTATE, _constraint));
   ELSE
     _middle := _units[cardinality(_units) / 2];
-    RETURN QUERY SELECT * FROM ${code}.try_items(_link, ARRAY(SELECT i FROM unnest(_items) i WHERE unit <= _middle), _replace, _impatient);
-    RETURN QUERY SELECT * FROM ${code}.try_items(_link, ARRAY(SELECT i FROM unnest(_items) i WHERE unit > _middle), _replace, _impatient);
+    RETURN QUERY SELECT * FROM ${code}.try_items(_link, ARRAY(SELECT i FROM unnest(_items) i WHERE unit <= _middle), _replace, _manner);
+    RETURN QUERY SELECT * FROM ${code}.try_items(_link, ARRAY(SELECT i FROM unnest(_items) i WHERE unit > _middle), _replace, _manner);
   END IF;
 END $switchback$;
 
@@ -135,21 +166,21 @@ $switchback$;
 
 -- The new store keeps what it cannot hold as misfits. The old store refuses it and returns those keys, or says why it may not.
 -- Of the keys in _intact it is known to hold the last acknowledged version.
-CREATE FUNCTION ${code}.store_items(_link integer, _items ${code}.item[], _intact ${code}.key[], _impatient boolean DEFAULT false,
+CREATE FUNCTION ${code}.store_items(_link integer, _items ${code}.item[], _intact ${code}.key[], _manner ${code}.manner DEFAULT NULL,
                                     OUT _refused ${code}.key[], OUT _doubt text)
 LANGUAGE plpgsql AS $switchback$
 #variable_conflict use_column
 DECLARE
-  _rejections ${code}.rejection[] := ARRAY(SELECT r FROM ${code}.try_items(_link, _items, false, _impatient) r);
+  _rejections ${code}.rejection[] := ARRAY(SELECT r FROM ${code}.try_items(_link, _items, false, _manner) r);
   _still bigint[];
   _keys ${code}.key[];
 BEGIN
   IF _rejections <> '{}' THEN
     -- One record may have wanted a unique value that a later one gave up.
-    _rejections := ARRAY(SELECT r FROM ${code}.try_items(_link, ${code}.rejected(_items, _rejections), false, _impatient) r);
+    _rejections := ARRAY(SELECT r FROM ${code}.try_items(_link, ${code}.rejected(_items, _rejections), false, _manner) r);
     IF EXISTS (SELECT FROM unnest(_rejections) WHERE clash) AND ${code}.may_replace() THEN
       _still := ARRAY(SELECT r.unit FROM ${code}.try_items(
-        _link, ${code}.rejected(_items, ARRAY(SELECT r FROM unnest(_rejections) r WHERE clash)), true, _impatient) r);
+        _link, ${code}.rejected(_items, ARRAY(SELECT r FROM unnest(_rejections) r WHERE clash)), true, _manner) r);
       _rejections := ARRAY(SELECT r FROM unnest(_rejections) r WHERE NOT clash OR unit IN (SELECT unnest(_still)));
     END IF;
   END IF;
@@ -171,6 +202,12 @@ BEGIN
   FROM unnest(_items) i JOIN unnest(_rejections) r USING (unit)
   WHERE (SELECT doubt FROM ${move}.links WHERE link = _link) AND key NOT IN (SELECT unnest(_intact)) LIMIT 1;
   IF FOUND THEN
+    IF EXISTS (SELECT FROM unnest(_rejections) WHERE clash) THEN
+      IF ${code}.store_with_held_back(_link, ${code}.rejected(_items, ARRAY(SELECT r FROM unnest(_rejections) r WHERE clash)))
+         AND NOT EXISTS (SELECT FROM unnest(_rejections) WHERE NOT clash) THEN
+        _doubt := NULL;
+      END IF;
+    END IF;
     RETURN;
   END IF;
   INSERT INTO ${move}.refused AS t SELECT (key).*, epoch, counter, reason FROM unnest(_items) i JOIN unnest(_rejections) r USING (unit)
@@ -199,7 +236,7 @@ BEGIN
 END $switchback$;
 
 -- Stores those of the parcel's records that the mirror lacks. The link must be locked.
-CREATE FUNCTION ${code}.store_newer(_link integer, _parcel ${code}.parcel, _impatient boolean DEFAULT false, OUT _refused ${code}.key[], OUT _doubt text)
+CREATE FUNCTION ${code}.store_newer(_link integer, _parcel ${code}.parcel, _manner ${code}.manner DEFAULT NULL, OUT _refused ${code}.key[], OUT _doubt text)
 LANGUAGE plpgsql AS $switchback$
 #variable_conflict use_column
 DECLARE
@@ -228,7 +265,7 @@ BEGIN
       PERFORM ${code}.save_owed(ARRAY(SELECT key FROM unnest(_items)));
     END IF;
     SELECT * INTO _refused, _doubt
-    FROM ${code}.store_items(_link, _items, CASE WHEN _parcel.settled IS NOT NULL THEN ${code}.intact(_link, _parcel) END, _impatient);
+    FROM ${code}.store_items(_link, _items, CASE WHEN _parcel.settled IS NOT NULL THEN ${code}.intact(_link, _parcel) END, _manner);
     IF NOT ${isOld} AND EXISTS (SELECT FROM unnest(_items) WHERE unfit) THEN
       -- A record that could not be read is kept as it came, since this is its second copy.
       UPDATE ${move}.misfits t SET record = sent.written
@@ -240,13 +277,13 @@ BEGIN
 END $switchback$;
 
 -- Returns nothing once the mirror holds every version or a later one. Else its own records for the keys that it refused.
-CREATE FUNCTION ${code}.land(_link integer, _parcel ${code}.parcel, OUT doubt text, OUT reasons text[], OUT parcel ${code}.parcel)
+CREATE FUNCTION ${code}.land(_link integer, _parcel ${code}.parcel, _steps text DEFAULT NULL, OUT doubt text, OUT reasons text[], OUT parcel ${code}.parcel)
 LANGUAGE plpgsql ${pinned} SET lock_timeout = '2s' AS $switchback$
 #variable_conflict use_column
 DECLARE
   _refused ${code}.key[];
   _began timestamptz := clock_timestamp();
-  _impatient boolean := false;
+  _manner ${code}.manner := ROW(_steps::${code}.step[], false);
   _ignored text := ${code}.enter_as_mirror(_link, _parcel.stamps::bigint[]);
 BEGIN
   -- A row that is locked in the new store is most likely a chunk's, which needs the link's lock to commit. Leaving the block frees that.
@@ -254,15 +291,15 @@ BEGIN
   LOOP
     BEGIN
       _ignored := ${code}.lock_link(_link);
-      _ignored := set_config('lock_timeout', CASE WHEN NOT ${isOld} THEN '1ms' WHEN _impatient THEN '10ms' ELSE '500ms' END, true);
-      SELECT * INTO _refused, doubt FROM ${code}.store_newer(_link, _parcel, _impatient);
+      _ignored := set_config('lock_timeout', CASE WHEN NOT ${isOld} THEN '1ms' WHEN _manner.impatient THEN '10ms' ELSE '500ms' END, true);
+      SELECT * INTO _refused, doubt FROM ${code}.store_newer(_link, _parcel, _manner);
       _ignored := set_config('lock_timeout', '2s', true);
       EXIT;
     EXCEPTION WHEN lock_not_available THEN
       IF clock_timestamp() >= _began + interval '2 seconds' THEN
         RAISE;
       END IF;
-      _impatient := ${isOld} AND NOT (SELECT doubt OR reconciling FROM ${move}.links WHERE link = _link);
+      _manner.impatient := ${isOld} AND NOT (SELECT doubt OR reconciling FROM ${move}.links WHERE link = _link);
     END;
   END LOOP;
   IF ${hasSequences} THEN

@@ -40,6 +40,9 @@ BEGIN
   IF _writer IN ('routed', 'group') THEN
     PERFORM ${code}.require_settled(_keys), ${code}.require_undoable();
     _together := _writer = 'routed';
+    IF _together AND _keys <> '{}' THEN
+      PERFORM ${code}.keep_to_link((SELECT ${linkOfK} FROM unnest(_keys[:1]) k)), ${code}.note_step(_keys, false, true, NULL);
+    END IF;
   END IF;
   INSERT INTO ${move}.outbox
 ${entries};
@@ -49,14 +52,13 @@ END $switchback$;
 CREATE FUNCTION ${code}.capture(_keys ${code}.key[]) RETURNS void LANGUAGE plpgsql AS $switchback$
 DECLARE
   _open ${move}.fences[];
-  _being_put text := current_setting(${keysBeingPut}, true);
+  _being_put text := ${code}.keys_being_put();
   _wrapped text := coalesce(current_setting(${wrapped}, true), '');
   _who text;
   _lately timestamptz;
   _together CONSTANT boolean := true;
 BEGIN
-  -- Any role can make that setting, so it counts only in a session that could drop our triggers anyway.
-  IF _being_put <> '' AND pg_has_role(session_user, current_user, 'MEMBER') THEN
+  IF _being_put IS NOT NULL THEN
     IF EXISTS (SELECT unnest(_keys) EXCEPT SELECT unnest(_being_put::${code}.key[])) THEN
       RAISE restrict_violation USING MESSAGE = 'a foreign key''s action or a trigger would change another record, in one store only';
     END IF;
@@ -66,6 +68,12 @@ BEGIN
   IF _wrapped = '' THEN
     IF NOT ${isOld} AND EXISTS (SELECT FROM unnest(_open) WHERE NOT alone) THEN
       RAISE SQLSTATE 'SB421' USING MESSAGE = 'switchback: until contract, SQL may write this store only through the DataSource wrapper';
+    END IF;
+    -- An agent's write of another dataset has come here by a key or a trigger, and must wait for await_carried.
+    IF current_setting('application_name') = 'switchback' AND current_setting(${told}, true) IS DISTINCT FROM 'on' THEN
+      PERFORM set_config(${told}, 'on', true), ${hearWarnings};
+      RAISE WARNING USING ERRCODE = ${reachedCode}, MESSAGE = 'switchback: a moving dataset was written',
+        SCHEMA = (parse_ident(${codeName}))[1], DETAIL = pg_current_xact_id();
     END IF;
     _who := session_user || coalesce(' (' || nullif(current_setting('application_name'), '') || ')', '');
     _lately := clock_timestamp() - interval '1 second';
@@ -94,6 +102,23 @@ ${entries};
   END IF;
   INSERT INTO ${move}.outbox
 ${entries};
+END $switchback$;
+
+-- Returns once the records that this transaction wrote have no entry, its own or a later one. A suspension also ends the wait.
+CREATE FUNCTION ${code}.await_carried(_xid bigint) RETURNS void LANGUAGE plpgsql ${pinned} SET lock_timeout = '1s' AS $switchback$
+DECLARE
+  _links integer[] := ARRAY(SELECT link FROM ${move}.links);
+  _keys ${code}.key[] := ARRAY(SELECT ROW(${keyNames})::${code}.key FROM ${move}.outbox WHERE link = ANY (_links) AND xid = _xid);
+BEGIN
+  FOR _try IN 1 .. 600 LOOP
+    _keys := ARRAY(SELECT ROW(k.*)::${code}.key FROM unnest(_keys) k
+                   WHERE EXISTS (SELECT FROM ${move}.outbox t WHERE t.link = ${linkOfK} AND ${versionMatches} OFFSET 0));
+    IF _keys = '{}' THEN
+      RETURN;
+    END IF;
+    PERFORM pg_sleep(0.005);
+  END LOOP;
+  RAISE SQLSTATE 'SB503' USING MESSAGE = 'its new store has not confirmed that';
 END $switchback$;
 
 -- Where the tables' rows are not exactly the ones that these records give.
@@ -223,7 +248,7 @@ END $switchback$;
 -- All of the link's outbox, which is whole transactions. A backlog goes in parts. The old store may refuse a transaction, so the
 -- new one sends whole units. The new store refuses nothing, so the old one may send the records in _first ahead of their turn.
 CREATE FUNCTION ${code}.take(_link integer, _limit integer, _first text[], OUT admitted_at bigint, OUT reconciling boolean, OUT alone boolean,
-  OUT epochs bigint[], OUT mark bigint, OUT more boolean, OUT parcel ${code}.parcel)
+  OUT epochs bigint[], OUT mark bigint, OUT more boolean, OUT parcel ${code}.parcel, OUT steps text)
 LANGUAGE plpgsql STABLE ${pinned} SET lock_timeout = '2s' AS $switchback$
 #variable_conflict use_column
 DECLARE
@@ -251,6 +276,13 @@ BEGIN
   ELSIF more THEN
     _keys := ${code}.first_units(_link, _limit);
   END IF;
+  IF NOT ${isOld} AND _keys <> '{}' THEN
+    IF (SELECT sum(octet_length(s.record)) FROM ${code}.steps_of(_link, _keys) s) > ${parcelBytes} THEN
+      _keys := ${code}.first_units(_link, 1);
+      more := true;
+    END IF;
+    steps := (SELECT array_agg(s) FROM ${code}.steps_of(_link, _keys) s);
+  END IF;
   IF _keys <> '{}' THEN
     parcel := ${code}.pack(_link, _keys, CASE WHEN NOT ${isOld} THEN ${code}.units(_link, _keys) END);
     -- Its entries are cleared before any acknowledgement, but a restart may have brought them back.
@@ -268,6 +300,7 @@ CREATE FUNCTION ${code}.clear_entries(_link integer, _stamps bigint[], _keys ${c
 RETURNS boolean LANGUAGE plpgsql AS $switchback$
 DECLARE
   _ignored text := set_config('synchronous_commit', 'off', true) || pg_advisory_xact_lock_shared(${structureLock})::text;
+  _transactions bigint[];
 BEGIN
   -- A readmit may undo what it finds here, so a round from before it must not go on to acknowledge that.
   -- Not the fence lock: a wrapped transaction holds that while it waits for this, and a handoff may be queued between the two.
@@ -277,10 +310,14 @@ BEGIN
       RETURN false;
     END IF;
   END IF;
-  DELETE FROM ${move}.outbox WHERE ctid = ANY (ARRAY(
-    SELECT e.ctid FROM unnest(_keys, _epochs, _counters) k(${keyNames}, epoch, counter),
-      LATERAL (SELECT ctid FROM ${move}.outbox t WHERE link = _link AND ${versionMatches} AND (t.epoch, t.counter) <= (k.epoch, k.counter) OFFSET 0) e));
-  IF FOUND THEN
+  WITH cleared AS (
+    DELETE FROM ${move}.outbox WHERE ctid = ANY (ARRAY(
+      SELECT e.ctid FROM unnest(_keys, _epochs, _counters) k(${keyNames}, epoch, counter),
+        LATERAL (SELECT ctid FROM ${move}.outbox t WHERE link = _link AND ${versionMatches} AND (t.epoch, t.counter) <= (k.epoch, k.counter) OFFSET 0) e))
+    RETURNING xid)
+  SELECT array_agg(DISTINCT xid) INTO _transactions FROM cleared;
+  IF _transactions IS NOT NULL THEN
+    DELETE FROM ${code}.steps WHERE NOT ${isOld} AND xid = ANY (_transactions);
     _ignored := ${code}.note_changed(_link, _keys);
   END IF;
   RETURN true;
@@ -303,7 +340,7 @@ BEGIN
 END $switchback$;
 
 -- Takes the mirror's records as the next version of each.
-CREATE FUNCTION ${code}.overwrite(_items ${code}.item[], _may_cascade boolean DEFAULT false) RETURNS void LANGUAGE plpgsql AS $switchback$
+CREATE FUNCTION ${code}.overwrite(_items ${code}.item[], _cascades text DEFAULT 'never') RETURNS void LANGUAGE plpgsql AS $switchback$
 DECLARE
   _keys ${code}.key[] := ARRAY(SELECT key FROM unnest(_items));
   _records ${code}.record[] := ARRAY(SELECT record FROM unnest(_items));
@@ -311,13 +348,13 @@ DECLARE
 BEGIN
   PERFORM set_config(${landing}, 'on', true);
   BEGIN
-    PERFORM ${code}.put(_keys, _records, false, _may_cascade);
+    PERFORM ${code}.put(_keys, _records, false, _cascades);
   EXCEPTION WHEN integrity_constraint_violation THEN
     GET STACKED DIAGNOSTICS _constraint = CONSTRAINT_NAME;
     IF NOT (${code}.is_clash(SQLSTATE, _constraint) AND ${code}.may_replace()) THEN
       RAISE;
     END IF;
-    PERFORM ${code}.put(_keys, _records, true, _may_cascade);
+    PERFORM ${code}.put(_keys, _records, true, _cascades);
   END;
   PERFORM ${code}.bump(_keys, 1);
   PERFORM ${code}.post(_keys, true);
@@ -344,11 +381,12 @@ BEGIN
   END IF;
   WITH entry AS (
     DELETE FROM ${move}.outbox t USING (SELECT (key).*, epoch, counter, reason FROM unnest(_theirs, _reasons) h(key, epoch, counter, record, unit, unfit, reason)) k
-    WHERE link = _link AND ${versionMatches} RETURNING t.*, k.reason, (t.epoch, t.counter) > (k.epoch, k.counter) AS lost)
+    WHERE link = _link AND ${versionMatches} RETURNING t.*, k.reason, (t.epoch, t.counter) > (k.epoch, k.counter) AS lost),
+  forgotten AS (DELETE FROM ${code}.steps WHERE xid = ANY (ARRAY(SELECT DISTINCT xid FROM entry)))
   INSERT INTO ${move}.undone (link, ${keyNames}, epoch, counter, xid, reason) SELECT link, ${keyNames}, epoch, counter, xid, reason FROM entry WHERE lost;
   DELETE FROM ${move}.undone WHERE id <= ${code}.undone_mark() - ${undoneKept};
   -- What points at a row that an undone write inserted was written with it, and goes with it.
-  PERFORM ${code}.overwrite(_theirs, true);
+  PERFORM ${code}.overwrite(_theirs, 'alone');
 END $switchback$;
 
 -- Of a version, or of an SQL transaction. Only the run of the server that took the write can say.
@@ -377,12 +415,18 @@ END $switchback$;
 
 -- name: written
   IF _keys <> '{}' THEN
-    IF NOT ${isOld} AND TG_OP = 'UPDATE' AND current_setting(${tiesBefore}, true) NOT IN ('', '{}') THEN
-      IF EXISTS (SELECT ${identity} FROM ${oldRows} t EXCEPT SELECT ${identity} FROM ${newRows} t) THEN
-        _ignored := set_config(${rekeyed}, 'on', true);
-      END IF;
-    END IF;
     _ignored := ${code}.capture(_keys);
+    IF NOT ${isOld} AND current_setting(${writtenLink}, true) <> '' AND current_setting(${acting}, true) IS DISTINCT FROM 'on' THEN
+      DECLARE
+        _rekeyed boolean := false;
+      BEGIN
+        IF TG_OP = 'UPDATE' THEN
+          _rekeyed := EXISTS (SELECT ${identity} FROM ${oldRows} t EXCEPT SELECT ${identity} FROM ${newRows} t);
+        END IF;
+        _ignored := concat(CASE WHEN _rekeyed THEN set_config(${rekeyed}, 'on', true) END,
+                           ${code}.note_step(_keys, _rekeyed, TG_LEVEL = 'STATEMENT' AND pg_trigger_depth() = 1, _batches::text));
+      END;
+    END IF;
   END IF;
 
 -- name: epoch_of_key

@@ -140,19 +140,22 @@ FROM ${move}.fences f, ${state}.state WHERE f.slice = ${sliceOfK} AND generation
       _link integer := ${sliceOfK} / ${buckets};
       _apart boolean;
     BEGIN
-      IF NOT ${isOld} THEN
-        _ignored := concat(${code}.require_settled(ARRAY[k]), ${code}.require_undoable());
-      END IF;
-      INSERT INTO ${move}.outbox
-      VALUES (_link, ${keyOfK}, _answer.epoch, _answer.counter, CASE WHEN ${isOld} THEN 0 ELSE pg_current_xact_id()::text::bigint END)
-      RETURNING NOT EXISTS (SELECT FROM ${move}.outbox t WHERE t.link = _link AND ${versionMatches} AND t.xid <> 0)
-        AND (${isOld} OR NOT EXISTS (SELECT FROM ${move}.misfits t WHERE ${versionMatches})) INTO _apart;
       -- What the user's deferred triggers write is part of this transaction too.
-      IF _apart AND _stored IS NOT TRUE THEN
+      IF _stored IS NOT TRUE THEN
         _ignored := CASE WHEN ${state}.zone() IS NOT NULL THEN set_config('TimeZone', ${state}.zone(), true) END;
         SET CONSTRAINTS ALL IMMEDIATE;
         _ignored := CASE WHEN ${state}.zone() IS NOT NULL THEN set_config('TimeZone', 'UTC', true) END;
         ${pinAgain}
+      END IF;
+      IF NOT ${isOld} AND current_setting('switchback.captured', true) = 'on' THEN
+        _ignored := ${code}.post(ARRAY[k], true);
+      ELSE
+        IF NOT ${isOld} THEN
+          _ignored := concat(${code}.require_settled(ARRAY[k]), ${code}.require_undoable());
+        END IF;
+        INSERT INTO ${move}.outbox VALUES (_link, ${keyOfK}, _answer.epoch, _answer.counter, 0)
+        RETURNING NOT EXISTS (SELECT FROM ${move}.outbox t WHERE t.link = _link AND ${versionMatches} AND t.xid <> 0)
+          AND (${isOld} OR NOT EXISTS (SELECT FROM ${move}.misfits t WHERE ${versionMatches})) INTO _apart;
       END IF;
       IF _apart AND current_setting('switchback.captured', true) IS DISTINCT FROM 'on' THEN
         _answer.parcel := ${code}.pack_own(k, _after, ${rowsAreRecords} AND _stored);

@@ -28,7 +28,7 @@ BEGIN
   END IF;
 END $switchback$;
 
--- What this transaction has written so far, if a trigger of ours has seen any of it.
+-- What this transaction has posted so far.
 CREATE FUNCTION ${code}.own_keys() RETURNS ${code}.key[] LANGUAGE plpgsql AS $switchback$
 DECLARE
   _link integer := nullif(current_setting(${writtenLink}, true), '');
@@ -70,7 +70,8 @@ BEGIN
         'switchback: until contract this write must be one that can be undone, and it changes both sides of %s; write each side in a transaction of its own', _tie);
     END IF;
   END IF;
-  IF current_setting(${writtenLink}, true) <> '' THEN
+  -- A routed write's own records are bounded by its reply.
+  IF current_setting('switchback.captured', true) = 'on' THEN
     PERFORM ${code}.require_portable(${code}.own_keys());
   END IF;
 END $switchback$;

@@ -1,0 +1,90 @@
+package dev.switchback.stores.postgres.codegen;
+
+import dev.switchback.stores.postgres.catalog.MappedTable;
+import dev.switchback.stores.postgres.model.Move;
+import dev.switchback.stores.postgres.sql.Scope;
+import dev.switchback.stores.postgres.sql.Sql;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Fills in move_actions.sql for a foreign key that a move's new store gets at contract.
+ *
+ * @param key its statement in the move's design, as the server printed it
+ */
+record KeyAction(int number, MappedTable parent, MatchResult key) {
+    private static final String NAME = "(?:\"[^\"]*+\")++|[^\\s\".,()]++";
+    private static final String NAMES = "(?:" + NAME + "|[.]|, )+";
+    private static final String ACTION = "CASCADE|SET NULL|SET DEFAULT";
+    private static final Pattern STATEMENT = Pattern.compile(
+            ("(?m)^ALTER TABLE (?<child>%1$s) ADD CONSTRAINT (?<name>%1$s) FOREIGN KEY \\((?<columns>%1$s)\\)"
+                            + " REFERENCES (?<parent>%1$s)\\((?<referenced>%1$s)\\)(?: MATCH FULL)?"
+                            + "(?: ON UPDATE (?:RESTRICT|(?<update>%2$s)))?(?: ON DELETE (?<delete>%2$s)(?: \\((?<cleared>%1$s)\\))?)?")
+                    .formatted(NAMES, ACTION));
+
+    /** A row that changes partitions fires a delete trigger, so a partitioned parent gets none, and the old store refuses its actions. */
+    static List<KeyAction> of(Blueprint blueprint) {
+        Move move = blueprint.move();
+        List<KeyAction> all = new ArrayList<>();
+        if (move != null && !move.isOld()) {
+            STATEMENT
+                    .matcher(move.transplant().atContract())
+                    .results()
+                    .filter(key -> key.group("update") != null || key.group("delete") != null)
+                    .forEach(key -> blueprint.tables().stream()
+                            .filter(table -> table.name().equals(key.group("parent"))
+                                    && !table.table().partitioned())
+                            .forEach(parent -> all.add(new KeyAction(all.size(), parent, key))));
+        }
+        return all;
+    }
+
+    String call() {
+        return "action_" + number + "()";
+    }
+
+    String function(Scope base) {
+        Scope scope = base.with("child", key.group("child"))
+                .with("columns", Sql.list(names("columns"), name -> "t." + name))
+                .with("oldValues", Sql.list(names("referenced"), name -> "OLD." + name))
+                .with("newValues", Sql.list(names("referenced"), name -> "NEW." + name));
+        String onDelete = key.group("delete");
+        return scope.with("function", call())
+                .with("holder", Sql.literal(key.group("child")))
+                .with("keyName", "(parse_ident(" + Sql.literal(key.group("name")) + "))[1]")
+                .with(
+                        "onDelete",
+                        "CASCADE".equals(onDelete)
+                                ? scope.render("move/move_actions#delete")
+                                : update(scope, onDelete, key.group("cleared") == null ? "columns" : "cleared"))
+                .with("onUpdate", update(scope, key.group("update"), "columns"))
+                .render("move/move_actions#function");
+    }
+
+    private String update(Scope scope, @Nullable String action, String group) {
+        if (action == null) {
+            return "NULL";
+        }
+        List<String> columns = names(group);
+        String assignments = Sql.each(
+                ", ",
+                columns.size(),
+                i -> columns.get(i) + " = "
+                        + (action.equals("CASCADE")
+                                ? "NEW." + names("referenced").get(i)
+                                : action.substring("SET ".length())));
+        return scope.with("assignments", assignments).render("move/move_actions#update");
+    }
+
+    private List<String> names(String group) {
+        return Pattern.compile(NAME)
+                .matcher(Objects.requireNonNull(key.group(group)))
+                .results()
+                .map(MatchResult::group)
+                .toList();
+    }
+}

@@ -1,0 +1,78 @@
+-- The steps of a transaction in the new store: its records as each statement, or each operation of a batch, left them. The old store
+-- goes through them in order, so that its keys and triggers see the writes that were made, and not only their sum.
+-- A record with no steps, or with writes after its last, is simply stored as it is now.
+
+-- name: functions
+-- A step has ended once its records are here. It has rekeyed if an UPDATE changed a row's key, which would land as a delete and an insert.
+CREATE TABLE ${code}.steps (
+  xid bigint, step integer, ${keyDefinition}, rekeyed boolean NOT NULL, ended boolean NOT NULL DEFAULT false, epoch bigint, counter bigint, record text,
+  PRIMARY KEY (xid, step, ${keyNames}));
+CREATE TYPE ${code}.step AS (xid bigint, step integer, key ${code}.key, rekeyed boolean, ended boolean, epoch bigint, counter bigint, record text);
+CREATE TYPE ${code}.progress AS (step integer, ended boolean, statement text, bytes bigint);
+
+-- Gives the step its records, and says how many bytes the transaction's steps then take. Past _most, the step does not end.
+CREATE FUNCTION ${code}.end_step(_step integer, _bytes bigint, _most bigint) RETURNS bigint LANGUAGE plpgsql AS $switchback$
+#variable_conflict use_column
+DECLARE
+  _own bigint := pg_current_xact_id()::text;
+  _read record;
+  k ${code}.key;
+BEGIN
+  FOR k IN SELECT ${keyNames} FROM ${code}.steps WHERE xid = _own AND step = _step AND NOT ended LOOP
+    _read := ${code}.read_out(ARRAY[k]);
+    IF _read._unfit <> '{}' THEN
+      -- Its root row may come with the next statement.
+      UPDATE ${code}.steps t SET step = _step + 1 WHERE xid = _own AND step = _step AND ${versionMatches};
+      CONTINUE;
+    END IF;
+    UPDATE ${code}.steps t SET ended = true, record = _read._records[1], (epoch, counter) = (SELECT epoch, counter FROM ${state}.versions t WHERE ${versionMatches})
+    WHERE xid = _own AND step = _step AND ${versionMatches}
+    RETURNING _bytes + 100 + coalesce(octet_length(record), 0) INTO _bytes;
+    IF _bytes > _most THEN
+      UPDATE ${code}.steps SET ended = false, record = NULL WHERE xid = _own AND step = _step;
+      EXIT;
+    END IF;
+  END LOOP;
+  RETURN _bytes + 1000;
+END $switchback$;
+
+-- Adds records to the step under way. _ends is false for what a trigger or an action wrote, which is a part of its statement's step.
+-- A large statement comes in batches, which have the same _statement.
+CREATE FUNCTION ${code}.note_step(_keys ${code}.key[], _rekeyed boolean, _ends boolean, _statement text) RETURNS void LANGUAGE plpgsql AS $switchback$
+#variable_conflict use_column
+DECLARE
+  _so_far ${code}.progress := coalesce(nullif(current_setting(${progress}, true), ''), '(1,f,,0)')::${code}.progress;
+  -- A batch is bounded by its reply. A statement on tables that the old store lacks has no counterpart there.
+  _most bigint := CASE WHEN current_setting(${writer}, true) = 'routed' THEN ${unitBytes} WHEN ${keepsTables} THEN ${parcelBytes} ELSE -1 END;
+BEGIN
+  IF _so_far.ended AND (_statement = _so_far.statement) IS NOT TRUE THEN
+    _so_far.step := _so_far.step + 1;
+  END IF;
+  IF _so_far.bytes <= _most OR _rekeyed THEN
+    INSERT INTO ${code}.steps AS t SELECT pg_current_xact_id()::text::bigint, _so_far.step, k.*, _rekeyed FROM unnest(_keys) k
+    ON CONFLICT (xid, step, ${keyNames}) DO UPDATE SET rekeyed = t.rekeyed OR _rekeyed;
+  END IF;
+  IF _so_far.bytes <= _most AND _ends THEN
+    _so_far.bytes := ${code}.end_step(_so_far.step, _so_far.bytes, _most);
+  END IF;
+  PERFORM set_config(${progress}, ROW(_so_far.step, _ends, _statement, _so_far.bytes)::text, true);
+END $switchback$;
+
+CREATE FUNCTION ${code}.steps_of(_link integer, _keys ${code}.key[]) RETURNS SETOF ${code}.step LANGUAGE plpgsql STABLE AS $switchback$
+#variable_conflict use_column
+BEGIN
+  RETURN QUERY
+    SELECT xid, step, ROW(${keyNames})::${code}.key, rekeyed, ended, epoch, counter, record FROM ${code}.steps
+    WHERE (ended OR rekeyed) AND xid = ANY (ARRAY(
+      SELECT DISTINCT e.xid FROM unnest(_keys) k, LATERAL (SELECT xid FROM ${move}.outbox t WHERE link = _link AND ${versionMatches} OFFSET 0) e));
+END $switchback$;
+
+-- Those of the steps that lead to these items from the versions that are here.
+CREATE FUNCTION ${code}.steps_to(_items ${code}.item[], _steps ${code}.step[]) RETURNS ${code}.step[] LANGUAGE plpgsql STABLE AS $switchback$
+#variable_conflict use_column
+BEGIN
+  RETURN CASE WHEN _steps IS NOT NULL THEN ARRAY(
+    SELECT s FROM unnest(_steps) s, LATERAL (SELECT (s.key).*) k
+    WHERE s.key IN (SELECT key FROM unnest(_items))
+      AND NOT EXISTS (SELECT FROM ${state}.versions t WHERE ${versionMatches} AND (t.epoch, t.counter) >= (s.epoch, s.counter) OFFSET 0)) END;
+END $switchback$;
