@@ -6,8 +6,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.switchback.protocol.Json;
 import dev.switchback.protocol.data.Operation;
 import dev.switchback.protocol.data.Operation.Kind;
+import dev.switchback.protocol.data.SqlTicket;
 import dev.switchback.stores.api.StoreException;
 import dev.switchback.stores.postgres.sql.Names;
+import dev.switchback.stores.postgres.sql.Scope;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
@@ -57,6 +59,23 @@ class WholeTransactionTest {
         assertThat(rig.wrapped("UPDATE accounts SET balance = 1, branch = CASE id WHEN 7 THEN 99 ELSE 1 END")
                         .toString())
                 .contains("422");
+
+        assertBothStoresHold(before);
+    }
+
+    @Test
+    void soIsOneWhoseUniqueValueALaterTransactionHasTaken() throws SQLException {
+        List<String> before =
+                cutOver("UPDATE accounts SET name = 'ann' WHERE id = 1").old.rowsOf(TABLES);
+        Database next = rig.next.getFirst();
+        Scope names = Names.of(Fixtures.DATASET).scope();
+        // Nothing is undone while this is held.
+        next.alter(names.fill("BEGIN; SELECT FROM ${move}.move FOR UPDATE"));
+        String begin = "BEGIN; " + SqlTicket.beginStatement(Fixtures.DATASET).replace("?", "NULL");
+        next.write(begin + "; UPDATE accounts SET name = NULL, branch = 99 WHERE id < 1200; COMMIT");
+        next.write(begin + "; UPDATE accounts SET name = 'ann' WHERE id = 1200; COMMIT");
+
+        next.alter("COMMIT");
 
         assertBothStoresHold(before);
     }

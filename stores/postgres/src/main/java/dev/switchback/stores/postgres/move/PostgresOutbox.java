@@ -19,6 +19,8 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Calls the functions of move_outbox.sql, move_landing.sql and move_own.sql. */
@@ -33,21 +35,25 @@ public final class PostgresOutbox implements Outbox {
     private final int link;
     private final Scope scope;
     private final String take;
+    private final String takeShuffled;
     private final String land;
     private final String landInSteps;
     private final String clear;
     private final String landOwn;
     private final String clearOwn;
     private final String holdsTransactions;
+    private final AtomicBoolean undoingFailed = new AtomicBoolean();
 
     public PostgresOutbox(Site site, int link) {
         this.site = site;
         this.link = link;
         this.scope = site.names().scope();
         // An earlier release's function gives no steps, and the name then finds the outer column.
-        take = scope.fill(
+        String taking =
                 "SELECT taken.* FROM (SELECT NULL::text AS steps) absent, LATERAL (SELECT admitted_at, reconciling, alone,"
-                        + " epochs, mark, more, steps, (parcel).* FROM ${code}.take(?, ?, ?::text[])) taken");
+                        + " epochs, mark, more, steps, (parcel).* FROM ${code}.take(?, ?, ?::text[]%s)) taken";
+        take = scope.fill(taking.formatted(""));
+        takeShuffled = scope.fill(taking.formatted(", true"));
         land = scope.fill("SELECT doubt, reasons, (parcel).* FROM ${code}.land(?, " + Parcels.ARGUMENT + ")");
         landInSteps =
                 scope.fill("SELECT doubt, reasons, (parcel).* FROM ${code}.land(?, " + Parcels.ARGUMENT + ", ?::text)");
@@ -59,8 +65,13 @@ public final class PostgresOutbox implements Outbox {
 
     @Override
     public Taken take(Collection<List<String>> first) {
+        return unlessUndefined(
+                undoingFailed.getAndSet(false), () -> take(takeShuffled, first), () -> take(take, first));
+    }
+
+    private Taken take(String sql, Collection<List<String>> first) {
         return call(
-                        take,
+                        sql,
                         row -> new Taken(
                                 new Epoch(row.getLong(1)),
                                 row.getBoolean(2),
@@ -78,18 +89,23 @@ public final class PostgresOutbox implements Outbox {
     @Override
     public Optional<Rejection> land(Parcel parcel) {
         Parcel bare = Parcels.withoutSteps(parcel);
+        return unlessUndefined(
+                        bare.parts().size() < parcel.parts().size(),
+                        () -> call(landInSteps, PostgresOutbox::rejection, link, parcel),
+                        () -> call(land, PostgresOutbox::rejection, link, bare))
+                .getFirst();
+    }
+
+    /** An earlier release's functions lack the last argument of the fuller call. */
+    private static <T> T unlessUndefined(boolean wanted, Supplier<T> fuller, Supplier<T> plain) {
         try {
-            if (bare.parts().size() < parcel.parts().size()) {
-                return call(landInSteps, PostgresOutbox::rejection, link, parcel)
-                        .getFirst();
-            }
+            return (wanted ? fuller : plain).get();
         } catch (StoreException e) {
-            // An earlier release's function takes no steps.
-            if (!e.code().equals(UNDEFINED_FUNCTION)) {
-                throw e;
+            if (wanted && e.code().equals(UNDEFINED_FUNCTION)) {
+                return plain.get();
             }
+            throw e;
         }
-        return call(land, PostgresOutbox::rejection, link, bare).getFirst();
     }
 
     private static Optional<Rejection> rejection(ResultSet row) throws SQLException {
@@ -161,6 +177,7 @@ public final class PostgresOutbox implements Outbox {
 
     @Override
     public void undo(Parcel sent, Rejection rejection) {
+        undoingFailed.set(true);
         call(
                 scope.fill("SELECT ${code}.undo(?, " + Parcels.ARGUMENT + ", " + Parcels.ARGUMENT + ", ?::text[])"),
                 _ -> true,
@@ -168,6 +185,7 @@ public final class PostgresOutbox implements Outbox {
                 Parcels.withoutSteps(sent),
                 rejection.held(),
                 rejection.reasons());
+        undoingFailed.set(false);
     }
 
     @Override

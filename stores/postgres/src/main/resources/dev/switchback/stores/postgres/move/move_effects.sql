@@ -54,3 +54,20 @@ BEGIN
       FROM unnest(_before) b JOIN unnest(${code}.ties()) a USING (id);
   END IF;
 END $switchback$;
+
+-- Returns once the records that this transaction wrote have no entry, its own or a later one. A suspension also ends the wait.
+CREATE FUNCTION ${code}.await_carried(_xid bigint) RETURNS void LANGUAGE plpgsql ${pinned} SET lock_timeout = '1s' AS $switchback$
+DECLARE
+  _links integer[] := ARRAY(SELECT link FROM ${move}.links);
+  _keys ${code}.key[] := ARRAY(SELECT ROW(${keyNames})::${code}.key FROM ${move}.outbox WHERE link = ANY (_links) AND xid = _xid);
+BEGIN
+  FOR _try IN 1 .. 600 LOOP
+    _keys := ARRAY(SELECT ROW(k.*)::${code}.key FROM unnest(_keys) k
+                   WHERE EXISTS (SELECT FROM ${move}.outbox t WHERE t.link = ${linkOfK} AND ${versionMatches} OFFSET 0));
+    IF _keys = '{}' THEN
+      RETURN;
+    END IF;
+    PERFORM pg_sleep(0.005);
+  END LOOP;
+  RAISE SQLSTATE 'SB503' USING MESSAGE = 'its new store has not confirmed that';
+END $switchback$;

@@ -104,23 +104,6 @@ ${entries};
 ${entries};
 END $switchback$;
 
--- Returns once the records that this transaction wrote have no entry, its own or a later one. A suspension also ends the wait.
-CREATE FUNCTION ${code}.await_carried(_xid bigint) RETURNS void LANGUAGE plpgsql ${pinned} SET lock_timeout = '1s' AS $switchback$
-DECLARE
-  _links integer[] := ARRAY(SELECT link FROM ${move}.links);
-  _keys ${code}.key[] := ARRAY(SELECT ROW(${keyNames})::${code}.key FROM ${move}.outbox WHERE link = ANY (_links) AND xid = _xid);
-BEGIN
-  FOR _try IN 1 .. 600 LOOP
-    _keys := ARRAY(SELECT ROW(k.*)::${code}.key FROM unnest(_keys) k
-                   WHERE EXISTS (SELECT FROM ${move}.outbox t WHERE t.link = ${linkOfK} AND ${versionMatches} OFFSET 0));
-    IF _keys = '{}' THEN
-      RETURN;
-    END IF;
-    PERFORM pg_sleep(0.005);
-  END LOOP;
-  RAISE SQLSTATE 'SB503' USING MESSAGE = 'its new store has not confirmed that';
-END $switchback$;
-
 -- Where the tables' rows are not exactly the ones that these records give.
 CREATE FUNCTION ${code}.drift(_keys ${code}.key[], _records ${code}.record[]) RETURNS SETOF ${code}.drift LANGUAGE plpgsql STABLE AS $switchback$
 #variable_conflict use_column
@@ -228,27 +211,10 @@ BEGIN
   RETURN NULL;
 END $switchback$;
 
--- The oldest units of a backlog, as many as fill a parcel, and the last one whole.
-CREATE FUNCTION ${code}.first_units(_link integer, _limit integer) RETURNS ${code}.key[] LANGUAGE plpgsql STABLE AS $switchback$
-#variable_conflict use_column
-DECLARE
-  _keys ${code}.key[] := ARRAY(SELECT DISTINCT ROW(${keyNames})::${code}.key FROM ${move}.outbox WHERE link = _link);
-  _units bigint[] := ${code}.units(_link, _keys);
-  _last integer;
-BEGIN
-  SELECT array_agg(key ORDER BY unit % ${wide} NULLS FIRST, key), array_agg(unit ORDER BY unit % ${wide} NULLS FIRST, key) INTO _keys, _units
-  FROM (SELECT unnest(_keys) AS key, unnest(_units) AS unit) u;
-  _last := coalesce(${code}.parcelful(_keys[:_limit]), _limit);
-  WHILE _units[_last + 1] = _units[_last] LOOP
-    _last := _last + 1;
-  END LOOP;
-  RETURN _keys[:_last];
-END $switchback$;
-
 -- All of the link's outbox, which is whole transactions. A backlog goes in parts. The old store may refuse a transaction, so the
 -- new one sends whole units. The new store refuses nothing, so the old one may send the records in _first ahead of their turn.
-CREATE FUNCTION ${code}.take(_link integer, _limit integer, _first text[], OUT admitted_at bigint, OUT reconciling boolean, OUT alone boolean,
-  OUT epochs bigint[], OUT mark bigint, OUT more boolean, OUT parcel ${code}.parcel, OUT steps text)
+CREATE FUNCTION ${code}.take(_link integer, _limit integer, _first text[], _shuffled boolean DEFAULT false,
+  OUT admitted_at bigint, OUT reconciling boolean, OUT alone boolean, OUT epochs bigint[], OUT mark bigint, OUT more boolean, OUT parcel ${code}.parcel, OUT steps text)
 LANGUAGE plpgsql STABLE ${pinned} SET lock_timeout = '2s' AS $switchback$
 #variable_conflict use_column
 DECLARE
@@ -274,11 +240,11 @@ BEGIN
     _keys := ARRAY(SELECT unnest(_keys) UNION SELECT ROW(k.*)::${code}.key FROM unnest(${code}.keys_of(_first)) k
                    WHERE EXISTS (SELECT FROM ${move}.outbox t WHERE link = _link AND ${versionMatches} OFFSET 0));
   ELSIF more THEN
-    _keys := ${code}.first_units(_link, _limit);
+    _keys := ${code}.first_units(_link, _limit, _shuffled);
   END IF;
   IF NOT ${isOld} AND _keys <> '{}' THEN
     IF (SELECT sum(octet_length(s.record)) FROM ${code}.steps_of(_link, _keys) s) > ${parcelBytes} THEN
-      _keys := ${code}.first_units(_link, 1);
+      _keys := ${code}.first_units(_link, 1, _shuffled);
       more := true;
     END IF;
     steps := (SELECT array_agg(s) FROM ${code}.steps_of(_link, _keys) s);

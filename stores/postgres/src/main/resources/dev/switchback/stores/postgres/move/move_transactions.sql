@@ -94,3 +94,22 @@ BEGIN
       SELECT * FROM ${move}.outbox WHERE link = current_setting(${writtenLink})::integer AND xid = _own UNION ALL TABLE ${code}.late_posts) own LIMIT 1;
   END IF;
 END $switchback$;
+
+-- The oldest units of a backlog, as many as fill a parcel, and the last one whole. A later write may be in the way of an earlier
+-- one's undoing, by taking a unique value that it gave up, so after an undoing has failed they come _shuffled.
+CREATE FUNCTION ${code}.first_units(_link integer, _limit integer, _shuffled boolean) RETURNS ${code}.key[] LANGUAGE plpgsql STABLE AS $switchback$
+#variable_conflict use_column
+DECLARE
+  _keys ${code}.key[] := ARRAY(SELECT DISTINCT ROW(${keyNames})::${code}.key FROM ${move}.outbox WHERE link = _link);
+  _units bigint[] := ${code}.units(_link, _keys);
+  _seed bigint := CASE WHEN _shuffled THEN random() * 1e9 END;
+  _last integer;
+BEGIN
+  SELECT array_agg(key ORDER BY turn NULLS FIRST, unit, key), array_agg(unit ORDER BY turn NULLS FIRST, unit, key) INTO _keys, _units
+  FROM (SELECT unnest(_keys) AS key, unnest(_units) AS unit) u, coalesce(hashint8extended(unit, _seed), unit % ${wide}) turn;
+  _last := coalesce(${code}.parcelful(_keys[:_limit]), _limit);
+  WHILE _units[_last + 1] = _units[_last] LOOP
+    _last := _last + 1;
+  END LOOP;
+  RETURN _keys[:_last];
+END $switchback$;
