@@ -31,7 +31,8 @@ These only narrow what the model in spec/ allows, so it is unchanged.
 
 ## Test
 `WholeTransactionTest`. All of its first nine cases failed without the fix, and two more without the steps. `OwnParcelTest` wrote one record twice in the new store with no settling
-between, which is no longer possible, and now removes the first entry. `MoveRig.wrapped` now ends with `reads_stand`, as the wrapper does.
+between, which is no longer possible, and now removes the first entry. `MoveRig.wrapped` now ends with `reads_stand`, as the wrapper does. `MoveTest` held that a swap by two
+statements is refused where a delete would cascade. That now works, so it holds the same of a swap within one statement. `MergingMoveTest` has the two links.
 
 ## Cost
 A hot record takes one write for each round trip to the old store. A rejected write runs twice or more, and waits for a round. A wrapped commit reads its records once

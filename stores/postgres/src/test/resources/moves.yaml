@@ -211,6 +211,22 @@ remarks:
     has: [CREATE TRIGGER innocent]
     lacks: [audited, dynamic, tidy, write_line]
 
+  a trigger that writes another record:
+    setup: &counting |
+      ALTER TABLE things ADD boss integer, ADD reports integer;
+      CREATE FUNCTION count_report() RETURNS trigger LANGUAGE plpgsql AS $$
+        BEGIN UPDATE things SET reports = reports + 1 WHERE id = NEW.boss; RETURN NULL; END $$;
+      CREATE TRIGGER counting AFTER INSERT ON things FOR EACH ROW EXECUTE FUNCTION count_report();
+    warns: [counting on public.things uses the dataset's tables without its row's id]
+    has: [TRIGGER counting]
+
+  a trigger that writes its own record, towards two shards:
+    setup: |
+      CREATE FUNCTION touch() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN UPDATE things SET name = name WHERE id = NEW.thing_id; RETURN NULL; END $$;
+      CREATE TRIGGER touching AFTER INSERT ON parts FOR EACH ROW EXECUTE FUNCTION touch();
+    new_shards: 2
+    warns: [will see only the records on its own shard]
+
   a key between records:
     setup: &boss ALTER TABLE things ADD boss integer REFERENCES things;
     on_shard: ["INSERT INTO things VALUES (1, 'a', 2), (2, 'b', 1);"]
@@ -316,6 +332,10 @@ remarks:
     has: [ON public.parts USING btree (thing_id)]
 
 refusals:
+  a trigger that writes another record, towards two shards:
+    setup: *counting
+    new_shards: 2
+    says: it would miss the records that land on other shards
   a key between records of a partitioned table:
     dataset: {things: [id]}
     schema: CREATE TABLE things (id integer PRIMARY KEY, parent integer REFERENCES things) PARTITION BY LIST (id);

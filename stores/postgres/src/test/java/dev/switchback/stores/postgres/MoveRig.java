@@ -65,6 +65,7 @@ final class MoveRig implements AutoCloseable {
 
     final Database old;
     final List<Database> next = new ArrayList<>();
+    private final List<Database> oldShards = new ArrayList<>();
     private final PostgresDriver driver = new PostgresDriver();
     private final LoneAgent agent = new LoneAgent(driver);
     private StoreSpec store;
@@ -92,9 +93,18 @@ final class MoveRig implements AutoCloseable {
     private List<ShardReport> reports;
 
     MoveRig(String schema, JsonNode tables) throws SQLException {
-        old = new Database(schema);
-        store = new StoreSpec("main", List.of(old.url()));
-        DatasetSpec dataset = Fixtures.dataset(tables);
+        this(List.of(schema), tables, null);
+    }
+
+    /** With an old shard for each schema. {@link #old} is the first. */
+    MoveRig(List<String> schemas, JsonNode tables, Placement placement) throws SQLException {
+        for (String schema : schemas) {
+            oldShards.add(new Database(schema));
+        }
+        old = oldShards.getFirst();
+        store = new StoreSpec("main", oldShards.stream().map(Database::url).toList());
+        DatasetSpec dataset = new DatasetSpec(
+                Fixtures.DATASET, store.name(), Fixtures.dataset(tables).tables(), placement);
         slicing = driver.inspect(new Inspection.OfDataset(store, dataset));
         layout = Layout.adopted(LayoutId.addedAt(epoch.next()), dataset);
         authority = layout.id();
@@ -577,8 +587,7 @@ final class MoveRig implements AutoCloseable {
     public void close() throws SQLException {
         agent.close();
         driver.close();
-        old.close();
-        for (Database shard : next) {
+        for (Database shard : Stream.concat(oldShards.stream(), next.stream()).toList()) {
             shard.close();
         }
     }

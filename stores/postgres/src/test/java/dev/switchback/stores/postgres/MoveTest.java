@@ -212,9 +212,19 @@ class MoveTest {
 
     @Test
     void aSwapNeverSetsOffADeleteActionInATableThatStays() throws SQLException {
-        adopt("CREATE TABLE labels (box integer REFERENCES boxes ON DELETE CASCADE); INSERT INTO labels VALUES (1)");
+        adopt("""
+                CREATE TABLE labels (box integer REFERENCES boxes ON DELETE CASCADE); INSERT INTO labels VALUES (1);
+                CREATE FUNCTION swap() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN %s; RETURN NULL; END';
+                CREATE TRIGGER swapping AFTER UPDATE ON boxes FOR EACH ROW WHEN (NEW.id = 5) EXECUTE FUNCTION swap()""".formatted(SWAP));
 
-        assertThat(rig.start().fill().cutOver().wrapped(SWAP).toString()).contains("422", "misfit");
+        // The old store goes through statements one by one, so only a swap within one needs the rows replaced.
+        assertThat(rig.start()
+                        .fill()
+                        .cutOver()
+                        .wrapped("UPDATE boxes SET note = '' WHERE id = 5")
+                        .toString())
+                .contains("422", "misfit");
+        Rig.served(rig.wrapped(SWAP));
 
         assertStoresAgree();
         assertThat(rig.old.texts("TABLE labels")).containsExactly("1");

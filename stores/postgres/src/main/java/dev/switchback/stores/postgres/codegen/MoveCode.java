@@ -96,6 +96,7 @@ public record MoveCode(Blueprint blueprint, Move move, LayoutCode layouts) {
                 layouts.storeExactly(),
                 outbox(),
                 ownParcels(),
+                new FreedValues(blueprint).functions(scope()),
                 Sql.lines(KeyAction.of(blueprint), action -> action.function(scope())),
                 ranges(),
                 scope().render("move/move_warming#functions"));

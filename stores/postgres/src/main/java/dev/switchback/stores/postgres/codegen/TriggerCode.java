@@ -106,6 +106,16 @@ public final class TriggerCode {
                 all.add(byRow(table, "closed()"));
             }
         }
+        FreedValues freed = new FreedValues(blueprint);
+        for (MappedTable table : freed.tables()) {
+            all.add(trigger(
+                    table,
+                    "switchback_freeing",
+                    "AFTER INSERT OR UPDATE OR DELETE",
+                    ROW,
+                    freed.condition(),
+                    freed.call(table)));
+        }
         for (KeyAction action : KeyAction.of(blueprint)) {
             String name = "0_switchback_action_" + action.number();
             all.add(trigger(action.parent(), name, "AFTER UPDATE OR DELETE", ROW, "true", action.call()));

@@ -1,5 +1,6 @@
 package dev.switchback.stores.postgres.plan;
 
+import dev.switchback.protocol.ProblemException;
 import dev.switchback.stores.postgres.catalog.Attachment;
 import dev.switchback.stores.postgres.catalog.Definition;
 import dev.switchback.stores.postgres.catalog.Definitions;
@@ -53,6 +54,28 @@ record Crossings(Remarks remarks) {
                 "the " + trigger.label() + " uses " + String.join(", ", tables)
                         + ", which the new store will not have. It is not carried over, and ends at contract",
                 "until then it fires in the old store for writes to either store, and must not change the row; move its work into the application");
+    }
+
+    /** A trigger that is carried over sees only its own shard, and may write only the slices that its store serves. */
+    void triggerOnMovingTables(Attachment trigger, String placement, boolean leavesItsRecord, boolean splitsShards) {
+        String subject = "the " + trigger.label() + " uses the dataset's tables";
+        String without = subject + " without its row's " + placement;
+        if (splitsShards && leavesItsRecord) {
+            throw ProblemException.refused(
+                    "unsupported_table",
+                    without + ", so after cutover it would miss the records that land on other shards",
+                    "have it find rows by " + placement + " too, or move its work into the application");
+        } else if (splitsShards) {
+            remarks.warn(
+                    CODE,
+                    subject + ", and after cutover will see only the records on its own shard",
+                    "make sure that it uses only rows with its own row's " + placement);
+        } else if (leavesItsRecord) {
+            remarks.warn(
+                    CODE,
+                    without + ". A write fails if that trigger writes a record which the other store serves",
+                    "cut over all at once, with no --percent");
+        }
     }
 
     /** What stays and depends on the moving tables, or names them. */

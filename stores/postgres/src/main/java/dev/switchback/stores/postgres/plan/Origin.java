@@ -98,7 +98,8 @@ record Origin(
                 .toList();
         List<Definition> needed = new ArrayList<>(definitions.of(fieldTypes));
         needed.addAll(namedByTheLayout(definitions, request, fields));
-        Cargo cargo = new Packer(definitions, old, doomed, target, remarks).pack(attachments, needed);
+        Cargo cargo = new Packer(definitions, old, doomed, request.slicing().towards(target), remarks)
+                .pack(attachments, needed);
         new Crossings(remarks)
                 .incoming(
                         session,

@@ -27,18 +27,20 @@ final class Packer {
     private final Map<String, MappedTable> moved = new LinkedHashMap<>();
     private final List<Doomed> doomed;
     private final Slicing target;
+    private final boolean splitsShards;
     private final Remarks remarks;
     private final Crossings crossings;
     private final List<Attachment> beforeCopy = new ArrayList<>();
     private final List<Attachment> afterCopy = new ArrayList<>();
     private final List<Attachment> atContract = new ArrayList<>();
 
-    /** {@code doomed} is what the new layout does not keep. */
-    Packer(Definitions definitions, Mapping old, List<Doomed> doomed, Slicing target, Remarks remarks) {
+    /** {@code doomed} is what the new layout does not keep. {@code links} is the old store's slicing, towards the new one's. */
+    Packer(Definitions definitions, Mapping old, List<Doomed> doomed, Slicing links, Remarks remarks) {
         this.definitions = definitions;
         old.tables().forEach(table -> moved.put(table.name(), table));
         this.doomed = doomed;
-        this.target = target;
+        this.target = Objects.requireNonNull(links.target());
+        this.splitsShards = links.linksPerShard() > 1;
         this.remarks = remarks;
         this.crossings = new Crossings(remarks);
     }
@@ -85,7 +87,8 @@ final class Packer {
             case CHECK -> (attachment.valid() ? beforeCopy : atContract).add(attachment);
             case UNIQUE, INDEX -> placeIndex(attachment);
             case FOREIGN_KEY -> placeKey(attachment);
-            case STATISTICS, POLICY, TRIGGER -> beforeCopy.add(attachment);
+            case TRIGGER -> placeTrigger(attachment);
+            case STATISTICS, POLICY -> beforeCopy.add(attachment);
         }
     }
 
@@ -121,7 +124,7 @@ final class Packer {
     }
 
     private boolean losesAColumn(Attachment attachment) {
-        List<String> lost = Stream.concat(attachment.columns().stream(), doomedNamesIn(attachment))
+        List<String> lost = Stream.concat(attachment.columns().stream(), fieldsReadBy(attachment))
                 .filter(column -> doomed.contains(new Doomed(attachment.table(), column)))
                 .distinct()
                 .toList();
@@ -141,7 +144,7 @@ final class Packer {
     }
 
     /** A trigger's function reads the row's columns by name, unseen by the catalog. */
-    private Stream<String> doomedNamesIn(Attachment attachment) {
+    private Stream<String> fieldsReadBy(Attachment attachment) {
         return attachment.kind() != Attachment.Kind.TRIGGER
                 ? Stream.empty()
                 : definitions.of(attachment.needs()).stream()
@@ -149,6 +152,21 @@ final class Packer {
                         .flatMap(body -> SqlText.mentions(body).stream())
                         .filter(mention -> "new".equals(mention.schema()) || "old".equals(mention.schema()))
                         .map(SqlText.Mention::name);
+    }
+
+    /** One that finds rows by its own row's fields, and never by its placement, reaches other records. */
+    private void placeTrigger(Attachment trigger) {
+        beforeCopy.add(trigger);
+        // Its own table is among its needs if it has a condition, which reads only the row.
+        List<Definition> functions = definitions.of(trigger.needs()).stream()
+                .filter(each -> !each.holdsRows())
+                .toList();
+        if (definitions.closure(functions).stream().anyMatch(Definition::holdsRows)) {
+            String placement = recordKey(trigger.table()).get(target.column());
+            List<String> fields = fieldsReadBy(trigger).toList();
+            crossings.triggerOnMovingTables(
+                    trigger, placement, !fields.isEmpty() && !fields.contains(placement), splitsShards);
+        }
     }
 
     private void placeIndex(Attachment index) {

@@ -1,0 +1,27 @@
+# A trigger that writes another record missed it after a reshard, or failed during a canary
+Status: partly fixed. Row: none, found in this round. Checks: `core-reshard-trigger-misses-record` `core-canary-stops-cross-record-trigger`
+
+## Who found it
+An independent tester (a model) of the core.
+
+## How it showed
+Hiring someone added one to their manager's count. After the cutover of a move from one shard to two, the manager was on the other shard. The trigger's UPDATE found no row, the
+write got 201, and the count was wrong in both stores. In a move from one shard to one, at 50 percent, such a write got 503 for as long as the canary lasted. `plan` named neither.
+
+## Cause
+`plan` took a trigger that uses only the dataset's tables for one that stays within its record.
+
+## Fix
+No move can make the first case work: after contract the trigger still sees one shard. So `plan` refuses it where a shard's records are spread, and the trigger's function uses
+the dataset's tables and fields of its row, but never the placement column. Which rows any other such trigger finds cannot be told from its text, so that is a warning.
+
+The canary's writes are refused whole, and nothing is lost. `plan` now names the trigger, and says to cut over all at once. They still fail if the operator does not.
+
+## Test
+Three cases of `MovePlanTest` in moves.yaml, which fail without the fix.
+
+## Cost
+A new refusal. It also meets a trigger that stays on its shard by some other column, until that names the placement column too. A reshard that is running is not checked.
+
+## What failed on the way
+The first form counted the trigger's own table whenever it had a `WHEN` condition, and so named triggers that read nothing.

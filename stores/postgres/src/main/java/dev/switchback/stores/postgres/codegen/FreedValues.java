@@ -1,0 +1,46 @@
+package dev.switchback.stores.postgres.codegen;
+
+import dev.switchback.stores.postgres.catalog.MappedTable;
+import dev.switchback.stores.postgres.model.Move;
+import dev.switchback.stores.postgres.sql.Scope;
+import dev.switchback.stores.postgres.sql.Sql;
+import java.util.List;
+
+/** Fills in move_freed.sql. */
+record FreedValues(Blueprint blueprint) {
+    private static final String TEMPLATES = "move/move_freed#";
+
+    /** Those that need the trigger: all, on a new shard with several links. */
+    List<MappedTable> tables() {
+        Move move = blueprint.move();
+        return move == null || move.isOld() || move.ownLinks().size() == 1 ? List.of() : blueprint.tables();
+    }
+
+    String functions(Scope scope) {
+        return tables().isEmpty()
+                ? ""
+                : scope.with("hasEntry", scope.render(TEMPLATES + "has_entry"))
+                                .with("swept", blueprint.keys().names().setting("swept"))
+                                .render(TEMPLATES + "functions")
+                        + "\n" + Sql.lines(tables(), table -> function(scope, table));
+    }
+
+    String condition() {
+        return blueprint.scope().render(TEMPLATES + "condition");
+    }
+
+    String call(MappedTable table) {
+        return "freeing_" + blueprint.numberOf(table) + "()";
+    }
+
+    private String function(Scope scope, MappedTable table) {
+        return scope.with("function", call(table))
+                .with("key", blueprint.keys().of("t.", table.key()))
+                .with("oldRow", blueprint.pins().rows(table, "(SELECT OLD.*)"))
+                .with("newRow", blueprint.pins().rows(table, "(SELECT NEW.*)"))
+                .with(
+                        "placement",
+                        Sql.literal(table.key().get(blueprint.keys().slicing().column())))
+                .render(TEMPLATES + "trigger_function");
+    }
+}

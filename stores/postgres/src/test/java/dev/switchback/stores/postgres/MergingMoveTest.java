@@ -1,0 +1,76 @@
+package dev.switchback.stores.postgres;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.switchback.protocol.Json;
+import dev.switchback.protocol.data.SqlTicket;
+import dev.switchback.protocol.spec.Placement;
+import dev.switchback.stores.postgres.sql.Names;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Two old shards move into one. Once that is cut over the agent stops, so every write stays unsettled. */
+class MergingMoveTest {
+    private MoveRig rig;
+    private Database next;
+
+    private void cutOver(String rule) throws SQLException {
+        String schema = "CREATE TABLE people (id integer PRIMARY KEY, mail text, stay int4range);" + rule
+                + "; INSERT INTO people VALUES (%d, 'm%<d', '[%<d,%<d]')";
+        rig = new MoveRig(
+                Stream.of(2, 1).map(schema::formatted).toList(),
+                Json.MAPPER.readTree("{\"people\": [\"id\"]}"),
+                new Placement("id", Placement.Rule.MODULO, List.of()));
+        rig.start().fill().cutOver().stopAgent();
+        next = rig.next.getFirst();
+    }
+
+    @AfterEach
+    void close() throws SQLException {
+        rig.close();
+    }
+
+    @Test
+    void noTransactionWritesBothLinks() throws SQLException {
+        cutOver("");
+
+        assertThatThrownBy(() -> write("UPDATE people SET mail = NULL"))
+                .hasFieldOrPropertyWithValue("SQLState", "0A000");
+        assertThatThrownBy(() -> write("DELETE FROM people WHERE id = 1; DELETE FROM people WHERE id = 2"))
+                .hasFieldOrPropertyWithValue("SQLState", "0A000");
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            quoteCharacter = '"',
+            value = {
+                "ALTER TABLE people ADD UNIQUE (mail) | DELETE FROM people WHERE id = 2 | mail = 'm2'",
+                "CREATE UNIQUE INDEX ON people (lower(mail)) WHERE id > 0 | UPDATE people SET mail = NULL WHERE id = 2 | mail = 'M2'",
+                "ALTER TABLE people ADD EXCLUDE USING gist (stay WITH &&) | DELETE FROM people WHERE id = 2 | stay = '[1,5]'"
+            })
+    void aValueThatOneLinkHasGivenUpIsFreeToTheOtherOnlyOnceThatHasSettled(String rule, String freeing, String taking)
+            throws SQLException {
+        cutOver(rule);
+        write(freeing);
+        String take = "UPDATE people SET " + taking + " WHERE id = 1";
+
+        assertThatThrownBy(() -> write(take)).hasFieldOrPropertyWithValue("SQLState", "40001");
+        write("INSERT INTO people VALUES (3, 'm3', '[30,30]')");
+
+        next.alter(Names.of(Fixtures.DATASET).scope().fill("DELETE FROM ${move}.outbox"));
+        write(take);
+        assertThat(next.texts("SELECT id FROM people WHERE " + taking)).containsExactly("1");
+    }
+
+    private void write(String sql) throws SQLException {
+        next.write("ROLLBACK; BEGIN; "
+                + SqlTicket.beginStatement(Fixtures.DATASET).replace("?", "NULL") + ";" + sql + "; COMMIT");
+    }
+}
