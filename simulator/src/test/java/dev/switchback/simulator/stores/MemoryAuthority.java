@@ -44,13 +44,15 @@ record MemoryAuthority(MemoryServer server) implements Authority {
 
     @Override
     public Answers write(List<Operation> writes, Duration rowWait) {
-        Disk disk = enter();
+        enter();
         writes.stream().filter(write -> !isStale(write)).forEach(this::requireFit);
+        writes.stream().filter(write -> !isStale(write) && !isMissing(write)).forEach(this::requireSettled);
         List<DataReply> replies = new ArrayList<>();
         for (Operation write : writes) {
-            boolean missing = write.body() == null && !disk.rows.containsKey(Items.id(write.key()));
             replies.add(
-                    isStale(write) ? stale() : missing ? NOT_FOUND : new DataReply.Served(List.of(apply(write, 0))));
+                    isStale(write)
+                            ? stale()
+                            : isMissing(write) ? NOT_FOUND : new DataReply.Served(List.of(apply(write, 0))));
         }
         Answers.Mirrored mirrored = mirrored(writes, Set.of());
         return new Answers(
@@ -82,7 +84,10 @@ record MemoryAuthority(MemoryServer server) implements Authority {
         if (writes.stream().anyMatch(this::isStale)) {
             return new Answers(List.of(stale()), mirrored(writes, Set.of()));
         }
-        writes.forEach(this::requireFit);
+        for (Operation write : writes) {
+            requireFit(write);
+            requireSettled(write);
+        }
         long transaction = server.nextTransaction();
         List<RecordResult> results =
                 writes.stream().map(write -> apply(write, transaction)).toList();
@@ -121,6 +126,20 @@ record MemoryAuthority(MemoryServer server) implements Authority {
         boolean misfitsRefused = disk.split != null && (disk.open || isCutOver(Items.id(write.key())));
         if (!Items.fits(disk.table, value) || (misfitsRefused && !Items.fits(Items.NEW, value))) {
             throw new StoreException(StoreException.Kind.REJECTED, "invalid_record", "it breaks a check", null);
+        }
+    }
+
+    private boolean isMissing(Operation write) {
+        return write.body() == null && !server.disk.rows.containsKey(Items.id(write.key()));
+    }
+
+    private void requireSettled(Operation write) {
+        int key = Items.id(write.key());
+        if (server.isMirrored(key)
+                && !server.disk.move.isOld
+                && server.disk.move.link(key).outbox.stream().anyMatch(entry -> entry.key() == key)) {
+            throw new StoreException(
+                    StoreException.Kind.CONTENDED, "contended", "an earlier write has yet to settle", null);
         }
     }
 
