@@ -12,7 +12,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class SimulationTest {
-    private static final int QUICK_SET = 200;
+    private static final int QUICK_SET = 400;
     private static final int SEQUENCES = 60;
     private static final List<String> IN_A_SEQUENCE = List.of(
             "collect",
