@@ -20,14 +20,20 @@ Before a partition gets our triggers, it is listed in the table `arrivals` if it
   would refuse them, and the undoing would delete them.
 - Until then a row trigger, which a partition has from its first moment, watches our own updates and deletes. In one database it fails the write with `40001`.
   In a move it saves the row, because a landing that waited would hold up the amendment.
+- In one database, routed reads go to the old layout while an old table has such a partition.
+- If partitions are a move's only change, the leader runs `amend` itself (`NewPartitions`, `PartitionKeeper`). It waits a minute if some shards lack them, because a job
+  that goes from shard to shard would fail where we had come first.
+- A store with listed rows does not hand off for 30 s, so a rollback just after the `ATTACH` takes them along. After that the rollback goes on, since `amend` may be refused.
+  The rows then stay in the new store, and are differences.
 - A removal [keeps](only-copy-dropped.md) the rows of a partition that is still listed.
 
 ## Test
-`ArrivedRowsTest`.
+`ArrivedRowsTest`, `RemediesTest` and `NewPartitionIT`.
 
 ## Cost
 During a migration, each row that we update or delete in a partitioned table costs two or three index lookups more. In one database, such a write to a partition that the agent has
-not yet seen gets `40001`, also if the partition came empty. Not measured.
+not yet seen gets `40001`, also if the partition came empty. Each routed read of a split with a partitioned old table looks up
+every partition's trigger. In a move, a new partition costs a verification and any approval, and a rollback may wait 30 s. None of this is measured.
 
 ## What failed on the way
 A first design took "has no triggers of ours yet" for "has yet to be carried". But a busy partition may go without them for long, and would have been carried again

@@ -1,5 +1,5 @@
 # A step dropped tables without asking what only they held
-Status: fixed. Rows: L7, L8. Checks: `move-new-column-dropped` `move-repairs-dropped` `admitted-unfenced-write-dropped` `dba-move-null-key-rows` `write-rollback-drops-column` `dba-rollback-all-drops-added-column`
+Status: fixed. Rows: L7, L8. Checks: `move-new-column-dropped` `move-repairs-dropped` `admitted-unfenced-write-dropped` `dba-move-null-key-rows` `write-rollback-drops-column` `dba-rollback-all-drops-added-column` `core-rollback-all-drops-side-table`
 
 ## Who found it
 Independent testers (models) of moves, of writes and of a DBA's work. The write on a restored disk was admitted in the project's own documents.
@@ -9,6 +9,7 @@ Each command exited 0, and afterwards a `pg_dump` of every database lacked a com
 
 - `rollback --all` took the values of a column that had been added to a new table, in a split and in a move.
 - It took invoices whose customer had become NULL after a move's cutover, by `ON DELETE SET NULL`, an update or an insert.
+- It took the rows of a table that the plan had made beside its layout. A later tester of the core found that one.
 - A move's contract took the old store's `repairs`, with a row that a repair had overwritten, or a write that a restored disk had acknowledged.
 
 ## Cause

@@ -104,6 +104,7 @@ public final class ControllerNode implements AutoCloseable {
         tasks.execute(confirmations::run);
         tasks.execute(quorum::catchUp);
         tasks.execute(membership::run);
+        tasks.execute(new PartitionKeeper(seat, replica, operators::command)::run);
         MigrationGauges gauges = new MigrationGauges(server.metrics());
         tasks.execute(() -> observer.run(List.of(timelines::add, gauges::update)));
         if (webhook != null) {

@@ -64,7 +64,7 @@ final class OperatorApi {
                 .handler(server.blocking(context -> quorum.read(null).audit().history(context.pathParam("name"))));
     }
 
-    private CommandReply command(CommandRequest request) {
+    CommandReply command(CommandRequest request) {
         Outcome outcome = quorum.decide(new Input.Operate(request, null), gatedMigration(request.command()));
         // It asks again only if the store or the layout was replaced during the inspection.
         while (outcome instanceof Outcome.Question question) {

@@ -37,7 +37,7 @@ final class Amendments {
         Gates.faults(Subject.of(dataset), _ -> true).stream()
                 .filter(fault -> fault.code().equals(Blocker.LOG_BEHIND))
                 .forEach(blockers::add);
-        if (orders.amendment() == null) {
+        if (orders.amendment() == null && !NewPartitions.holdUpAHandoff(dataset)) {
             // Later on, a handoff or a readmit may itself be waiting for an amendment that has to be corrected.
             blockers.addAll(Gates.unreported(Subject.of(dataset), _ -> true));
         }

@@ -3,7 +3,9 @@ package dev.switchback.core;
 import dev.switchback.core.state.Migration;
 import dev.switchback.core.state.Reversible;
 import dev.switchback.protocol.Blocker;
+import dev.switchback.protocol.Remedies;
 import dev.switchback.protocol.operator.MigrationStatus;
+import dev.switchback.protocol.orders.MigrationOrders.RepairSource;
 import dev.switchback.protocol.orders.MirrorFacts;
 import java.util.List;
 import java.util.Optional;
@@ -66,7 +68,21 @@ final class Ladder {
         boolean hidden = faults.stream().map(Blocker::code).anyMatch("hidden_dependency"::equals);
         return faults.isEmpty() || hidden
                 ? Optional.empty()
-                : Optional.of(mendable ? Next.repair(name) : Next.verify(name));
+                : mendable ? repair(name, faults) : Optional.of(Next.verify(name));
+    }
+
+    /** The layout whose writes went past our triggers has the only copy of them, whichever is the authority. */
+    private static Optional<Next> repair(String name, List<Blocker> faults) {
+        List<String> advice = faults.stream().map(Blocker::next).toList();
+        boolean fromOld = advice.contains(Remedies.REPAIR_FROM_OLD);
+        boolean fromNew = advice.contains(Remedies.REPAIR_FROM_NEW);
+        if ((fromOld && fromNew) || advice.contains(Remedies.REPAIR_FROM_EITHER)) {
+            return Optional.empty();
+        }
+        return Optional.of(
+                fromOld || fromNew
+                        ? Next.repair(name, fromOld ? RepairSource.OLD : RepairSource.NEW)
+                        : Next.repair(name));
     }
 
     /** The command that leads towards contract. */

@@ -2,6 +2,7 @@ package dev.switchback.core;
 
 import dev.switchback.protocol.operator.Command;
 import dev.switchback.protocol.orders.MigrationOrders;
+import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,6 +24,13 @@ record Next(String words, @Nullable Command command, boolean leadsBack) {
 
     static Next repair(String name) {
         return new Next("repair " + name, new Command.Repair(name, MigrationOrders.RepairSource.AUTHORITY), false);
+    }
+
+    static Next repair(String name, MigrationOrders.RepairSource from) {
+        return new Next(
+                "repair --from " + from.name().toLowerCase(Locale.ROOT) + " " + name,
+                new Command.Repair(name, from),
+                false);
     }
 
     static Next amend(String name) {

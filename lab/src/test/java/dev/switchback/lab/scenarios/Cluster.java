@@ -238,9 +238,14 @@ final class Cluster implements AutoCloseable {
     }
 
     private void dropTables() {
-        fleet.stores()
-                .keySet()
-                .forEach(store -> shards(store).execute("DROP SCHEMA public CASCADE; CREATE SCHEMA public"));
+        fleet.stores().keySet().forEach(store -> shards(store).execute("""
+                        DROP SCHEMA public CASCADE;
+                        CREATE SCHEMA public;
+                        DO $$ DECLARE _kept name; BEGIN
+                          FOR _kept IN SELECT nspname FROM pg_namespace WHERE nspname ~ '^switchbackkept_' LOOP
+                            EXECUTE format('DROP SCHEMA %I CASCADE', _kept);
+                          END LOOP;
+                        END $$"""));
     }
 
     String disk(String server) {

@@ -58,6 +58,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -190,7 +191,11 @@ public final class PostgresDriver implements StoreDriver {
 
     @Override
     public Shard open(DatasetOrders dataset, int shard) {
-        return new PostgresShard(site(dataset, dataset.store(), shard, null));
+        return new PostgresShard(
+                site(dataset, dataset.store(), shard, null),
+                () -> IntStream.range(0, dataset.store().shards().size())
+                        .mapToObj(each -> site(dataset, dataset.store(), each, null))
+                        .toList());
     }
 
     @Override

@@ -3,9 +3,13 @@ package dev.switchback.stores.postgres;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.switchback.protocol.Blocker;
+import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.Json;
+import dev.switchback.protocol.Remedies;
 import dev.switchback.protocol.spec.Plan;
 import java.sql.SQLException;
+import java.util.Collections;
 import org.junit.jupiter.api.Test;
 import tools.jackson.databind.JsonNode;
 
@@ -31,7 +35,9 @@ class ArrivedRowsTest {
 
             assertThatThrownBy(() -> rig.database.write("UPDATE samples SET value = 11 WHERE meter = 1"))
                     .hasMessageContaining("came with the partition readings_2");
+            assertThat(rig.get("1").record()).contains("20");
             rig.mirror();
+            assertThat(rig.get("1").record()).contains("20");
             rig.refit().database.write("UPDATE samples SET value = 11 WHERE meter = 1 AND month = 1");
 
             assertThat(rig.database.texts(sumOf("samples")))
@@ -71,7 +77,13 @@ class ArrivedRowsTest {
     void amendCarriesTheRowsOfANewStoresPartition() throws SQLException {
         try (MoveRig rig = new MoveRig(METERS, DATASET).start().fill().cutOver()) {
             rig.next.getFirst().alter(loadedPartition("readings"));
-            rig.awaitFault("schema_changed").amend();
+            assertThat(rig.awaitFault("schema_changed").faults())
+                    .extracting(Blocker::next)
+                    .containsExactly(Remedies.AMENDED_UNASKED);
+            assertThatThrownBy(() -> rig.side(false).fences().close(Collections.nCopies(16, Epoch.NONE), Rig.PATIENT))
+                    .hasMessageContaining("readings_2 wait for amend");
+
+            rig.amend();
 
             assertThat(rig.faults()).isEmpty();
             assertThat(rig.old.texts(sumOf("readings"))).containsExactly("13500");

@@ -1,5 +1,6 @@
 package dev.switchback.stores.postgres.codegen;
 
+import dev.switchback.stores.api.StoreException;
 import dev.switchback.stores.postgres.catalog.MappedTable;
 import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.sql.Names;
@@ -13,11 +14,13 @@ public record Arrivals(Blueprint blueprint) {
     String functions(LayoutCode layouts) {
         Scope scope = scope();
         String table = scope.with(
-                        "recordKeys",
-                        Sql.list(
-                                blueprint.tables(),
-                                each -> "(" + Sql.literal(each.name()) + ", " + Sql.textArray(each.key()) + ")"))
-                .render("codegen/arrivals#table");
+                                "recordKeys",
+                                Sql.list(
+                                        blueprint.tables(),
+                                        each -> "(" + Sql.literal(each.name()) + ", " + Sql.textArray(each.key())
+                                                + ")"))
+                        .render("codegen/arrivals#table")
+                + "\n" + oldIsAhead(scope);
         if (guarded().isEmpty()) {
             return table;
         }
@@ -56,6 +59,17 @@ public record Arrivals(Blueprint blueprint) {
         }
     }
 
+    /** In a move, fails while a handoff should wait for the amendment that lets this store send such rows. */
+    public static void requireNoneAwaited(Session session, Names names) {
+        List<String> awaited = session.hasRelation(names.state() + ".arrivals")
+                ? session.texts(names.scope().render("codegen/arrivals#awaited"))
+                : List.of();
+        if (!awaited.isEmpty()) {
+            throw StoreException.notReady(
+                    "the rows that came with " + String.join(", ", awaited) + " wait for amend to carry them");
+        }
+    }
+
     /** The statement that lists the new partitions which hold rows. */
     static String note(Partitions partitions, Scope names) {
         return "\n"
@@ -74,6 +88,18 @@ public record Arrivals(Blueprint blueprint) {
     /** False if none are left, or if they must wait. */
     public static boolean carrySome(Session session, Names names, int records) {
         return areDue(session, names) && session.isTrue("SELECT " + names.code() + ".carry_arrivals(?)", records);
+    }
+
+    private String oldIsAhead(Scope scope) {
+        List<MappedTable> old = guarded().stream()
+                .filter(table ->
+                        blueprint.migration() != null && blueprint.old().has(table.name()))
+                .toList();
+        return old.isEmpty()
+                ? scope.render("codegen/arrivals#old_is_never_ahead")
+                : scope.with("oldTables", MappedTable.asOids(old))
+                        .with("memberIsUnseen", isUnseen(scope, "tree.id"))
+                        .render("codegen/arrivals#old_is_ahead");
     }
 
     private static String isUnseen(Scope names, String partition) {

@@ -1,6 +1,7 @@
 package dev.switchback.stores.postgres.codegen;
 
 import dev.switchback.protocol.Blocker;
+import dev.switchback.protocol.Remedies;
 import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.model.Alteration;
 import dev.switchback.stores.postgres.model.FactKey;
@@ -100,7 +101,9 @@ public record Changes(Session session, Names names) {
                     .or(() -> Optional.of(Blocker.of(
                             "schema_changed",
                             changes.isEmpty() ? "a migrating table has been altered" : some(changes),
-                            "run amend, or undo the change and run verify")));
+                            hasOnlyGainedPartitionsInAMove()
+                                    ? Remedies.AMENDED_UNASKED
+                                    : "run amend, or undo the change and run verify")));
         }
         if (!disabled.isEmpty()) {
             return Optional.of(Blocker.of(
@@ -110,6 +113,12 @@ public record Changes(Session session, Names names) {
                     "run verify, which enables them"));
         }
         return voided;
+    }
+
+    private boolean hasOnlyGainedPartitionsInAMove() {
+        return Facts.areKept(session, names)
+                && session.hasSchema(names.move())
+                && session.isTrue(names.scope().render("shard/changes#only_gained_partitions"));
     }
 
     private static String some(List<String> changes) {

@@ -56,11 +56,12 @@ record MirrorCode(Blueprint blueprint, LayoutCode layouts) {
                 .with(
                         "blurChecks",
                         Sql.lines(
-                                withBlurrableColumns(),
-                                child -> scope.with("rows", layouts.heldForKeys(child))
-                                        .with("holdsBlurred", holdsBlurred(child))
-                                        .with("tableName", Sql.literal(child.name()))
-                                        .render("codegen/mirror#blur_check")));
+                                        withBlurrableColumns(),
+                                        child -> scope.with("rows", layouts.heldForKeys(child))
+                                                .with("holdsBlurred", holdsBlurred(child))
+                                                .with("tableName", Sql.literal(child.name()))
+                                                .render("codegen/mirror#blur_check"))
+                                + "\n" + unshownChecks());
         return checks.render("codegen/mirror#functions") + "\n" + formsForOne(checks);
     }
 
@@ -68,7 +69,9 @@ record MirrorCode(Blueprint blueprint, LayoutCode layouts) {
         Mapping next = Objects.requireNonNull(blueprint.migration()).next();
         List<MappedTable> added = blueprint.newTables();
         // Only a record that is gone can leave orphans.
-        String needed = withBlurrableColumns().isEmpty() ? checks.fill("_record.${firstKeyField} IS NULL") : "true";
+        String needed = withBlurrableColumns().isEmpty() && mappedOldTables().isEmpty()
+                ? checks.fill("_record.${firstKeyField} IS NULL")
+                : "true";
         return checks.with("storeNew", StoreCode.ofNew(blueprint, layouts).blockOfOne())
                 .with("storeOldOnly", StoreCode.ofOldOnly(blueprint, layouts).blockOfOne())
                 .with("loadNew", layouts.loadOne(blueprint.pins().records(next)))
@@ -76,7 +79,7 @@ record MirrorCode(Blueprint blueprint, LayoutCode layouts) {
                 .with("showsEveryColumn", blueprint.old().adopted())
                 .with(
                         "oldRowChecks",
-                        oldChildren().isEmpty()
+                        oldChildren().isEmpty() && mappedOldTables().isEmpty()
                                 ? ""
                                 : checks.with("needed", needed).render("codegen/mirror_one#old_row_checks"))
                 .with(
@@ -120,8 +123,11 @@ record MirrorCode(Blueprint blueprint, LayoutCode layouts) {
                 .with(
                         "oldOrphans",
                         Sql.lines(
-                                oldChildren(),
-                                child -> "UNION (" + keysInRange(child) + " EXCEPT SELECT unnest(_keys))"))
+                                        oldChildren(),
+                                        child -> "UNION (" + keysInRange(child) + " EXCEPT SELECT unnest(_keys))")
+                                + "\n"
+                                + Sql.lines(
+                                        mappedOldTables(), table -> "UNION SELECT d.key FROM " + unshownRows(table)))
                 .with(
                         "jsonNulls",
                         Sql.lines(
@@ -156,6 +162,28 @@ record MirrorCode(Blueprint blueprint, LayoutCode layouts) {
                         blueprint.keys().of("t.", table.key()),
                         blueprint.keys().between(key, blueprint.pins().table(table), table.key(), ""),
                         key);
+    }
+
+    private String unshownChecks() {
+        return Sql.lines(
+                mappedOldTables(),
+                table -> new Scope()
+                        .with("difference", unshownRows(table))
+                        .with("tableName", Sql.literal(table.name()))
+                        .render("codegen/mirror#unshown_check"));
+    }
+
+    private String unshownRows(MappedTable table) {
+        return layouts.difference(table, layouts.heldForKeys(table));
+    }
+
+    /** The tables from which contract drops something, and which an earlier plan's queries may show only in part. */
+    private List<MappedTable> mappedOldTables() {
+        return blueprint.old().layout().record() == null
+                ? List.of()
+                : blueprint.oldOnlyTables().stream()
+                        .filter(table -> !layouts.form().holds(table))
+                        .toList();
     }
 
     private List<MappedTable> withBlurrableColumns() {

@@ -91,7 +91,7 @@ record MoveInstaller(Site site, Move move, LockAttempt attempt) {
         if (expansion != null
                 && expansion.layout().value() < move.layout().id().value()
                 && installed.layout().equals(orders.layout().id())) {
-            new Installer(site, orders, attempt).leaveEarlierMigration(installed, expansion);
+            new Installer(site, () -> List.of(site), orders, attempt).leaveEarlierMigration(installed, expansion);
         }
     }
 

@@ -5,6 +5,7 @@ import dev.switchback.stores.api.Fences;
 import dev.switchback.stores.api.LockAttempt;
 import dev.switchback.stores.api.Standing;
 import dev.switchback.stores.api.StoreException;
+import dev.switchback.stores.postgres.codegen.Arrivals;
 import dev.switchback.stores.postgres.jdbc.Parcels;
 import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.model.Move;
@@ -80,6 +81,9 @@ public final class PostgresFences implements Fences {
 
     @Override
     public Standing close(List<Epoch> epochs, LockAttempt attempt) {
+        try (Session session = site.server().brief()) {
+            Arrivals.requireNoneAwaited(session, site.names());
+        }
         return step("close(?, ?, ?)", millis(attempt), link, values(epochs));
     }
 

@@ -1,6 +1,7 @@
 package dev.switchback.stores.postgres.plan;
 
 import dev.switchback.protocol.orders.Inspection;
+import dev.switchback.protocol.orders.MoveOrders;
 import dev.switchback.stores.postgres.catalog.SqlText;
 import dev.switchback.stores.postgres.codegen.Changes.Redefined;
 import dev.switchback.stores.postgres.model.Alteration;
@@ -10,6 +11,7 @@ import dev.switchback.stores.postgres.model.Redefinition;
 import dev.switchback.stores.postgres.model.Replacement;
 import dev.switchback.stores.postgres.model.Staging;
 import dev.switchback.stores.postgres.model.Stamp;
+import dev.switchback.stores.postgres.model.Transplant;
 import dev.switchback.stores.postgres.model.TriggerGuard;
 import dev.switchback.stores.postgres.sql.Refusals;
 import dev.switchback.stores.postgres.sql.Sql;
@@ -102,6 +104,9 @@ final class RedefinitionSurvey {
 
     /** {@code opposite} is the other store's change of the same definition. */
     private void take(Redefined change, boolean inOldStore, @Nullable Redefined opposite) {
+        if (inOldStore || hasPlaceIn(true, change)) {
+            requireABlock(change);
+        }
         give(inOldStore, change, isExcused(change) ? AS_IT_IS : statementFor(change, inOldStore));
         if (request.move() == null) {
             takeInOneStore(change);
@@ -117,6 +122,22 @@ final class RedefinitionSurvey {
             rebuild(change);
         } else if (!isExcused(change)) {
             give(!inOldStore, change, statementFor(change, inOldStore));
+        }
+    }
+
+    /** Only {@code start} gives a move's new store a block of a sequence's values to itself. */
+    private void requireABlock(Redefined change) {
+        MoveOrders move = request.move();
+        if (move != null
+                && change.kind().equals("sequence")
+                && change.was() == null
+                && Transplant.of(move.design().structures()).sequences().stream()
+                        .noneMatch(sequence -> sequence.name().equals(change.holder()))) {
+            refusals.add(
+                    "cannot_amend",
+                    "the moving tables have begun to use the sequence " + change.holder()
+                            + ", and both stores would give out the same values of it",
+                    "stop using it until contract, or run rollback --all and start again");
         }
     }
 

@@ -1,54 +1,113 @@
 package dev.switchback.stores.postgres.shard;
 
 import dev.switchback.stores.api.LockAttempt;
+import dev.switchback.stores.api.StoreException;
 import dev.switchback.stores.postgres.catalog.Doomed;
 import dev.switchback.stores.postgres.catalog.Shelf;
 import dev.switchback.stores.postgres.catalog.Table;
 import dev.switchback.stores.postgres.codegen.TriggerCode;
 import dev.switchback.stores.postgres.jdbc.Session;
+import dev.switchback.stores.postgres.model.Expansion;
 import dev.switchback.stores.postgres.model.Installed;
 import dev.switchback.stores.postgres.shard.Site.LockMode;
 import dev.switchback.stores.postgres.sql.Sql;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /** Decides which of the columns that a plan gave the old tables can go at {@code rollback --all} without losing a write. */
 public record AddedColumns(Site site, Installed installed, LockAttempt attempt) {
     /**
-     * Returns those that hold nothing but their default. A constraint keeps them so until they are dropped, which
-     * spares a scan of the table while it is locked.
+     * Returns those that hold nothing but their default on any shard of the store, whose shards must end alike. A constraint keeps
+     * them so until they are dropped, which spares a scan of the table while it is locked.
      */
-    public List<Doomed> sealUnused(List<Doomed> added) {
-        return added.stream().filter(this::sealIfUnused).toList();
+    public List<Doomed> sealUnused(List<Doomed> added, Supplier<List<Site>> store) {
+        return added.stream().filter(each -> sealIfUnused(each, store.get())).toList();
     }
 
-    private boolean sealIfUnused(Doomed added) {
-        Table.Column column;
-        try (Session session = site.server().background()) {
-            column = Table.require(session, added.table())
-                    .exactColumn(Objects.requireNonNull(added.column()))
-                    .orElse(null);
-        }
-        if (column == null || !mayDrop(added)) {
+    /** The same where there is one shard. */
+    public List<Doomed> sealUnused(List<Doomed> added) {
+        return sealUnused(added, () -> List.of(site));
+    }
+
+    /** Each shard's own step lifts its seal, whoever set it. One that has kept the column has decided for all. */
+    private boolean sealIfUnused(Doomed added, List<Site> store) {
+        if (column(added).isEmpty()) {
             return false;
         }
-        String used = TriggerCode.isNotDefault("", column);
-        String constraint = Sql.identifier(
-                "switchback_unused_" + Integer.toHexString(column.name().hashCode()));
-        String unseal = "ALTER TABLE " + added.table() + " DROP CONSTRAINT IF EXISTS " + constraint + ";";
-        if (!holdsData(added, used)) {
-            boolean sealed = alter(
-                    added,
-                    unseal
-                            + "ALTER TABLE %s ADD CONSTRAINT %s CHECK (NOT (%s)) NOT VALID;"
-                                    .formatted(added.table(), constraint, used));
-            if (sealed && !holdsData(added, used)) {
-                return true;
-            }
+        List<AddedColumns> holding = store.stream()
+                .flatMap(shard -> shard.index() == site.index()
+                        ? Stream.of(this)
+                        : shard.installed().map(there -> new AddedColumns(shard, there, attempt)).stream())
+                .filter(shard -> shard.column(added).isPresent())
+                .toList();
+        if (holding.stream()
+                        .allMatch(shard ->
+                                shard.isInMigrationOf(installed) && shard.mayDrop(added) && !shard.holdsData(added))
+                && holding.stream().allMatch(shard -> shard.seal(added, shard.equals(this)))) {
+            return true;
         }
-        alter(added, unseal);
+        if (isSealed(added)) {
+            alter(added, unseal(added));
+        }
         return false;
+    }
+
+    private boolean isInMigrationOf(Installed other) {
+        Expansion own = installed.expansion();
+        return own != null
+                && own.layout().equals(Objects.requireNonNull(other.expansion()).layout());
+    }
+
+    /** False if a value has come first, or if this step is late. */
+    private boolean seal(Doomed added, boolean isOwn) {
+        String check = "ALTER TABLE %s ADD CONSTRAINT %s CHECK (NOT (%s)) NOT VALID;"
+                .formatted(added.table(), Sql.identifier(sealName(added)), used(added));
+        if (!isSealed(added) && !alter(added, unseal(added) + check)) {
+            if (isOwn) {
+                return false;
+            }
+            throw new StoreException(
+                    StoreException.Kind.CONTENDED, "contended", "another shard has just moved on", null);
+        }
+        return !holdsData(added);
+    }
+
+    private boolean isSealed(Doomed added) {
+        try (Session session = site.server().background()) {
+            return session.isTrue(
+                    "SELECT EXISTS (SELECT FROM pg_constraint WHERE conrelid = to_regclass(?) AND conname = ?)",
+                    added.table(),
+                    sealName(added));
+        }
+    }
+
+    /** For the step's last transaction, since another shard's step may have sealed these until then. */
+    static String unseal(List<Doomed> kept) {
+        return Sql.lines(kept, each -> Shelf.ifAllowed(unseal(each)));
+    }
+
+    private static String unseal(Doomed added) {
+        return "ALTER TABLE " + added.table() + " DROP CONSTRAINT IF EXISTS " + Sql.identifier(sealName(added)) + ";";
+    }
+
+    private static String sealName(Doomed added) {
+        return "switchback_unused_"
+                + Integer.toHexString(Objects.requireNonNull(added.column()).hashCode());
+    }
+
+    /** A condition on a row. */
+    private String used(Doomed added) {
+        return column(added).map(column -> TriggerCode.isNotDefault("", column)).orElse("false");
+    }
+
+    private Optional<Table.Column> column(Doomed added) {
+        try (Session session = site.server().background()) {
+            return Table.require(session, added.table()).exactColumn(Objects.requireNonNull(added.column()));
+        }
     }
 
     /** Asked before the column is sealed, since a seal that could not be dropped would refuse writes for good. */
@@ -64,7 +123,8 @@ public record AddedColumns(Site site, Installed installed, LockAttempt attempt) 
                         .formatted(added.table(), Sql.identifier(Objects.requireNonNull(added.column())))));
     }
 
-    private boolean holdsData(Doomed added, String used) {
+    private boolean holdsData(Doomed added) {
+        String used = used(added);
         try (Session session = site.server().background()) {
             return session.plainQuery(
                             "SELECT EXISTS (SELECT FROM " + added.table() + " WHERE " + used + ")",

@@ -34,6 +34,7 @@ import dev.switchback.stores.postgres.sql.Scope;
 import dev.switchback.stores.postgres.sql.Sql;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -45,14 +46,16 @@ public final class Installer {
     private static final Logger LOG = LoggerFactory.getLogger(Installer.class);
 
     private final Site site;
+    private final Supplier<List<Site>> store;
     private final Scope scope;
     private final CodeSwap code;
     private final DatasetOrders dataset;
     private final ShardOrders orders;
     private final LockAttempt attempt;
 
-    public Installer(Site site, DatasetOrders dataset, LockAttempt attempt) {
+    public Installer(Site site, Supplier<List<Site>> store, DatasetOrders dataset, LockAttempt attempt) {
         this.site = site;
+        this.store = store;
         this.scope = site.names().scope();
         this.code = new CodeSwap(site.names());
         this.dataset = dataset;
@@ -328,12 +331,15 @@ public final class Installer {
     }
 
     private void removeExpansion(Installed before, Expansion expansion, Layout old, String alongWith) {
-        List<Doomed> unused = new AddedColumns(site, before, attempt).sealUnused(expansion.addedColumns());
-        if (unused.size() < expansion.addedColumns().size()) {
+        List<Doomed> unused = new AddedColumns(site, before, attempt).sealUnused(expansion.addedColumns(), store);
+        List<Doomed> kept = expansion.addedColumns().stream()
+                .filter(each -> !unused.contains(each))
+                .toList();
+        if (!kept.isEmpty()) {
             LOG.warn(
-                    "{}: keeping the added columns that hold data or may not be dropped, of {}",
+                    "{}: keeping the added columns {}, which hold data on some shard or may not be dropped",
                     dataset.name(),
-                    expansion.addedColumns());
+                    kept);
         }
         site.stepFrom(before, before.tables(), LockMode.EVERYONE, session -> {
             Salvage salvage = new Salvage(site.names(), before);
@@ -353,6 +359,7 @@ public final class Installer {
                     + code.activate(blueprint)
                     + code.dropOld()
                     + removal
+                    + AddedColumns.unseal(kept)
                     + alongWith
                     + forgetMirror(old)
                     + code.seal());

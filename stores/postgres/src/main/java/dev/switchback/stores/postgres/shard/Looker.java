@@ -12,6 +12,7 @@ import dev.switchback.protocol.spec.Plan;
 import dev.switchback.stores.api.Look;
 import dev.switchback.stores.postgres.catalog.Doomed;
 import dev.switchback.stores.postgres.codegen.Arrivals;
+import dev.switchback.stores.postgres.codegen.Bypasses;
 import dev.switchback.stores.postgres.codegen.Changes;
 import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.model.Expansion;
@@ -87,14 +88,17 @@ public record Looker(Site site) {
                             seen.open(),
                             seen.verifiedRound(),
                             Flagged.faults(
-                                    seen.misfits(),
-                                    seen.differences(),
-                                    new Changes(session, site.names())
-                                            .fault(
-                                                    stamp.hasYetToFinish(amendment),
-                                                    seen.shapeChanged(),
-                                                    seen.disabledTriggers(),
-                                                    voided(session, seen))),
+                                            seen.misfits(),
+                                            seen.differences(),
+                                            new Changes(session, site.names())
+                                                    .fault(
+                                                            stamp.hasYetToFinish(amendment),
+                                                            seen.shapeChanged(),
+                                                            seen.disabledTriggers(),
+                                                            voided(session, seen)))
+                                    .stream()
+                                    .map(fault -> Bypasses.advise(session, site.names(), fault))
+                                    .toList(),
                             seen.open() && migration != null
                                     ? contractBlockers(session, seen, migration.plan())
                                     : List.of());

@@ -8,6 +8,7 @@ import dev.switchback.stores.api.StoreException;
 import dev.switchback.stores.postgres.catalog.Keys;
 import dev.switchback.stores.postgres.catalog.Table.ForeignKey;
 import dev.switchback.stores.postgres.codegen.Blueprint;
+import dev.switchback.stores.postgres.codegen.Bypasses;
 import dev.switchback.stores.postgres.codegen.Facts;
 import dev.switchback.stores.postgres.codegen.TriggerCode;
 import dev.switchback.stores.postgres.jdbc.Parcels;
@@ -131,6 +132,9 @@ public final class PostgresMirror implements Mirror {
     @Override
     public void finishRound() {
         call("SELECT ${code}.finish_round()");
+        try (Session session = site.server().background()) {
+            Bypasses.forgetOnceEqual(session, site.names());
+        }
     }
 
     @Override

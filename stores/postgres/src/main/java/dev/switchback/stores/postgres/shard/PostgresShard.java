@@ -15,11 +15,20 @@ import dev.switchback.stores.postgres.model.Skips;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** One dataset on one PostgreSQL server. */
-public record PostgresShard(Site site) implements Shard {
+/**
+ * One dataset on one PostgreSQL server.
+ *
+ * @param store all of the dataset's shards, for a step that must turn out alike on each
+ */
+public record PostgresShard(Site site, Supplier<List<Site>> store) implements Shard {
     private static final int VERSIONS_AT_ONCE = 2_000;
+
+    public PostgresShard(Site site) {
+        this(site, () -> List.of(site));
+    }
 
     @Override
     public Authority authority() {
@@ -52,7 +61,7 @@ public record PostgresShard(Site site) implements Shard {
 
     @Override
     public void apply(DatasetOrders orders, LockAttempt attempt) {
-        Runnable step = () -> new Installer(site, orders, attempt).apply();
+        Runnable step = () -> new Installer(site, store, orders, attempt).apply();
         if (orders.migration() == null) {
             site.server().routineSteps().inTurn(step);
         } else {

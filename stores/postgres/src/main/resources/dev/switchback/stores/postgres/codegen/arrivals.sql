@@ -6,6 +6,7 @@
 CREATE TABLE IF NOT EXISTS ${state}.arrivals (
   partition regclass PRIMARY KEY,
   seen_with text NOT NULL,              -- its row trigger, which is another once it has been attached again
+  seen_at timestamptz NOT NULL,
   pending boolean NOT NULL,
   carried_to text[]);
 
@@ -34,8 +35,8 @@ BEGIN
   END IF;
   FOR _partition IN SELECT m.oid FROM (${members}) m WHERE ${memberIsUnseen} LOOP
     EXECUTE format('SELECT EXISTS (SELECT FROM %s)', _partition) INTO _holds_rows;
-    INSERT INTO ${state}.arrivals SELECT _partition, concat_ws(' ', oid, xmin), _holds_rows FROM pg_trigger WHERE tgrelid = _partition AND tgname = 'switchback_row'
-    ON CONFLICT (partition) DO UPDATE SET seen_with = excluded.seen_with, pending = excluded.pending, carried_to = NULL;
+    INSERT INTO ${state}.arrivals SELECT _partition, concat_ws(' ', oid, xmin), now(), _holds_rows FROM pg_trigger WHERE tgrelid = _partition AND tgname = 'switchback_row'
+    ON CONFLICT (partition) DO UPDATE SET seen_with = excluded.seen_with, seen_at = excluded.seen_at, pending = excluded.pending, carried_to = NULL;
   END LOOP;
 END $switchback$;
 
@@ -84,10 +85,26 @@ BEGIN
   END LOOP;
 END $switchback$;
 
+-- name: awaited
+-- A handoff would take these rows from the readers. But amend may be refused, and a rollback must end, so it waits only so long.
+SELECT partition FROM ${state}.arrivals WHERE pending AND seen_at BETWEEN now() - interval '30 seconds' AND now()
+
 -- name: with_keys
 -- Of the partitions in carried, those that are still the dataset's, with their table and their key columns.
 SELECT carried.*, relation, (SELECT string_agg(format('t.%I', part), ', ') FROM unnest(columns) part) AS key
 FROM carried JOIN ${code}.record_keys ON to_regclass(relation) = pg_partition_root(partition) AND to_regclass(relation) <> partition
+
+-- name: old_is_never_ahead
+CREATE FUNCTION ${code}.old_is_ahead() RETURNS boolean LANGUAGE sql STABLE AS 'SELECT false';
+
+-- name: old_is_ahead
+-- While the new layout may lack rows that came to an old table, reads go to the old one.
+CREATE FUNCTION ${code}.old_is_ahead() RETURNS boolean LANGUAGE plpgsql STABLE AS $switchback$
+BEGIN
+  RETURN EXISTS (
+    WITH RECURSIVE tree(id) AS (SELECT unnest(${oldTables})::oid UNION ALL SELECT inhrelid FROM tree JOIN pg_inherits ON inhparent = id)
+    SELECT FROM tree WHERE EXISTS (SELECT FROM ${state}.arrivals WHERE partition = id AND pending) OR ${memberIsUnseen});
+END $switchback$;
 
 -- name: in_one_database
 -- The other layout lacks these rows, so mirroring from it would delete them, or put defaults in their columns.

@@ -161,6 +161,12 @@ GROUP BY n / ${batchSize} ORDER BY n / ${batchSize}
     RAISE foreign_key_violation USING MESSAGE = format('%s has rows for it, but %s has none', ${tableName}, ${rootName});
   END IF;
 
+-- name: unshown_check
+-- Between migrations nothing holds SQL to the mapping. The new layout is made from the record, so contract would drop the rest.
+  IF EXISTS (SELECT FROM ${difference}) THEN
+    RAISE check_violation USING MESSAGE = format('%s has rows that its record does not show as they are; correct them, or release the dataset and adopt its tables as they are now', ${tableName});
+  END IF;
+
 -- name: blur_check
   IF EXISTS (SELECT FROM (${rows}) t WHERE ${holdsBlurred}) THEN
     RAISE check_violation USING MESSAGE = format('%s holds a JSON null, a negative zero, an array that does not start at 1 or another spelling of the key, which the record cannot show', ${tableName});

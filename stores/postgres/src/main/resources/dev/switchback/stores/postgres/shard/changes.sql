@@ -39,6 +39,9 @@ CREATE TABLE ${code}.carried (holder text, kind text, name text, amendment integ
 -- name: definitions
 SELECT holder, kind, name, root, was, now, make, unmake, unsettled FROM ${code}.changed_definitions ORDER BY holder, kind, name
 
+-- name: only_gained_partitions
+SELECT bool_and(kind = 'partition' AND was IS NULL) IS TRUE FROM ${code}.redefined WHERE unsettled
+
 -- name: to_plan
 -- The columns are compared as the record's fields.
 SELECT holder, kind, name, definition, unmake, root FROM ${code}.facts()

@@ -1,0 +1,46 @@
+package dev.switchback.stores.postgres.codegen;
+
+import dev.switchback.protocol.Blocker;
+import dev.switchback.protocol.Remedies;
+import dev.switchback.stores.postgres.jdbc.Session;
+import dev.switchback.stores.postgres.sql.Names;
+import dev.switchback.stores.postgres.sql.Sql;
+import java.util.List;
+
+/** Fills in bypasses.sql, which tells within one database which layout was written past our triggers. */
+public record Bypasses(Blueprint blueprint) {
+    private record Sides(boolean inOld, boolean inNew) {}
+
+    String table() {
+        return blueprint.scope().render("codegen/bypasses#table");
+    }
+
+    /** The statements that create or replace our triggers, between those that tell this change from anyone else's. */
+    String around(String arming) {
+        List<String> watched = blueprint.migration() == null ? List.of() : blueprint.tableNames();
+        return String.join(
+                "\n",
+                blueprint.scope().render("codegen/bypasses#before_arming"),
+                arming,
+                blueprint.scope().with("watched", Sql.textArray(watched)).render("codegen/bypasses#after_arming"),
+                "");
+    }
+
+    /** After a round of verification. */
+    public static void forgetOnceEqual(Session session, Names names) {
+        session.execute(names.scope().render("codegen/bypasses#forget_once_equal"));
+    }
+
+    /** The fault, with the repair that keeps such writes if it is of differences. */
+    public static Blocker advise(Session session, Names names, Blocker fault) {
+        if (!fault.code().equals("differences") || !session.hasRelation(names.code() + ".bypassed")) {
+            return fault;
+        }
+        Sides sides = session.records(names.scope().render("codegen/bypasses#sides"), Sides.class)
+                .getFirst();
+        String next = sides.inOld()
+                ? (sides.inNew() ? Remedies.REPAIR_FROM_EITHER : Remedies.REPAIR_FROM_OLD)
+                : (sides.inNew() ? Remedies.REPAIR_FROM_NEW : fault.next());
+        return new Blocker(fault.code(), fault.message(), fault.keys(), next);
+    }
+}
