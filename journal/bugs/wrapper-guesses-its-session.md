@@ -1,5 +1,5 @@
 # The wrapper lost a session's state, or left it for the next borrower
-Status: fixed. Row: L15. Checks: `wrapper-schema-left-in-pool` `wrapper-settings-left-in-pool` `wrapper-session-lost-in-silence` `write-setting-named-at-run-time` `wrapper-lastval-after-handoff` `wrapper-rollback-starves-pool` `client-wrapper-function-setting-missed`
+Status: fixed. Row: L15. Checks: `wrapper-schema-left-in-pool` `wrapper-settings-left-in-pool` `wrapper-session-lost-in-silence` `write-setting-named-at-run-time` `wrapper-lastval-after-handoff` `wrapper-rollback-starves-pool` `client-wrapper-function-setting-missed` `wrapper-schema-stays-in-manual-commit`
 
 ## Who found it
 Independent testers (models) of the wrapper and of writes.
@@ -22,3 +22,4 @@ A connection that lives through a handoff costs about six more round trips and a
 
 ## What failed on the way
 Carrying every setting whose source is the session would have brought one pool's `search_path` to the other store. Releasing idle statements, to give their session back, would not have helped one whose result set is never closed.
+The fix's tester (a model) found that with auto-commit off a last `setSchema` was still dropped at `close()`, and that a kept `CopyManager` did not see it. Both now have a case.

@@ -321,15 +321,22 @@ final class LogicalConnection extends Facade {
     private void set(Call call) throws SQLException {
         Settings.check(call);
         joinDriver();
-        if (transaction != null) {
+        Session current = session;
+        // The application may use the driver next, which must then have it.
+        boolean isDueNow = current != null && current.isExposed();
+        boolean beginsTransaction = call.name().equals("setSchema") && !isAutoCommit();
+        if (transaction != null || (beginsTransaction && isDueNow)) {
             execute(on -> {
                 settings.make(call, on);
                 return null;
             });
-        } else if (call.name().equals("setSchema") && !isAutoCommit()) {
+        } else if (beginsTransaction) {
             firstSchema = call;
         } else {
             settings.note(call);
+            if (isDueNow) {
+                configuredSession();
+            }
         }
     }
 
@@ -389,6 +396,10 @@ final class LogicalConnection extends Facade {
             return;
         }
         closed = true;
+        // A pool rolls back only after a statement, so with the plain driver this one reaches the next borrower.
+        if (firstSchema != null) {
+            settings.note(firstSchema);
+        }
         rollBack();
         List.copyOf(statements).forEach(LogicalStatement::close);
         Session last = session;

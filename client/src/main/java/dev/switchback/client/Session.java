@@ -49,6 +49,10 @@ final class Session {
         driver = unwrapped;
     }
 
+    boolean isExposed() {
+        return driver != null;
+    }
+
     /** Between transactions: what the application then does through the driver waits for its commit or rollback. */
     void awaitDriver() {
         try {

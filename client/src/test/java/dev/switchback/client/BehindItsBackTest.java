@@ -7,6 +7,7 @@ import dev.switchback.protocol.data.SettleRequest;
 import dev.switchback.protocol.data.SqlTicket;
 import java.io.IOException;
 import java.io.StringReader;
+import java.io.StringWriter;
 import java.sql.Array;
 import java.sql.CallableStatement;
 import java.sql.Connection;
@@ -52,6 +53,26 @@ class BehindItsBackTest extends SqlFixture {
         }
         assertThat(main.ids()).containsExactly("4");
         assertThat(leave.ids()).containsExactly("6");
+    }
+
+    @Test
+    void itObeysWhatIsSetBetweenTransactions() throws SQLException, IOException {
+        main.execute(
+                "CREATE SCHEMA acme; CREATE TABLE acme.notes (id int); ALTER FUNCTION switchbacksql_notes.begin SET search_path = public");
+        try (Connection connection = both().getConnection()) {
+            connection.setAutoCommit(false);
+            CopyManager manager = connection.unwrap(PGConnection.class).getCopyAPI();
+            connection.commit();
+
+            connection.setSchema("acme");
+            copy(manager, "1");
+            connection.commit();
+            connection.setTransactionIsolation(Connection.TRANSACTION_SERIALIZABLE);
+            StringWriter level = new StringWriter();
+            manager.copyOut("COPY (SELECT current_setting('transaction_isolation')) TO STDOUT", level);
+            assertThat(level.toString()).isEqualTo("serializable\n");
+        }
+        assertThat(main.texts("TABLE acme.notes")).containsExactly("1");
     }
 
     private static void copy(CopyManager manager, String id) throws SQLException, IOException {

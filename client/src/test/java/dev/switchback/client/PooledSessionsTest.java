@@ -65,11 +65,16 @@ class PooledSessionsTest extends SqlFixture {
         assertThat(main.ids()).containsExactly("2", "4");
     }
 
-    @Test
-    void whatIsSetBackJustBeforeClosingReachesThePool() throws SQLException {
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void whatIsSetBackJustBeforeClosingReachesThePool(boolean autoCommit) throws SQLException {
         try (Connection connection = wrapped.getConnection()) {
+            connection.setAutoCommit(autoCommit);
             connection.setSchema("acme");
             assertThat(one(connection, "SELECT current_schema")).isEqualTo("acme");
+            if (!autoCommit) {
+                connection.commit();
+            }
             connection.setSchema("public");
         }
         assertThat(one(oldPool, "SELECT current_schema")).isEqualTo("public");
