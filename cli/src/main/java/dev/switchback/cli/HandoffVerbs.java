@@ -53,6 +53,8 @@ final class HandoffVerbs {
         @Option(names = "--close", description = "Refuse plain SQL writes to the new tables again.")
         private boolean close;
 
+        // It spares a rollback the wait for long transactions; that gain was not measured. It is off because their work
+        // is lost. Use it when the wait costs more. See journal/locks-for-steps.md.
         @Option(names = "--cancel-blockers", description = "End the sessions whose transactions hold it up.")
         private boolean cancelBlockers;
 

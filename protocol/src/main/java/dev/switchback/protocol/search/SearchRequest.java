@@ -8,7 +8,9 @@ import org.jspecify.annotations.Nullable;
  *
  * @param parameters OpenSearch's own, from the query string
  * @param body OpenSearch's own, as the client sent it
- * @param eventual it does not wait for a refresh, and gives up P2 and P3
+ * @param eventual it does not wait for a refresh, which is most of a search's time, and replicas may answer it; that
+ *     gain was not measured by itself. It is off because it gives up P2 and P3. Use it for searches that may lag. See
+ *     journal/search-holds.md.
  * @param layout the name of an attached layout to search in place of the serving one, for {@code compare}
  */
 public record SearchRequest(

@@ -13,7 +13,13 @@ public enum WhenDown {
      * more. See journal/bugs/suspended-write-lost.md.
      */
     SUSPEND,
-    /** Writes wait for the layout, and fail if it stays away. */
+    /**
+     * Writes wait for the layout, and fail if it stays away. A move has this by default.
+     *
+     * <p>For an index it means that no write is acknowledged without it, so it needs no catching up after an outage; that
+     * gain was not measured. It is off there because a dead search cluster would stop every write. Turn it on where a
+     * write is of no use until it can be found. See journal/suspending-an-index.md.
+     */
     WAIT;
 
     /** The code of every blocker, trouble and error that a suspension causes. */
