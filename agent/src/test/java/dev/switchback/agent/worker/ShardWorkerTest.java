@@ -18,6 +18,7 @@ import dev.switchback.protocol.orders.ShardOrders;
 import dev.switchback.protocol.orders.ShardReport;
 import dev.switchback.protocol.orders.Throttle;
 import dev.switchback.protocol.spec.Layout;
+import dev.switchback.protocol.spec.Plan;
 import dev.switchback.protocol.spec.StoreSpec;
 import dev.switchback.stores.api.Authority;
 import dev.switchback.stores.api.Holder;
@@ -45,8 +46,23 @@ class ShardWorkerTest {
 
     @Test
     void aCopyThatGoesOnAgainNoLongerReportsItsFailure() {
+        Plan plan = new Plan(
+                "split",
+                "people",
+                Duration.ZERO,
+                "main",
+                List.of(),
+                List.of(),
+                null,
+                List.of(),
+                null,
+                null,
+                null,
+                null,
+                null,
+                null);
         MigrationOrders migration = new MigrationOrders(
-                null, NEW, MigrationOrders.Stage.MIRRORING, false, Throttle.DEFAULT, 1, null, false, false, null, null);
+                plan, NEW, MigrationOrders.Stage.MIRRORING, false, Throttle.DEFAULT, 1, null, false, false, null, null);
         shard.facts = facts(SECOND, MirrorFacts.untouched(NEW.id()));
         shard.diskFull = true;
         try (ShardWorker worker = start(orders(Stage.ACTIVE, SECOND, migration))) {
