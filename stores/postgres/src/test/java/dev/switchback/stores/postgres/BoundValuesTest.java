@@ -48,6 +48,17 @@ class BoundValuesTest {
     }
 
     @Test
+    void xmlIsRefusedOnlyInsideAComposite() throws SQLException {
+        String schema = SCHEMA + """
+                CREATE TYPE filing AS (office text, body xml);
+                ALTER TABLE things ADD filing filing, ADD page xml;
+                ALTER TABLE parts ADD filings filing[], ADD pages xml[]""";
+        try (MoveRig rig = new MoveRig(schema, TABLES)) {
+            assertThat(refusedColumns(rig::start)).containsExactly("public.parts.filings", "public.things.filing");
+        }
+    }
+
+    @Test
     void aLargeObjectIsFoundBehindTextTooAndMovesOnceItIsBytes() throws SQLException {
         String schema = SCHEMA + "ALTER TABLE things ADD body text; UPDATE things SET body = lo_from_bytea(0, 'scan')";
         try (MoveRig rig = new MoveRig(schema, TABLES)) {

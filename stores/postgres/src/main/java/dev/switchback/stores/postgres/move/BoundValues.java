@@ -13,7 +13,7 @@ import java.util.List;
 import java.util.Set;
 
 /**
- * Finds the columns whose values point into their own database, and which a move therefore refuses. It goes by type, so that no
+ * Finds the columns whose values point into their own database, or cannot leave it whole, and which a move therefore refuses. It goes by type, so that no
  * later write can bring such a value.
  */
 public record BoundValues(Session session) {
@@ -30,15 +30,19 @@ public record BoundValues(Session session) {
 
         String harm() {
             return label() + " holds the type " + type
-                    + (type.equals("oid")
-                            ? ", whose large objects or catalog entries would stay behind in the old database"
-                            : ", whose values may name nothing, or something else, in the other database");
+                    + switch (type) {
+                        case "oid" -> ", whose large objects or catalog entries would stay behind in the old database";
+                        case "xml" -> " inside a composite, where it would lose its declaration on the way";
+                        default -> ", whose values may name nothing, or something else, in the other database";
+                    };
         }
 
         String wayOn() {
-            return type.equals("oid")
-                    ? TO_BYTEA + "; if the values are only numbers, make the type bigint"
-                    : "make the type text, and cast it where it is used";
+            return switch (type) {
+                case "oid" -> TO_BYTEA + "; if the values are only numbers, make the type bigint";
+                case "xml" -> "give the xml a column of its own, or use a composite that holds it as text";
+                default -> "make the type text, and cast it where it is used";
+            };
         }
     }
 
