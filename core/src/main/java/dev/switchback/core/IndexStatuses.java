@@ -172,9 +172,25 @@ final class IndexStatuses {
         return Stream.of(
                         IndexSuspensions.notes(index),
                         index.releasing() ? Stream.<String>empty() : Stream.of(PLAIN_SQL),
+                        index.cutOver() ? lostByRollback().stream() : Stream.<String>empty(),
                         leftovers)
                 .flatMap(notes -> notes)
                 .toList();
+    }
+
+    /** Names the records that the old layout cannot hold. They stop no rollback, since PostgreSQL has them whole. */
+    Optional<String> lostByRollback() {
+        IndexOrders.Attached own = index.own();
+        if (own == null) {
+            return Optional.empty();
+        }
+        return Gates.faults(Subject.of(state, index, own.layout().id()), _ -> true).stream()
+                .filter(fault -> fault.code().equals("misfits"))
+                .findFirst()
+                .map(misfits -> "after a rollback, searches do not find the records that layout "
+                        + own.layout().name()
+                        + " cannot hold, until they are corrected: " + ShardBlockers.names(misfits.keys())
+                        + " (see: switchback status " + index.name() + ")");
     }
 
     private Stream<LayoutId> staying() {

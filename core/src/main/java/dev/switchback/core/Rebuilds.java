@@ -89,17 +89,22 @@ final class Rebuilds {
         String back =
                 "searches of " + index.name() + " go to layout " + own.layout().name();
         boolean switching = index.cutOver();
+        String lost = new IndexStatuses(draft.state(), index)
+                .lostByRollback()
+                .map("; "::concat)
+                .orElse("");
         if (switching) {
             refuseIfOldIsSuspended(index, own, command);
             Epoch epoch = IndexSteps.switchTo(draft, index, own.layout().id());
             if (!command.all() && !command.detach()) {
-                return Commands.changed("rolling back; " + back, epoch);
+                return Commands.changed("rolling back; " + back + lost, epoch);
             }
             index = draft.state().search().index(index.name());
         }
         IndexMigration migration = index.running();
         if (!command.all() && (!command.detach() || migration.detached())) {
-            return Indexes.set(draft, index, back + (migration.detached() ? ", and " + name + " is detached" : ""));
+            return Indexes.set(
+                    draft, index, back + (migration.detached() ? ", and " + name + " is detached" : "") + lost);
         }
         boolean awaited = command.all() && !command.detach();
         Index next = migration.detached()
@@ -108,11 +113,13 @@ final class Rebuilds {
                 : index.sendingOut(leaving(migration.work().layout(), name, awaited));
         return command.all()
                 ? Indexes.set(
-                        draft, IndexSteps.end(draft, next, false), "rolling back " + name + ", and removing its layout")
+                        draft,
+                        IndexSteps.end(draft, next, false),
+                        "rolling back " + name + ", and removing its layout" + lost)
                 : Indexes.set(
                         draft,
                         next.withMigration(new IndexMigration(migration.work(), true, null, null)),
-                        "detaching the layout of " + name + "; " + back);
+                        "detaching the layout of " + name + "; " + back + lost);
     }
 
     /** A detach from a cluster that has gone takes nothing from searches, and the fence stays closed until the old layout is whole. */

@@ -76,6 +76,15 @@ class IndexesTest {
     }
 
     @Test
+    void aRollbackNamesWhatTheOldLayoutCannotHoldAndGoesAhead() {
+        IndexScenario world = IndexScenario.cutOver();
+        world.feeds.get(1).setFaults(IndexScenario.attached(world.orders()).getFirst(), ModelShard.MISFIT);
+
+        assertThat(world.settle().status(REBUILD).notes()).anyMatch(note -> note.contains("corrected: 42"));
+        assertThat(world.rules.reply(IndexScenario.ROLLBACK).message()).contains("rolling back", "corrected: 42");
+    }
+
+    @Test
     void removingAFirstLayoutRemovesTheIndexAndDropsNothingAdopted() {
         IndexScenario world = IndexScenario.none()
                 .run(start(plan(FIRST, INDEX, INDEX, "legacy")))
