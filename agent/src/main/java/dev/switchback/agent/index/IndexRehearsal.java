@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 
@@ -45,6 +46,7 @@ public record IndexRehearsal(StoreDriver tables, SearchDriver search) {
                     request.store().name() + ": " + e.getMessage(),
                     "check the store's URLs, and the agents' credentials");
         }
+        requireFieldsKept(plan, rehearsed.unmatchedFields(), sample.fields());
 
         Map<String, String> misfits = new TreeMap<>(rehearsed.rejected());
         sample.entries()
@@ -77,6 +79,21 @@ public record IndexRehearsal(StoreDriver tables, SearchDriver search) {
                         rehearsed.notes(),
                         null),
                 rehearsed.design());
+    }
+
+    /** Each document is written whole, and nothing keeps what it held before. */
+    private static void requireFieldsKept(IndexPlan plan, Set<String> unmatched, List<String> planned) {
+        List<String> lost = unmatched.stream()
+                .filter(field -> !planned.contains(field))
+                .limit(KEYS_SHOWN)
+                .toList();
+        if (!lost.isEmpty()) {
+            throw ProblemException.refused(
+                    "fields_not_kept",
+                    "documents of " + plan.existing() + " store " + String.join(", ", lost)
+                            + ", which document does not give, so adopting it would erase them for good",
+                    "keep their values in the records and add them to document, take them out of the index, or build a new index");
+        }
     }
 
     private static void requireRepeatable(Feed.Sample first, Feed.Sample second) {

@@ -80,8 +80,8 @@ public interface Feed {
             @Nullable LayoutId serving,
             List<LayoutId> barred) {}
 
-    /** Some documents as a plan would make them, and an estimate of the dataset's records. */
-    record Sample(long records, List<Entry> entries, double seconds) {}
+    /** Some documents as a plan would make them, the fields that each has, and an estimate of the dataset's records. */
+    record Sample(long records, List<String> fields, List<Entry> entries, double seconds) {}
 
     Sessions sessions();
 

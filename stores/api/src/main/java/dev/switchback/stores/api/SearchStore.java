@@ -39,9 +39,14 @@ public interface SearchStore {
      * What a rehearsal found.
      *
      * @param rejected the reason for each sample document that would be a misfit, by id
+     * @param unmatchedFields the fields that an index to be adopted stores, and that no sample document has
      */
     record Rehearsed(
-            IndexDesign design, Map<String, String> rejected, List<String> notes, List<PlanPreview.Step> steps) {}
+            IndexDesign design,
+            Map<String, String> rejected,
+            Set<String> unmatchedFields,
+            List<String> notes,
+            List<PlanPreview.Step> steps) {}
 
     /**
      * How far an index had been written at some moment.

@@ -4,7 +4,9 @@ import dev.switchback.protocol.Blocker;
 import dev.switchback.protocol.Problem;
 import dev.switchback.protocol.ProblemException;
 import dev.switchback.protocol.search.IndexPlan;
+import dev.switchback.stores.api.SearchStore.Document;
 import java.util.List;
+import java.util.Set;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -70,6 +72,8 @@ final class Adoption {
         }
         notes.add("stop other writers of " + name + " before the start: what they write is a difference, and "
                 + plan.alias() + " will refuse writes");
+        notes.add("no rollback gives " + name + " its documents or their versions back: each is overwritten, at a"
+                + " version above any that it has, so a writer that gives external versions would need a new index");
         notes.add("point clients that name " + name + " itself at " + plan.alias() + ": under its own name it shows"
                 + " deleted documents, and once a rebuild is contracted it is "
                 + (name.equals(plan.existing()) ? "closed" : "no longer written"));
@@ -102,8 +106,32 @@ final class Adoption {
         return Searches.count(cluster, name, routed) > 0;
     }
 
-    long versionBase() {
-        long highest = highestVersion();
+    /**
+     * What its documents hold.
+     *
+     * @param unmatchedFields those that the sample's documents would not keep
+     */
+    record Contents(long versionBase, Set<String> unmatchedFields) {}
+
+    /** Reads every document, since OpenSearch can neither sort nor aggregate by version, and need not map what it stores. */
+    Contents read(List<Document> sample) {
+        long highest = 0;
+        StoredFields fields = new StoredFields(sample);
+        ObjectNode search = Reply.JSON
+                .createObjectNode()
+                .put("size", IndexShards.of(cluster, name).pageSize());
+        try (Scroll scroll = new Scroll(cluster, name, "", search)) {
+            for (List<Hit> hits = scroll.next(); !hits.isEmpty(); hits = scroll.next()) {
+                for (Hit hit : hits) {
+                    highest = Math.max(highest, hit.version());
+                    fields.compare(hit.document());
+                }
+            }
+        }
+        return new Contents(versionBaseAbove(highest), fields.unmatched());
+    }
+
+    private long versionBaseAbove(long highest) {
         if (highest > HIGHEST_ADOPTABLE) {
             throw ProblemException.refused(
                     "versions_too_high",
@@ -111,22 +139,5 @@ final class Adoption {
                     "build a new index");
         }
         return highest + Math.max(LEAST_MARGIN, highest / MARGIN_SHARE);
-    }
-
-    /** OpenSearch can neither sort nor aggregate by version. */
-    private long highestVersion() {
-        long highest = 0;
-        ObjectNode search = Reply.JSON
-                .createObjectNode()
-                .put("size", IndexShards.of(cluster, name).pageSize())
-                .put("_source", false);
-        try (Scroll scroll = new Scroll(cluster, name, "", search)) {
-            for (List<Hit> hits = scroll.next(); !hits.isEmpty(); hits = scroll.next()) {
-                for (Hit hit : hits) {
-                    highest = Math.max(highest, hit.version());
-                }
-            }
-        }
-        return highest;
     }
 }

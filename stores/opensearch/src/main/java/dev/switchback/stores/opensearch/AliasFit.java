@@ -2,14 +2,18 @@ package dev.switchback.stores.opensearch;
 
 import dev.switchback.protocol.Blocker;
 import dev.switchback.protocol.search.AliasCodes;
-import java.util.HashSet;
 import java.util.Optional;
-import java.util.Set;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 
 /** Whether an alias would show the same documents on another index. */
 record AliasFit(Cluster cluster, String alias, JsonNode definition) {
+    private static final Pattern KEYED_BY_FIELD =
+            Pattern.compile("terms?(_set)?|range|prefix|wildcard|regexp|fuzzy|intervals|(match|geo|span)(_\\w+)?");
+    private static final Pattern WORD = Pattern.compile("[\\p{L}_@*][\\p{L}\\d_@.*-]*");
 
     boolean hasRouting() {
         return definition.has("index_routing") || definition.has("search_routing");
@@ -28,15 +32,20 @@ record AliasFit(Cluster cluster, String alias, JsonNode definition) {
         if (filter.isMissingNode()) {
             return Optional.empty();
         }
-        // OpenSearch takes a filter on a field that is not mapped, and then matches nothing or everything.
-        Set<String> lost = fieldsOf(from.path("mappings"), "");
-        lost.removeAll(fieldsOf(to.path("mappings"), ""));
-        Optional<String> field = namesIn(filter).filter(lost::contains).findFirst();
-        if (field.isPresent()) {
-            return unfit(
-                    subject,
-                    "its filter reads the field " + field.get() + ", which that does not map",
-                    "map that field");
+        // OpenSearch takes a filter on a field that is not mapped, or is mapped otherwise, and then matches other
+        // documents.
+        FieldMeanings before = new FieldMeanings(from);
+        FieldMeanings after = new FieldMeanings(to);
+        for (String field : before.names()) {
+            if (namesIn(filter).anyMatch(name -> name.matcher(field).matches())
+                    && !before.of(field).equals(after.of(field))) {
+                boolean mapped = after.names().contains(field);
+                return unfit(
+                        subject,
+                        "its filter reads the field " + field + ", which that "
+                                + (mapped ? "maps or analyzes otherwise" : "does not map"),
+                        "map that field as it is now");
+            }
         }
         return Searches.tryCount(cluster, toName, filter, "&terminate_after=1").status() == 400
                 ? unfit(subject, "its filter does not suit that one's mappings", "correct the mappings")
@@ -50,35 +59,45 @@ record AliasFit(Cluster cluster, String alias, JsonNode definition) {
                 cure + ", or change or remove the alias"));
     }
 
-    private static Set<String> fieldsOf(JsonNode mapping, String prefix) {
-        Set<String> fields = new HashSet<>();
-        for (String part : Set.of("properties", "fields")) {
-            mapping.path(part).forEachEntry((name, field) -> {
-                fields.add(prefix + name);
-                fields.addAll(fieldsOf(field, prefix + name + "."));
-            });
-        }
-        return fields;
+    /**
+     * What may be a field's name in a query, wildcards included: a key below that of the query's kind, the value of a key that
+     * takes one, or a word of a script or a query string.
+     */
+    private static Stream<Pattern> namesIn(JsonNode query) {
+        Stream<String> here = query.propertyStream().flatMap(entry -> namesAt(entry.getKey(), entry.getValue()));
+        return Stream.concat(
+                here.map(AliasFit::withWildcards), query.valueStream().flatMap(AliasFit::namesIn));
     }
 
-    /** What may be a field's name in a query: a key below that of the query's kind, or the value of a key that takes one. */
-    private static Stream<String> namesIn(JsonNode query) {
-        Stream<String> here = query.propertyStream().flatMap(entry -> switch (entry.getKey()) {
-            case "field", "path", "default_field" -> entry.getValue().stringValueOpt().stream();
-            case "fields" -> entry.getValue().valueStream().flatMap(name -> name.stringValueOpt().stream());
-            case "term",
-                    "terms",
-                    "range",
-                    "prefix",
-                    "wildcard",
-                    "regexp",
-                    "match",
-                    "match_phrase",
-                    "geo_distance",
-                    "geo_shape",
-                    "geo_bounding_box" -> entry.getValue().propertyNames().stream();
-            default -> Stream.empty();
-        });
-        return Stream.concat(here, query.valueStream().flatMap(AliasFit::namesIn));
+    private static Stream<String> namesAt(String key, JsonNode value) {
+        return switch (key) {
+            case "field", "path", "default_field", "minimum_should_match_field" -> value.stringValueOpt().stream();
+            case "fields" -> value.valueStream().flatMap(AliasFit::wordsOf);
+            case "script" ->
+                wordsOf(value)
+                        .flatMap(word -> Stream.concat(Stream.of(word), Stream.of(word.split("\\.", -1))))
+                        .filter(word -> !word.contains("*"));
+            case "query_string", "simple_query_string", "multi_match" ->
+                Stream.concat(
+                        wordsOf(value.path("query")).filter(word -> key.equals("query_string") && !word.contains("*")),
+                        Stream.of("*").filter(_ -> searchesEveryField(key, value)));
+            default -> KEYED_BY_FIELD.matcher(key).matches() ? value.propertyNames().stream() : Stream.empty();
+        };
+    }
+
+    private static boolean searchesEveryField(String kind, JsonNode query) {
+        return !query.has("fields")
+                && !query.has("default_field")
+                && !(kind.equals("query_string")
+                        && query.path("query").asString("").contains(":"));
+    }
+
+    private static Stream<String> wordsOf(JsonNode text) {
+        return WORD.matcher(text.toString()).results().map(MatchResult::group);
+    }
+
+    private static Pattern withWildcards(String name) {
+        return Pattern.compile(
+                Stream.of(name.split("\\*", -1)).map(Pattern::quote).collect(Collectors.joining(".*")));
     }
 }

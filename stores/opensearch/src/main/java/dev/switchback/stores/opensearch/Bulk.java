@@ -29,6 +29,7 @@ final class Bulk {
     private final List<Document> documents;
     private final Map<Integer, Refusal> refusals = new HashMap<>();
     private final Map<Integer, Fault> deferred = new TreeMap<>();
+    private final Map<Integer, String> failedOnce = new HashMap<>();
     private List<Integer> pending = new ArrayList<>();
     private boolean hasMetPassingFault;
 
@@ -157,6 +158,14 @@ final class Bulk {
     private void failed(int position, Fault fault) {
         if (fault.isPassing()) {
             deferred.put(position, fault);
+            return;
+        }
+        if (fault.mayBeTheDocuments() && documents.get(position).source() != null) {
+            if (fault.type().equals(failedOnce.put(position, fault.type()))) {
+                refusals.put(position, new Refusal.Rejected("the index fails on it with " + fault.type()));
+            } else {
+                deferred.put(position, fault);
+            }
             return;
         }
         Refusal refusal = fault.refusal().orElseThrow(fault::exception);

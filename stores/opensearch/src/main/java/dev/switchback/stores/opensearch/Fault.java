@@ -24,6 +24,9 @@ record Fault(int status, JsonNode error) {
             "json_parse_exception",
             "not_x_content_exception");
 
+    private static final Pattern OF_THE_CLUSTER = Pattern.compile(
+            "^$|^exception$|^i_o_|alias|closed|cluster|corrupt|engine|node|shard|timeout|translog|transport");
+
     /** The parts of a rejection that name fields and limits, and no value. */
     private static final Pattern SAFE_WORDS = Pattern.compile(String.join(
             "|",
@@ -79,6 +82,16 @@ record Fault(int status, JsonNode error) {
                 safe.find()
                         ? safe.group()
                         : safeCause.find() ? safeCause.group() : "the index rejects it with " + type()));
+    }
+
+    /**
+     * Whether an item's failure may lie in what the document holds, as when an analyzer throws. Only another try, and
+     * a tombstone that lands, can tell.
+     */
+    boolean mayBeTheDocuments() {
+        return (status == 400 || status == 500)
+                && !REJECTIONS.contains(type())
+                && !OF_THE_CLUSTER.matcher(type()).find();
     }
 
     StoreException exception() {

@@ -152,15 +152,19 @@ final class Indexes {
         apply(actions);
         // Clients that know it by this name, as its plan did, would otherwise go on reading what no longer changes.
         if (superseded && layout.wasAdoptedByName()) {
-            change("POST", Call.path(name, "/_close"), "").requireAcknowledged();
+            close(name);
         }
+    }
+
+    void close(String name) {
+        change("POST", Call.path(name, "/_close"), "").requireAcknowledged();
     }
 
     static ObjectNode object(@Nullable String json) {
         return json == null ? Reply.JSON.createObjectNode() : Reply.JSON.readValue(json, ObjectNode.class);
     }
 
-    private static boolean isClosed(JsonNode index) {
+    static boolean isClosed(JsonNode index) {
         return index.path("settings").path("index.verified_before_close").asBoolean(false);
     }
 

@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.regex.Pattern;
@@ -47,6 +48,7 @@ final class Rehearsal {
 
     Rehearsed run(boolean first, List<Document> sample) {
         IndexDesign design = new IndexDesign(null, 0);
+        Set<String> unmatchedFields = Set.of();
         if (plan.existing() == null) {
             checkNames(first, null);
             tryOut(given("settings", plan.settings()), given("mappings", plan.mappings()), sample);
@@ -62,10 +64,12 @@ final class Rehearsal {
                 }
             });
             tryOut(settings, adoption.index().path("mappings").asObject(), sample);
-            design = new IndexDesign(adoption.name(), adoption.versionBase());
+            Adoption.Contents contents = adoption.read(sample);
+            design = new IndexDesign(adoption.name(), contents.versionBase());
+            unmatchedFields = contents.unmatchedFields();
         }
         refuseIfBlocked();
-        return new Rehearsed(design, rejected, notes, List.of(firstStep(design)));
+        return new Rehearsed(design, rejected, unmatchedFields, notes, List.of(firstStep(design)));
     }
 
     private void refuseIfBlocked() {
@@ -87,7 +91,10 @@ final class Rehearsal {
 
     private void checkNames(boolean first, @Nullable String adopted) {
         String alias = plan.alias();
-        List<String> holders = List.copyOf(indexes.describe(alias).propertyNames());
+        String shutter = new AliasShutter(cluster, indexes, plan.index()).name();
+        List<String> holders = indexes.describe(alias).propertyNames().stream()
+                .filter(holder -> !holder.equals(shutter))
+                .toList();
         if (holders.contains(alias)) {
             blockers.add(UserAliases.aliasIsIndex(
                     alias,

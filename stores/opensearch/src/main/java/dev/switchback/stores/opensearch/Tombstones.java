@@ -28,7 +28,10 @@ final class Tombstones {
 
     /** An alias's filter that also hides tombstones. The user's own may be a missing node. */
     static JsonNode hiddenFrom(JsonNode filter) {
-        JsonNode own = usersPart(filter);
+        return around(usersPart(filter));
+    }
+
+    private static JsonNode around(JsonNode own) {
         ObjectNode hiding = Reply.JSON.createObjectNode();
         ObjectNode clauses = hiding.putObject("bool").set("must_not", query());
         if (!own.isMissingNode()) {
@@ -37,11 +40,10 @@ final class Tombstones {
         return hiding;
     }
 
-    /** Undoes {@link #hiddenFrom}. */
+    /** Undoes {@link #hiddenFrom}. A filter with any further clause is the user's, all of it. */
     static JsonNode usersPart(JsonNode filter) {
-        return filter.path("bool").path("must_not").equals(query())
-                ? filter.path("bool").path("filter")
-                : filter;
+        JsonNode inner = filter.path("bool").path("filter");
+        return !inner.isArray() && filter.equals(around(inner)) ? inner : filter;
     }
 
     /** Whether a live document has our field, and so would be hidden. */

@@ -109,7 +109,7 @@ record UserAliases(Cluster cluster, Indexes indexes, IndexPlan plan) {
         indexes.apply(actions);
     }
 
-    /** To each layout that has none of its own, so that it has it before its first search. */
+    /** To each newer layout that has none of its own, before its first search. An older one must answer as it did. */
     void passOnPipeline() {
         passOnPipeline(layouts());
     }
@@ -195,10 +195,11 @@ record UserAliases(Cluster cluster, Indexes indexes, IndexPlan plan) {
 
     private void passOnPipeline(List<Held> layouts) {
         serving(layouts)
-                .flatMap(serving -> pipelineOf(serving.index()))
-                .ifPresent(pipeline -> layouts.stream()
-                        .filter(layout -> pipelineOf(layout.index()).isEmpty())
-                        .forEach(layout -> indexes.set(layout.name(), SEARCH_PIPELINE, pipeline)));
+                .ifPresent(serving -> pipelineOf(serving.index())
+                        .ifPresent(pipeline -> layouts.stream()
+                                .filter(layout -> layout.id() > serving.id()
+                                        && pipelineOf(layout.index()).isEmpty())
+                                .forEach(layout -> indexes.set(layout.name(), SEARCH_PIPELINE, pipeline))));
     }
 
     private static Optional<String> pipelineOf(JsonNode index) {

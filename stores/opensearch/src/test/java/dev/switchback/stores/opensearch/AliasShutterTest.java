@@ -16,11 +16,14 @@ class AliasShutterTest extends OnAServer {
         store.pointAlias(layout);
         behind.call("PUT", "/shop-1/_alias/shop_quiet", "{'is_hidden':true}");
         store.shutAliases(layout);
+        behind.call("PUT", "/shop-1/_alias/shop_late", "");
         store.shutAliases(layout);
+        // As OpenSearch does at its next look at the disks.
+        behind.call("PUT", "/switchback-shop-is-suspended/_settings", "{'index.blocks.read':false}");
 
-        for (String alias : List.of("shop", "shop_quiet")) {
+        for (String alias : List.of("shop", "shop_quiet", "shop_late")) {
             Reply refusal = behind.attempt("GET", "/" + alias + "/_search", "");
-            assertThat(refusal.status()).isEqualTo(403);
+            assertThat(refusal.status()).isEqualTo(400);
             assertThat(refusal.text()).contains("switchback-shop-is-suspended");
         }
         assertThat(behind.attempt("GET", "/_search", "").text()).doesNotContain("is-suspended");
@@ -47,5 +50,14 @@ class AliasShutterTest extends OnAServer {
         store.shutAliases(rebuilt);
         store.leave(rebuilt);
         assertThat(behind.indexes("stall")).containsExactly("stall-2");
+    }
+
+    @Test
+    void aSuspendedLayoutCanBeRebuilt() {
+        IndexLayout layout = created("booth");
+        store.pointAlias(layout);
+        store.shutAliases(layout);
+        assertThat(store.rehearse(layout.plan(), false, List.of()).design().adopted())
+                .isNull();
     }
 }

@@ -18,6 +18,8 @@ import dev.switchback.stores.api.Doors;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import tools.jackson.databind.JsonNode;
 
 /** What a team has attached to its index follows the layout that serves. */
@@ -136,6 +138,61 @@ class AliasesTest extends OnAServer {
         assertThat(found(rebuilt)).containsExactly("r");
         assertThat(scanned(store, rebuilt, 1)).as("what verification reads").containsExactlyInAnyOrder("r", "b");
         assertThat(found(without)).containsExactlyInAnyOrder("r", "b");
+    }
+
+    @Test
+    void anOldLayoutGetsNoSearchPipelineFromTheNew() {
+        behind.call(
+                "PUT",
+                "/_search/pipeline/only_blue",
+                "{'request_processors':[{'filter_query':{'query':{'term':{'team':'blue'}}}}]}");
+        IndexLayout old = adopted("club", "'club':{}", "club");
+        store.pointAlias(filled(layout(building("club", "{'search.default_pipeline':'only_blue'}", MAPPINGS), 2)));
+
+        store.pointAlias(old);
+        assertThat(found(old)).containsExactlyInAnyOrder("r", "b");
+    }
+
+    @Test
+    void aFilterThatHidesTombstonesItselfKeepsItsOtherClauses() {
+        IndexLayout old = adopted("host", "'host':{}", "host");
+        String hiding = "{'filter':{'bool':{'must_not':{'term':{'switchback_deleted':true}},%s}}}";
+        behind.call("PUT", "/host_v1/_alias/host_must", hiding.formatted("'must':{'term':{'team':'red'}}"));
+        behind.call("PUT", "/host_v1/_alias/host_list", hiding.formatted("'filter':[{'term':{'team':'red'}}]"));
+
+        store.hideTombstones(old);
+        assertThat(behind.visible("host_must")).containsExactly("r");
+        store.leave(old);
+        assertThat(behind.visible("host_must")).containsExactly("r");
+        assertThat(behind.visible("host_list")).containsExactly("r");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            term   | {'term':{'team':'red'}}               | {'team':{'type':'text'}}
+            lower  | {'terms':{'team':['red']}}            | {'team':{'type':'keyword','normalizer':'lowercase'}}
+            string | {'query_string':{'query':'team:red'}} | {'team':{'type':'text'}}
+            script | {'script':{'script':'doc.age.size() > 0'}} | {'age':{'type':'date'}}
+            words  | {'match':{'name':'ann'}}              | {'name':{'type':'text'}}
+            """)
+    void aFilterWhoseFieldWouldMeanSomethingElseIsRefused(String name, String filter, String fields) {
+        String index = "tenant_" + name;
+        adopted(index, "'%s':{},'%s_own':{'filter':%s}".formatted(index, index, filter), index);
+        String settings = "{'analysis':{'analyzer':{'default':{'tokenizer':'keyword'}}}}";
+        IndexPlan plan = building(index, settings, "{'properties':" + fields + "}");
+
+        expect(refusal(() -> store.rehearse(plan, false, List.of())), "alias_does_not_fit", index + "_own");
+        IndexLayout rebuilt = filled(layout(plan, 2));
+        expect(refusal(() -> store.pointAlias(rebuilt)), "alias_does_not_fit", index + "_own");
+    }
+
+    @Test
+    void aFilterFollowsWhereOnlyOtherFieldsOrTheWidthOfANumberChange() {
+        adopted("clan", "'clan':{},'clan_red':" + RED + ",'clan_old':{'filter':{'range':{'age':{'gt':9}}}}", "clan");
+        String mappings = "{'properties':{'name':{'type':'keyword'},'age':{'type':'integer'},"
+                + "'team':{'type':'keyword','fields':{'words':{'type':'text'}}}}}";
+        store.pointAlias(filled(layout(building("clan", "{}", mappings), 2)));
+        assertThat(behind.indexes("clan_red,clan_old")).containsExactly("clan-2");
     }
 
     @Test

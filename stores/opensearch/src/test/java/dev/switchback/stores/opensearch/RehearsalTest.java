@@ -119,6 +119,20 @@ class RehearsalTest extends OnAServer {
         failure(() -> store.write(adopted, Doors.FIRST, List.of(tombstone("late", 1))));
     }
 
+    @Test
+    void anAdoptionFindsTheStoredFieldsThatItsDocumentsLack() {
+        behind.call("PUT", "/goods_v1", "{'mappings':{'dynamic':false}}");
+        behind.call(
+                "PUT", "/goods_v1/_doc/1", "{'title':'a','maker':{'name':'b','rating':5},'size.width':1,'old':null}");
+        behind.call("PUT", "/goods_v1/_doc/2", "{'title':'c','maker':{'town':'d'},'rank':[7]}");
+
+        SearchStore.Rehearsed found = store.rehearse(
+                adopting("goods", "goods_v1"),
+                true,
+                List.of(document("1", 1, "{'title':null,'maker':{'name':'b'},'size':{'width':1}}")));
+        assertThat(found.unmatchedFields()).containsExactly("maker.rating", "rank");
+    }
+
     private static void assertRefused(IndexPlan plan, String... codes) {
         ProblemException refusal =
                 catchThrowableOfType(ProblemException.class, () -> store.rehearse(plan, true, List.of()));

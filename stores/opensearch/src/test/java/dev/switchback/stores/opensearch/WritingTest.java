@@ -19,6 +19,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -131,6 +132,35 @@ class WritingTest extends OnAServer {
         behind.call("POST", "/blocked-1/_close", "");
         failure(() -> store.write(layout, Doors.FIRST, many(2)));
         failure(() -> store.search(layout, Map.of(), ""));
+    }
+
+    @Test
+    void aDocumentThatTheAnalyzerFailsOnIsRejectedAlone() {
+        String parts = """
+                {'analysis':{'filter':{'parts':{'type':'word_delimiter_graph','preserve_original':true,'catenate_all':true}},
+                             'analyzer':{'parts':{'tokenizer':'whitespace','filter':['parts']}}}}""";
+        IndexLayout layout = layout(
+                building("typed", parts, "{'properties':{'title':{'type':'search_as_you_type','analyzer':'parts'}}}"),
+                1);
+        store.create(layout, () -> true);
+        Document odd = document("odd", 1, "{'title':'" + "a1b2c3d4".repeat(16) + " checksum'}");
+
+        assertThat(store.write(layout, Doors.FIRST, List.of(document("plain", 1, "{'title':'plain'}"), odd)))
+                .containsOnlyKeys(1);
+        assertThat(store.read(layout, List.of("plain", "odd"))).containsOnlyKeys("plain");
+    }
+
+    @Test
+    void anItemThatFailsOnlyOnceIsNotRejected() throws IOException {
+        IndexLayout layout = created("hiccup");
+        String failed = json("{'items':[{'index':{'status':500,'error':{'type':'illegal_state_exception'}}}]}");
+        AtomicBoolean first = new AtomicBoolean(true);
+        try (Proxy once = Proxy.plain(
+                behind.direct,
+                (_, body, forward) -> first.getAndSet(false) ? Proxy.reply(200, failed) : forward.apply(body))) {
+            assertThat(open(once.url()).write(layout, Doors.FIRST, many(1))).isEmpty();
+        }
+        assertThat(store.read(layout, List.of("0"))).containsOnlyKeys("0");
     }
 
     @Test

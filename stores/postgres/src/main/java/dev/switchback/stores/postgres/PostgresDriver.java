@@ -219,6 +219,7 @@ public final class PostgresDriver implements StoreDriver {
                 samples.stream().mapToLong(Feed.Sample::records).sum()
                         * store.shards().size()
                         / samples.size(),
+                samples.getFirst().fields(),
                 samples.stream().flatMap(sample -> sample.entries().stream()).toList(),
                 samples.stream().mapToDouble(Feed.Sample::seconds).sum());
     }

@@ -149,6 +149,21 @@ class FeedTest {
     }
 
     @Test
+    void aValueThatLooksLikeAnErrorInTheQueryIsAMisfitAndABrokenQueryIsNot() throws SQLException {
+        rig.database.alter("CREATE TYPE mood AS ENUM ('glad')");
+        Indexed.attach(feed, 1, "SELECT tsvector_to_array(note::tsvector), NULL::mood FROM record", LAYOUT);
+        rig.database.write(
+                "UPDATE orders SET note = CASE id WHEN 1 THEN chr(39) || 'tis' ELSE 'plain' END WHERE id <= 2");
+        rig.database.alter("ALTER TYPE mood RENAME TO temper");
+        assertThatThrownBy(() -> feed.take(LAYOUT, 10)).hasMessageContaining("mood");
+
+        rig.database.alter("ALTER TYPE temper RENAME TO mood");
+        assertThat(feed.take(LAYOUT, 10))
+                .extracting(entry -> entry.failure() != null)
+                .containsExactly(true, false);
+    }
+
+    @Test
     void aVerdictNeedsEveryRangeAndKeepsOnlyItsOwnDifferences() {
         attach(1);
         feed.divide(LAYOUT);

@@ -129,6 +129,7 @@ public record FeedInstaller(Site site) {
                     SAMPLE);
             return new Feed.Sample(
                     Table.require(session, installed.tables().getFirst()).rows(),
+                    Table.names(probe.columns()),
                     entries,
                     (System.nanoTime() - began) / 1e9);
         } catch (StoreException e) {

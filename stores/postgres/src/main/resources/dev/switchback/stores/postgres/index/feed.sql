@@ -149,10 +149,17 @@ BEGIN
     CROSS JOIN LATERAL (SELECT (_w._key).*) k
     LEFT JOIN LATERAL (SELECT epoch, counter FROM ${state}.versions t WHERE ${versionMatches} OFFSET 0) _v ON true);
   RETURN QUERY SELECT * FROM unnest(_entries);
-EXCEPTION WHEN ${dataErrors} THEN
+-- Some types report a bad value as if the query were at fault: tsvector as a syntax error, an extension's as an internal one.
+EXCEPTION WHEN ${dataErrors} OR syntax_error OR invalid_name OR name_too_long OR undefined_object OR feature_not_supported
+  OR sql_routine_exception OR external_routine_exception OR internal_error THEN
+  IF _parts = '{}' OR SQLSTATE IN ('XX001', 'XX002') OR SQLERRM ~ '^(cache lookup failed|could not open)' THEN
+    RAISE;
+  END IF;
   _parts := ARRAY(SELECT unnest(ARRAY[${keyAsParts}]) FROM unnest(${keysAsked}) k);
   _half := cardinality(_parts) / ${keyWidth} / 2 * ${keyWidth};
   IF _half = 0 THEN
+    -- A query that fails with no record too is the layout's outage, and no record's fault.
+    PERFORM FROM ${feed}.documents_${layout}('{}', NULL, NULL, 0);
     RETURN QUERY SELECT _parts, coalesce(v.epoch, 0), coalesce(v.counter, 0), NULL, 'the document query failed: ' || ${reasonOfError}
       FROM unnest(${code}.keys_of(_parts)) k LEFT JOIN LATERAL (SELECT epoch, counter FROM ${state}.versions t WHERE ${versionMatches} OFFSET 0) v ON true;
   ELSE

@@ -1,0 +1,90 @@
+package dev.switchback.stores.opensearch;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/** All that decides which documents a query on a field matches, in a form that is equal in indexes which agree. */
+final class FieldMeanings {
+    private static final String ANALYSIS = "index.analysis.";
+    private static final List<String> CHILDREN = List.of("properties", "fields");
+
+    /** Parameters of scoring and storage. */
+    private static final Set<String> HARMLESS = Set.of(
+            "boost",
+            "doc_values",
+            "dynamic",
+            "eager_global_ordinals",
+            "fielddata",
+            "meta",
+            "norms",
+            "similarity",
+            "store",
+            "term_vector");
+
+    /** A number that a narrower one cannot hold makes a misfit, and no other match. */
+    private static final Set<String> INTEGERS = Set.of("byte", "short", "integer", "long");
+
+    private static final Set<String> ANALYZED = Set.of("text", "match_only_text", "search_as_you_type");
+
+    private final JsonNode settings;
+    private final Map<String, JsonNode> fields = new TreeMap<>();
+
+    /** The index is as {@link Indexes#describe} gives it. */
+    FieldMeanings(JsonNode index) {
+        this.settings = index.path("settings");
+        collect(index.path("mappings"), "");
+    }
+
+    private void collect(JsonNode mapping, String prefix) {
+        CHILDREN.forEach(part -> mapping.path(part).forEachEntry((name, field) -> {
+            fields.put(prefix + name, field);
+            collect(field, prefix + name + ".");
+        }));
+    }
+
+    Set<String> names() {
+        return fields.keySet();
+    }
+
+    /** A missing node if the field is not mapped. */
+    JsonNode of(String name) {
+        JsonNode field = fields.get(name);
+        if (field == null) {
+            return Reply.JSON.missingNode();
+        }
+        String type = field.path("type").asString("object");
+        if (type.equals("alias")) {
+            return of(field.path("path").asString());
+        }
+        ObjectNode meaning = field.asObject().deepCopy().remove(CHILDREN).remove(HARMLESS);
+        meaning.put("type", INTEGERS.contains(type) ? "long" : type);
+        Stream.of("analyzer", "search_analyzer", "search_quote_analyzer", "normalizer")
+                .filter(field::has)
+                .forEach(role -> addDefinition(
+                        meaning,
+                        role.equals("normalizer") ? role : "analyzer",
+                        field.path(role).asString()));
+        if (ANALYZED.contains(type) && !field.has("analyzer")) {
+            addDefinition(meaning, "analyzer", "default");
+            addDefinition(meaning, "analyzer", "default_search");
+        }
+        return meaning;
+    }
+
+    /** With those of its parts. One that is built in has none. */
+    private void addDefinition(ObjectNode meaning, String kind, String name) {
+        String prefix = ANALYSIS + kind + "." + name + ".";
+        settings.forEachEntry((setting, value) -> {
+            if (setting.startsWith(prefix) && meaning.replace(setting, value) == null) {
+                String part = setting.substring(prefix.length());
+                (value.isArray() ? value.valueStream() : Stream.of(value))
+                        .forEach(used -> addDefinition(meaning, part, used.asString("")));
+            }
+        });
+    }
+}
