@@ -68,6 +68,18 @@ class HandedDocumentsTest {
     }
 
     @Test
+    void aWriteToAPartitionHandsOverNothing() throws SQLException {
+        String schema = """
+                CREATE TABLE things (id integer PRIMARY KEY, note text) PARTITION BY RANGE (id);
+                CREATE TABLE early PARTITION OF things FOR VALUES FROM (0) TO (100)""";
+        try (Rig rig = new Rig(schema, Json.MAPPER.readTree("{\"things\": [\"id\"]}")).adopt()) {
+            Feed feed = Indexed.feed(rig);
+            assertThat(write(rig, PUT, NOTE, "1")).isEmpty();
+            assertThat(feed.take(LAYOUT, 10)).hasSize(1);
+        }
+    }
+
+    @Test
     void aSettingThatATriggerLeavesBehindDoesNotChangeTheDocument() throws SQLException {
         try (Rig rig = new Rig("""
                 CREATE TABLE things (id integer PRIMARY KEY, at timestamptz);

@@ -4,14 +4,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.switchback.protocol.Json;
 import dev.switchback.protocol.search.IndexPlan;
+import dev.switchback.protocol.spec.Plan;
+import dev.switchback.stores.api.Feed;
 import dev.switchback.stores.api.SearchStore.Mark;
 import dev.switchback.stores.api.Source;
 import dev.switchback.stores.api.Source.Change;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import tools.jackson.databind.node.ObjectNode;
 
 /** A column or a table can take another's name in one transaction, which changes every record and leaves their fields as they were. */
 class SourceTest {
@@ -45,6 +49,74 @@ class SourceTest {
             rig.database.alter(statement);
             assertThat(source.unchanged()).isFalse();
             assertThat(source.look(PLAN).orElseThrow().change()).isEqualTo(change);
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            NONE | ALTER TABLE boxes ALTER cents TYPE bigint
+            NONE | ALTER TABLE boxes ALTER remark TYPE varchar(20)
+            NONE | ALTER TABLE lids ALTER colour TYPE varchar(20)
+            ALL  | ALTER TABLE boxes ALTER cents TYPE numeric(9, 2)
+            ALL  | ALTER TABLE lids ALTER colour TYPE char(9)
+            """)
+    void theContractOfARetypeChangesDocumentsUnlessItOnlyChangesAWidth(Change change, String alter)
+            throws SQLException {
+        assertThat(afterContractOf(rig -> rig.draft(alter))).isEqualTo(change);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            NONE |
+            ALL  | SELECT id, size, coalesce(label, '') AS label, note, remark, cents, lids FROM record
+            """)
+    void theContractOfASplitChangesDocumentsOnlyIfItNormalizes(Change change, String normalize) throws SQLException {
+        ObjectNode to = Json.MAPPER.readValue("""
+                {"keep": ["boxes", "lids"], "drop_at_contract": ["boxes.label"],
+                 "create": "CREATE TABLE labels (id integer PRIMARY KEY, label text)",
+                 "tables": {"labels": {"record_key": ["id"], "rows": "SELECT id, label FROM record"}},
+                 "record": "SELECT id, size, labels.label, note, remark, cents, (SELECT coalesce(jsonb_agg(to_jsonb(l) - 'id'), '[]') FROM lids l WHERE l.id = boxes.id) AS lids FROM boxes LEFT JOIN labels USING (id)"}
+                """, ObjectNode.class);
+        assertThat(afterContractOf(_ -> Fixtures.plan(normalize == null ? to : to.put("normalize", normalize))))
+                .isEqualTo(change);
+    }
+
+    /** A look from before the contract is kept after it, as a slow agent would. */
+    private static Change afterContractOf(Function<Rig, Plan> plan) throws SQLException {
+        try (Rig rig = new Rig(SCHEMA, Json.MAPPER.readTree("{\"boxes\": [\"id\"], \"lids\": [\"id\"]}")).adopt()) {
+            Source source = Indexed.feed(rig, PLAN.document()).source(Indexed.LAYOUT);
+            rig.migrate(plan.apply(rig));
+            Source.Keeper early = source.look(PLAN).orElseThrow().keeper();
+            early.keep(new Mark("history", List.of(0L)));
+            rig.contract();
+            early.keep(new Mark("history", List.of(0L)));
+            return source.look(PLAN).orElseThrow().change();
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"ALL, 150", "NONE, 50"})
+    void aPartitionThatCameAndWentCountsIfDocumentsWereReadFromIt(Change change, int id) throws SQLException {
+        IndexPlan plan = Indexed.plan("TABLE record");
+        String schema = """
+                CREATE TABLE boxes (id integer PRIMARY KEY) PARTITION BY RANGE (id);
+                CREATE TABLE early PARTITION OF boxes FOR VALUES FROM (0) TO (100)""";
+        try (Rig rig = new Rig(schema, Json.MAPPER.readTree("{\"boxes\": [\"id\"]}")).adopt()) {
+            Feed feed = Indexed.feed(rig);
+            Source source = feed.source(Indexed.LAYOUT);
+            Source.Keeper early = source.look(plan).orElseThrow().keeper();
+            early.keep(new Mark("history", List.of(0L)));
+
+            rig.database.alter("CREATE TABLE brief PARTITION OF boxes FOR VALUES FROM (100) TO (200)");
+            rig.database.write("INSERT INTO boxes VALUES (" + id + ")");
+            feed.clear(Indexed.LAYOUT, feed.take(Indexed.LAYOUT, 10));
+            rig.database.alter("DROP TABLE brief");
+            early.keep(new Mark("history", List.of(0L)));
+
+            Source.State state = source.look(plan).orElseThrow();
+            assertThat(state.change()).isEqualTo(change);
+            state.keeper().keep(new Mark("history", List.of(0L)));
+            assertThat(source.unchanged()).isTrue();
         }
     }
 

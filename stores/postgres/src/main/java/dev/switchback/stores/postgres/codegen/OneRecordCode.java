@@ -66,9 +66,15 @@ record OneRecordCode(Blueprint blueprint, RecordForm form) {
                         .render(TEMPLATES + "functions");
     }
 
-    /** A key with several spellings may have several documents to change, and a moving dataset has no index. */
+    /**
+     * A key with several spellings may have several documents to change, and a moving dataset has no index. Only a courier's own read
+     * notices a partition that no look has seen.
+     */
     private String handOver(Scope scope) {
-        if (blueprint.move() != null || !blueprint.keys().haveOneSpelling()) {
+        if (blueprint.move() != null
+                || !blueprint.keys().haveOneSpelling()
+                || blueprint.old().tables().stream()
+                        .anyMatch(each -> each.table().partitioned())) {
             return "";
         }
         // A mirror may write a row that both layouts share, which the user's triggers may then change.

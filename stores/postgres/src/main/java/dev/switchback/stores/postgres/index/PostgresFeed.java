@@ -15,6 +15,7 @@ import dev.switchback.stores.api.Suspensions;
 import dev.switchback.stores.api.Verification;
 import dev.switchback.stores.api.Watch;
 import dev.switchback.stores.postgres.catalog.Keys;
+import dev.switchback.stores.postgres.codegen.Partitions;
 import dev.switchback.stores.postgres.jdbc.Parcels;
 import dev.switchback.stores.postgres.jdbc.Pulse;
 import dev.switchback.stores.postgres.jdbc.Session;
@@ -31,6 +32,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -46,6 +48,9 @@ public final class PostgresFeed implements Feed {
     private final Scope scope;
     private final PostgresShard shard;
     private final FeedCalls calls;
+    private final Map<LayoutId, String> takes = new ConcurrentHashMap<>();
+
+    private record Taken(Entry entry, List<String> unknownPartitions) {}
 
     public PostgresFeed(Site site, Pulse pulse, String index) {
         this.site = site;
@@ -107,12 +112,21 @@ public final class PostgresFeed implements Feed {
                                         stamp.version().counter())
                                 .map(String::valueOf)))
                 .toArray(String[]::new);
-        return calls.ifInstalled(session -> session.query(
-                scope.fill(withDoor(layout) + "take(?, ?, ?::text[])"),
-                PostgresFeed::entry,
-                layout.value(),
-                limit,
-                flat));
+        String take = takes.computeIfAbsent(
+                layout, _ -> Partitions.installed(scope.with("layout", layout)).render("index/feed_sources#take"));
+        return calls.ifInstalled(session -> {
+            List<Taken> taken = session.query(
+                    take,
+                    row -> new Taken(
+                            entry(row), List.of((String[]) row.getArray(7).getArray())),
+                    limit,
+                    flat);
+            if (!taken.isEmpty()) {
+                new PostgresSource(calls, site, layout)
+                        .notePartitions(session, taken.getFirst().unknownPartitions());
+            }
+            return taken.stream().map(Taken::entry).toList();
+        });
     }
 
     @Override

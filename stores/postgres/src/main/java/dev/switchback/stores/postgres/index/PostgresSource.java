@@ -11,6 +11,7 @@ import dev.switchback.stores.postgres.catalog.Table;
 import dev.switchback.stores.postgres.codegen.HiddenDependencies;
 import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.shard.FeedFormat;
+import dev.switchback.stores.postgres.shard.FeedSources;
 import dev.switchback.stores.postgres.shard.Site;
 import dev.switchback.stores.postgres.sql.Scope;
 import dev.switchback.stores.postgres.sql.Sql;
@@ -29,6 +30,7 @@ record PostgresSource(FeedCalls calls, Site site, LayoutId layout) implements So
 
     private record Seen(
             String source,
+            String was,
             boolean known,
             @Nullable String fields,
             @Nullable String mark,
@@ -56,11 +58,24 @@ record PostgresSource(FeedCalls calls, Site site, LayoutId layout) implements So
         }
     }
 
+    /** For partitions that no look has seen, and that documents may have been read from. An empty one has given none. */
+    void notePartitions(Session session, List<String> oids) {
+        for (String oid : oids) {
+            if (session.texts(statement("name_of_partition"), oid).stream().allMatch(name -> hasRows(session, name))) {
+                session.query(statement("note_partition"), _ -> true, oid, layout.value());
+            }
+        }
+    }
+
+    private static boolean hasRows(Session session, String table) {
+        return session.isTrue("SELECT EXISTS (SELECT FROM " + table + ")");
+    }
+
     private State judge(Session session, Seen seen, IndexPlan plan) {
         boolean stale = seen.fields() == null || seen.has("fields") || seen.has("column");
         List<Table.Column> read = stale ? fieldsRead(session, plan) : List.of();
         String fields = stale ? Sql.list(read, Table.Column::definition) : Objects.requireNonNull(seen.fields());
-        boolean readsOtherFields = seen.fields() != null && !fields.equals(seen.fields());
+        boolean readsOtherFields = seen.fields() != null && !FeedSources.showAlike(fields, seen.fields());
         Optional<String> all = seen.changes().stream()
                 .flatMap(change -> inWords(session, change, read, readsOtherFields).stream())
                 .findFirst();
@@ -78,7 +93,7 @@ record PostgresSource(FeedCalls calls, Site site, LayoutId layout) implements So
                                 : "the server has restarted, and may have lost writes"),
                 change == Change.NONE ? null : obstacle(session, seen),
                 seen.mark() == null ? null : Json.read(seen.mark(), Mark.class),
-                mark -> keep(seen.source(), fields, mark));
+                mark -> keep(seen, fields, mark));
     }
 
     /** Empty if it cannot have changed a document. */
@@ -87,6 +102,7 @@ record PostgresSource(FeedCalls calls, Site site, LayoutId layout) implements So
         return switch (change.kind()) {
             case "storage" -> Optional.of(change.subject() + " has been rewritten");
             case "shape" -> Optional.of("the columns of " + change.subject() + " have changed");
+            case "layout" -> Optional.of("a contract has changed how records read");
             case "code" -> Optional.of("a function or a type that the document uses has changed");
             case "hidden" -> Optional.of("documents have been made from more than their records");
             case "label" -> Optional.of("a value of an enum has been renamed");
@@ -101,7 +117,7 @@ record PostgresSource(FeedCalls calls, Site site, LayoutId layout) implements So
                                 read.stream().anyMatch(field -> field.name().equals(change.subject())));
             case "new partition" ->
                 Optional.of("the partition " + change.subject() + " has come with rows")
-                        .filter(_ -> session.isTrue("SELECT EXISTS (SELECT FROM " + change.subject() + ")"));
+                        .filter(_ -> hasRows(session, Objects.requireNonNull(change.subject())));
             default -> Optional.empty();
         };
     }
@@ -127,15 +143,18 @@ record PostgresSource(FeedCalls calls, Site site, LayoutId layout) implements So
         return Probe.fieldsRead(session, fields, plan.document());
     }
 
-    private void keep(String source, String fields, Mark mark) {
+    private void keep(Seen seen, String fields, Mark mark) {
         try (Session session = site.server().background()) {
             session.awaitRepliesFor(REPLY_LIMIT);
-            session.query(statement("keep"), _ -> true, source, fields, Json.text(mark), layout.value());
+            session.query(
+                    statement("keep"), _ -> true, seen.source(), seen.was(), fields, Json.text(mark), layout.value());
         }
     }
 
     private String statement(String name) {
         Scope scope = site.names().scope();
-        return scope.with("outdated", scope.render("shard/shard#outdated")).render("index/feed_sources#" + name);
+        return scope.with("outdated", scope.render("shard/shard#outdated"))
+                .with("now", scope.render("index/feed_sources#now"))
+                .render("index/feed_sources#" + name);
     }
 }

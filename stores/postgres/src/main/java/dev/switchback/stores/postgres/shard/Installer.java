@@ -290,12 +290,18 @@ public final class Installer {
             session.execute(requireVerdict);
             Doomed.requireNoDependents(session, site.names(), expansion.dropped());
             String drop = Doomed.drop(session, site.names(), expansion.dropped());
+            String tellIndexes = FeedSources.atContract(session, site, installed, expansion, next);
             if (!expansion.replacements().isEmpty()) {
                 Handover.run(session, site, locked, attempt, expansion, requireVerdict + dropCode() + drop);
                 Blueprint blueprint = site.blueprint(session, installed, next, List.of());
                 code.prepare(session, blueprint);
                 // The orders are not yet carried out: the next rung validates the foreign keys.
-                session.commit(code.activate(blueprint) + code.dropOld() + forgetMirror(next) + fences() + code.seal());
+                session.commit(code.activate(blueprint)
+                        + code.dropOld()
+                        + forgetMirror(next)
+                        + tellIndexes
+                        + fences()
+                        + code.seal());
                 return;
             }
             Blueprint blueprint = site.blueprint(session, installed, next, expansion.doomed());
@@ -305,6 +311,7 @@ public final class Installer {
                     + code.activate(blueprint)
                     + code.dropOld()
                     + forgetMirror(next)
+                    + tellIndexes
                     + fences()
                     + drop
                     + code.seal()

@@ -8,7 +8,7 @@ ALTER TABLE ${feed}.layouts
   ADD source_mark text;
 
 -- A verdict is voided by whatever might have changed a record. Searches are refused for less: not for a VACUUM FULL, a new
--- enum value, an empty partition or a contract. They wait for this, so it reads only the catalog.
+-- enum value or an empty partition. They wait for this, so it reads only the catalog.
 CREATE FUNCTION ${feed}.source(_layout bigint) RETURNS jsonb LANGUAGE plpgsql STABLE SET jit = off SET plan_cache_mode = force_generic_plan SET enable_seqscan = off
 SET max_parallel_workers_per_gather = 0 AS $source$
 DECLARE
@@ -64,7 +64,7 @@ BEGIN
   ) fact(name, value));
 END $source$;
 
--- The differences that can have changed a record. Tables that come or go are a table migration's, which changes none.
+-- The differences that can have changed a record. Tables that come or go are a table migration's, whose contract says whether it changed any.
 CREATE FUNCTION ${feed}.source_changes(_was jsonb, _now jsonb) RETURNS TABLE (kind text, subject text) LANGUAGE plpgsql STABLE AS $source$
 BEGIN
   RETURN QUERY
@@ -91,13 +91,21 @@ END $source$;
 UPDATE ${feed}.layouts SET source = ${feed}.source(layout) || CASE
   WHEN EXISTS (SELECT FROM ${state}.boot WHERE admitted AND started_at = pg_postmaster_start_time()) THEN '{}'::jsonb ELSE '{"run": "earlier"}' END;
 
+-- name: now
+-- With the dataset's own layout, so that a contract counts as a change unless it says otherwise.
+(${feed}.source(l.layout) || jsonb_build_object('layout', (SELECT s.layout FROM ${state}.state s)))
+
+-- name: at_contract
+-- ${matched} is the new layout if the contract changes no record, and otherwise the old.
+UPDATE ${feed}.layouts SET source = source || jsonb_build_object('layout', ${matched}) WHERE coalesce((source ->> 'layout')::bigint, ${old}) = ${old};
+
 -- name: unchanged
-SELECT EXISTS (SELECT FROM ${feed}.layouts WHERE layout = ? AND source IS NOT NULL AND NOT EXISTS (SELECT FROM ${feed}.source_changes(source, ${feed}.source(layout))))
+SELECT EXISTS (SELECT FROM ${feed}.layouts l WHERE layout = ? AND source IS NOT NULL AND NOT EXISTS (SELECT FROM ${feed}.source_changes(source, ${now})))
 
 -- name: look
-SELECT now::text AS source, l.source IS NOT NULL AS known, l.source_fields AS fields, l.source_mark AS mark,
+SELECT now::text AS source, coalesce(l.source, now)::text AS was, l.source IS NOT NULL AS known, l.source_fields AS fields, l.source_mark AS mark,
        (SELECT coalesce(json_agg(c), '[]') FROM ${feed}.source_changes(coalesce(l.source, now), now) c) AS changes
-FROM ${feed}.layouts l, ${feed}.source(layout) now WHERE layout = ?
+FROM ${feed}.layouts l, LATERAL (SELECT ${now} OFFSET 0) seen(now) WHERE layout = ?
 
 -- name: ready
 -- A record that went back needs a new epoch to pass its document's version, and an altered table needs its new functions.
@@ -108,9 +116,28 @@ SELECT EXISTS (SELECT FROM ${state}.boot WHERE admitted AND started_at = pg_post
 -- Taking the change back would not take back the documents that were made meanwhile.
 UPDATE ${feed}.layouts SET source = source || '{"stale": true}' WHERE layout = ? RETURNING 1
 
+-- name: take
+-- With the partitions that the layout's source lacks, by the snapshot that the documents were read in.
+SELECT e.*, (SELECT door FROM ${feed}.layouts WHERE layout = ${layout}),
+       ARRAY(SELECT p.oid::text FROM (${members}) p, ${feed}.layouts l
+             WHERE l.layout = ${layout} AND p.relkind = 'r' AND jsonb_exists(l.source, 'table ' || p.root) AND NOT jsonb_exists(l.source, 'partition ' || p.oid))
+FROM ${feed}.take(${layout}, ?, ?::text[]) e
+
+-- name: name_of_partition
+SELECT oid::regclass::text FROM pg_class WHERE oid = ?::oid
+
+-- name: note_partition
+-- It may be dropped before any look, and leave no other trace than its documents.
+UPDATE ${feed}.layouts l SET source = source || jsonb_build_object('stale ' || p.oid, true) FROM (SELECT ?::text AS oid) p
+WHERE layout = ? AND NOT jsonb_exists_any(source, ARRAY['partition ' || p.oid, 'stale ' || p.oid]) RETURNING 1
+
 -- name: keep
--- A later run may lack writes from before the mark.
-UPDATE ${feed}.layouts l SET source = k.source, source_fields = k.fields, source_mark = k.mark
-FROM (SELECT ?::jsonb AS source, ?::text AS fields, ?::text AS mark) k, ${state}.boot b
+-- A later run may lack writes from before the mark. What was seen before a contract must not replace that one's word.
+UPDATE ${feed}.layouts l SET source_fields = k.fields, source_mark = k.mark,
+  -- The note of a partition that the look knew nothing of stays.
+  source = k.source || (SELECT coalesce(jsonb_object_agg(key, value), '{}') FROM jsonb_each(l.source)
+                        WHERE key LIKE 'stale %' AND NOT jsonb_exists(k.was, key) AND NOT jsonb_exists(k.source, replace(key, 'stale', 'partition')))
+FROM (SELECT ?::jsonb AS source, ?::jsonb AS was, ?::text AS fields, ?::text AS mark) k, ${state}.boot b
 WHERE l.layout = ? AND b.started_at = pg_postmaster_start_time() AND b.token = k.source ->> 'run'
+  AND coalesce((l.source ->> 'layout')::bigint, 0) <= (k.source ->> 'layout')::bigint
 RETURNING 1
