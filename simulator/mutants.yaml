@@ -320,13 +320,13 @@
 - name: search-refresh
   rule: A search waits for a refresh
   file: agent/index/Searches.java
-  text: '!request.eventual() &&'
-  replacement: 'false &&'
+  text: '!request.eventual() && !shared.cover(arrived)'
+  replacement: 'false'
   test: lab SearchSwitchIT#noRequestFailsAcrossSwitchesAndTheAliasFollowsEach
 - name: search-drain
-  rule: A switch drains its target
-  file: agent/index/IndexSwitch.java
-  text: 'index.drain(target, IntStream.range(0, index.slicing().shards()), PATIENCE);'
+  rule: A switch drains its target, and so does a search
+  file: agent/index/Refreshes.java
+  text: 'drain.run();'
   replacement: ''
   test: lab SearchSwitchIT#aSwitchWaitsUntilItsTargetHasWhatASearchHasAlreadyShown
 - name: search-settled

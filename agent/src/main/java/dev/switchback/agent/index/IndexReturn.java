@@ -4,14 +4,11 @@ import dev.switchback.protocol.search.IndexLayout;
 import dev.switchback.protocol.search.IndexSuspension;
 import dev.switchback.stores.api.StoreException;
 import dev.switchback.stores.api.Suspensions;
-import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 
 /** Brings a suspended layout back while writes go on. The agent of shard 0 does it, and any number may at once. */
 record IndexReturn(Index index, IndexLayout layout) {
-
-    private static final Duration PATIENCE = Duration.ofSeconds(5);
 
     /** Takes whichever steps are due. A layout that fails does not hold up the other. */
     static void advanceAll(Index index) throws InterruptedException {
@@ -44,8 +41,6 @@ record IndexReturn(Index index, IndexLayout layout) {
         } else if (isBarred(step) && shards().allMatch(shard -> on(shard).take(step.epoch(), false))) {
             // Each write that was excused had committed before its shard took the step.
             makeUpForOverflows();
-            index.drain(layout, shards(), PATIENCE);
-            // A search that is waiting may have had its refresh already.
             index.searches().refreshes(layout).refreshNow();
             on(0).unbar(step.epoch());
         }

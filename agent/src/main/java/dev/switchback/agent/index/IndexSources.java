@@ -8,12 +8,13 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Asks every shard whether its records can have changed with no write. One that does not answer counts as it last did,
- * since searches go on while a shard is down.
+ * for those who can do without its word.
  */
 final class IndexSources {
 
@@ -26,6 +27,16 @@ final class IndexSources {
     private final Executor threads;
     private final Map<Id, Question> questions = new ConcurrentHashMap<>();
     private final Map<Integer, String> runs = new ConcurrentHashMap<>();
+
+    /**
+     * What the shards say.
+     *
+     * @param changed those that the layout may not match
+     * @param silent those that gave no answer in time
+     */
+    record Answers(List<Integer> changed, List<Integer> silent) {}
+
+    private record Answer(boolean unchanged, boolean fresh) {}
 
     private final class Question {
         private final Rounds<Boolean> rounds;
@@ -42,14 +53,16 @@ final class IndexSources {
             rounds.retire();
         }
 
-        CompletableFuture<Boolean> ask() {
+        CompletableFuture<Answer> ask(boolean patient) {
             boolean wasSilent = silent;
-            return rounds.next(wasSilent ? PATIENCE_ONCE_SILENT : PATIENCE).exceptionally(_ -> {
-                if (!wasSilent) {
-                    silent = true;
-                }
-                return lastAnswer;
-            });
+            return rounds.next(wasSilent && !patient ? PATIENCE_ONCE_SILENT : PATIENCE)
+                    .thenApply(unchanged -> new Answer(unchanged, true))
+                    .exceptionally(_ -> {
+                        if (!wasSilent) {
+                            silent = true;
+                        }
+                        return new Answer(lastAnswer, false);
+                    });
         }
     }
 
@@ -73,18 +86,27 @@ final class IndexSources {
 
     /** The shards that the layout may not match, by answers that are given after this call. */
     CompletableFuture<List<Integer>> changed(LayoutId layout) {
+        return ask(layout, false).thenApply(Answers::changed);
+    }
+
+    /** @param patient to wait as long for a shard that was silent as for any other */
+    CompletableFuture<Answers> ask(LayoutId layout, boolean patient) {
         questions.keySet().removeIf(id -> index.layout(id.layout()).isEmpty());
-        List<CompletableFuture<Boolean>> answers = IntStream.range(
+        List<CompletableFuture<Answer>> answers = IntStream.range(
                         0, index.slicing().shards())
                 .mapToObj(shard -> questions
                         .computeIfAbsent(new Id(shard, layout), Question::new)
-                        .ask())
+                        .ask(patient))
                 .toList();
         return CompletableFuture.allOf(answers.toArray(CompletableFuture<?>[]::new))
-                .thenApply(_ -> IntStream.range(0, answers.size())
-                        .filter(shard -> !answers.get(shard).join())
-                        .boxed()
-                        .toList());
+                .thenApply(_ -> new Answers(lacking(answers, Answer::unchanged), lacking(answers, Answer::fresh)));
+    }
+
+    private static List<Integer> lacking(List<CompletableFuture<Answer>> answers, Predicate<Answer> quality) {
+        return IntStream.range(0, answers.size())
+                .filter(shard -> !quality.test(answers.get(shard).join()))
+                .boxed()
+                .toList();
     }
 
     /** The shards that have lately answered. */

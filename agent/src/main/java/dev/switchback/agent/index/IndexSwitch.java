@@ -16,7 +16,6 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -176,7 +175,6 @@ final class IndexSwitch {
     }
 
     private void catchUp(IndexLayout target) {
-        index.drain(target, IntStream.range(0, index.slicing().shards()), PATIENCE);
         index.searches().refreshes(target).refreshNow();
     }
 

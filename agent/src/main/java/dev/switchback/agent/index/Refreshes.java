@@ -11,7 +11,10 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
-/** One layout's refreshes. Any that began after a search came will do for it, whoever asked for that one. */
+/**
+ * One layout's refreshes. Each first sends it all that the shards have committed, since plain SQL is acknowledged with no word from
+ * the index. Any that began after a search came will do for it, whoever asked for that one.
+ */
 final class Refreshes {
 
     private static final Duration SHORTEST_REST = Duration.ofMillis(50);
@@ -19,12 +22,14 @@ final class Refreshes {
 
     private final SearchStore store;
     private final IndexLayout layout;
+    private final Runnable drain;
     private final Rounds<Done> rounds;
 
     /** When the latest began, of those that have succeeded. */
     private @Nullable Long latestBeganNanos;
 
-    Refreshes(SearchStore store, IndexLayout layout, Executor threads) {
+    Refreshes(SearchStore store, IndexLayout layout, Runnable drain, Executor threads) {
+        this.drain = drain;
         this.store = store;
         this.layout = layout;
         this.rounds = new Rounds<>("the index " + layout.concreteIndex(), threads, this::refreshAndRest);
@@ -32,7 +37,7 @@ final class Refreshes {
         rounds.retire();
     }
 
-    /** Whether searches see all that the layout had at that time. */
+    /** Whether searches see all that had committed at that time. */
     synchronized boolean cover(long nanos) {
         return latestBeganNanos != null && latestBeganNanos - nanos > 0;
     }
@@ -42,15 +47,18 @@ final class Refreshes {
         return rounds.next(patience);
     }
 
-    Done refreshNow() {
+    /** Gives the time that it took of the cluster, without the wait for the shards. */
+    Duration refreshNow() {
         long began = System.nanoTime();
+        drain.run();
+        long drained = System.nanoTime();
         store.refresh(layout);
         synchronized (this) {
             if (!cover(began)) {
                 latestBeganNanos = began;
             }
         }
-        return new Done();
+        return Duration.ofNanos(System.nanoTime() - drained);
     }
 
     Optional<String> trouble() {
@@ -59,9 +67,9 @@ final class Refreshes {
 
     /** The pause comes after the answer, so a lone search waits for one refresh and a crowd cannot cause more than so many. */
     private void refreshAndRest(Rounds<Done>.Round round) {
-        long began = System.nanoTime();
-        round.answer(round.deliver(this::refreshNow));
+        Duration took = round.deliver(this::refreshNow);
+        round.answer(new Done());
         // A server that is short of processors gets as long again for the searches themselves.
-        LockSupport.parkNanos(Math.clamp(System.nanoTime() - began, SHORTEST_REST.toNanos(), LONGEST_REST.toNanos()));
+        LockSupport.parkNanos(Math.clamp(took.toNanos(), SHORTEST_REST.toNanos(), LONGEST_REST.toNanos()));
     }
 }

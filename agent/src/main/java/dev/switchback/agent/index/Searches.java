@@ -11,10 +11,10 @@ import dev.switchback.protocol.spec.WhenDown;
 import dev.switchback.stores.api.Feed;
 import dev.switchback.stores.api.StoreException;
 import java.time.Duration;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -24,6 +24,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** One index's searches. Each waits for a refresh that began after it came, and counts only if the fence stood still. */
@@ -33,6 +34,7 @@ final class Searches {
     private static final Duration PATIENCE = Duration.ofSeconds(7);
 
     private static final Duration SAT_OUT = Duration.ofSeconds(5);
+    private static final Duration DRAIN_PATIENCE = Duration.ofSeconds(10);
     private static final int AT_ONCE = 64;
     private static final Duration CLOSED_POLL = Duration.ofMillis(5);
     private static final Duration LULL_POLL = Duration.ofMillis(2);
@@ -45,6 +47,7 @@ final class Searches {
     private final IndexTrust trust;
     private final Rounds<Feed.Fence> checks;
     private final Map<LayoutId, Refreshes> refreshes = new ConcurrentHashMap<>();
+    private final Set<LayoutId> copied = ConcurrentHashMap.newKeySet();
     private final Queue<Long> underWaySinceNanos = new ConcurrentLinkedQueue<>();
     private final Semaphore turns = new Semaphore(AT_ONCE, true);
     private final AtomicLong latestSwitch = new AtomicLong();
@@ -85,7 +88,14 @@ final class Searches {
 
     Refreshes refreshes(IndexLayout layout) {
         refreshes.keySet().removeIf(id -> index.layout(id).isEmpty());
-        return refreshes.computeIfAbsent(layout.id(), _ -> new Refreshes(index.store(), layout, threads));
+        return refreshes.computeIfAbsent(
+                layout.id(),
+                _ -> new Refreshes(
+                        index.store(), layout, () -> index.drain(layout, shards(), DRAIN_PATIENCE), threads));
+    }
+
+    private IntStream shards() {
+        return IntStream.range(0, index.slicing().shards());
     }
 
     private SearchReply search(SearchRequest request, long arrived) throws InterruptedException {
@@ -166,12 +176,20 @@ final class Searches {
                         .findFirst()
                         .orElseThrow(() -> new ProblemException(
                                 404, "no_such_layout", "the index has no attached layout " + request.layout()));
-        CompletableFuture<List<Integer>> changed = index.sources().changed(layout.id());
+        if (!request.eventual() && !layout.id().equals(fence.serving())) {
+            requireCopied(layout);
+        }
+        CompletableFuture<IndexSources.Answers> asked = index.sources().ask(layout.id(), !request.eventual());
         Refreshes shared = refreshes(layout);
         if (!request.eventual() && !shared.cover(arrived) && !awaitRefresh(shared, fence, deadline)) {
             return Optional.empty();
         }
-        if (!changed.join().isEmpty()) {
+        IndexSources.Answers answers = asked.join();
+        if (!request.eventual() && !answers.silent().isEmpty()) {
+            return IndexTrust.awaitCatchUp(
+                    layout, "may be behind shard " + answers.silent().getFirst() + ", which does not answer", deadline);
+        }
+        if (!answers.changed().isEmpty()) {
             return IndexTrust.awaitCatchUp(
                     layout, "has yet to catch up with records that changed with no write", deadline);
         }
@@ -186,6 +204,15 @@ final class Searches {
         }
     }
 
+    private void requireCopied(IndexLayout layout) {
+        if (!copied.contains(layout.id())
+                && !shards().allMatch(shard ->
+                        index.feed(shard).checkpoints(layout.id()).copied())) {
+            throw unavailable("index_not_ready", "the layout " + layout.name() + " is still being copied");
+        }
+        copied.add(layout.id());
+    }
+
     private boolean awaitRefresh(Refreshes shared, Feed.Fence fence, long deadline) throws InterruptedException {
         CompletableFuture<Done> refreshed = shared.next(left(deadline));
         while (true) {
@@ -193,7 +220,9 @@ final class Searches {
                 refreshed.get(FENCE_POLL.toMillis(), TimeUnit.MILLISECONDS);
                 return true;
             } catch (ExecutionException late) {
-                throw unavailable("search_unavailable", shared.trouble().orElse("the index was not refreshed in time"));
+                throw unavailable(
+                        "search_unavailable",
+                        shared.trouble().orElse("the index did not get the writes of every shard in time"));
             } catch (TimeoutException slow) {
                 if (!check(deadline).equals(fence)) {
                     // Or it would be made all the same, and slow the switch's own.

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.LayoutId;
 import dev.switchback.protocol.ProblemException;
+import dev.switchback.protocol.Version;
 import dev.switchback.protocol.search.IndexDesign;
 import dev.switchback.protocol.search.IndexLayout;
 import dev.switchback.protocol.search.IndexPlan;
@@ -25,6 +26,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntConsumer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -43,6 +45,10 @@ class SearchesTest {
     private final Searches searches = index.searches();
     private volatile IntConsumer beforeFenceRead = _ -> {};
     private volatile Runnable duringSearch = () -> {};
+    private volatile BooleanSupplier shardSays = () -> true;
+    private volatile boolean copied = true;
+    private volatile List<Feed.Entry> outbox = List.of();
+    private volatile int refreshesBeforeSending = -1;
 
     @AfterEach
     void endTheOldRefresh() {
@@ -134,6 +140,49 @@ class SearchesTest {
         assertThat(sources.changed(OLD.id()).join()).containsExactly(0);
     }
 
+    @Test
+    void whatHasCommittedIsSentBeforeTheRefreshThatASearchCountsOn() throws InterruptedException {
+        fence.set(openAt(NEW));
+        outbox = List.of(new Feed.Entry(List.of("1"), new Version(new Epoch(1), 1), "{}", null, 0));
+
+        searches.search(new SearchRequest("staff", Map.of(), "", false, null));
+        assertThat(refreshesBeforeSending).isZero();
+        assertThat(newRefreshes).hasValue(1);
+    }
+
+    @Test
+    void whileAShardIsSilentOnlyAnEventualSearchIsAnswered() throws InterruptedException {
+        fence.set(openAt(NEW));
+        shardSays = testEnded::join;
+
+        assertThatThrownBy(() -> searches.search(new SearchRequest("staff", Map.of(), "", false, null)))
+                .isInstanceOf(ProblemException.class);
+        assertThat(searches.search(new SearchRequest("staff", Map.of(), "", true, null))
+                        .layout())
+                .isEqualTo("new");
+    }
+
+    @Test
+    void aLayoutAnswersByNameOnlyOnceItIsCopied() throws InterruptedException {
+        SearchRequest named = new SearchRequest("staff", Map.of(), "", false, "new");
+        copied = false;
+        assertThatThrownBy(() -> searches.search(named)).hasMessageContaining("still being copied");
+
+        copied = true;
+        assertThat(searches.search(named).layout()).isEqualTo("new");
+    }
+
+    private List<Feed.Entry> takeFromOutbox() {
+        List<Feed.Entry> taken = outbox;
+        outbox = List.of();
+        return taken;
+    }
+
+    private Object send() {
+        refreshesBeforeSending = newRefreshes.get();
+        return Map.of();
+    }
+
     private FutureTask<SearchReply> waitingSearch() {
         FutureTask<SearchReply> search =
                 new FutureTask<>(() -> searches.search(new SearchRequest("staff", Map.of(), "", false, null)));
@@ -155,23 +204,30 @@ class SearchesTest {
                 Map.of(
                         "refresh",
                         this::refresh,
+                        "write",
+                        _ -> send(),
                         "runs",
                         _ -> runs,
                         "search",
                         this::search,
                         "searchAnyCopy",
                         this::search));
-        Checkpoints trusted =
-                fake(Checkpoints.class, Map.of("trust", _ -> Optional.of(new Checkpoints.Trust(1, runs))));
+        Checkpoints trusted = fake(
+                Checkpoints.class,
+                Map.of("trust", _ -> Optional.of(new Checkpoints.Trust(1, runs)), "copied", _ -> copied));
         Feed feed = fake(
                 Feed.class,
                 Map.of(
+                        "take",
+                        _ -> takeFromOutbox(),
+                        "clear",
+                        _ -> true,
                         "fence",
                         _ -> readFence(),
                         "checkpoints",
                         _ -> trusted,
                         "source",
-                        _ -> fake(Source.class, Map.of("unchanged", _ -> true))));
+                        _ -> fake(Source.class, Map.of("unchanged", _ -> shardSays.getAsBoolean()))));
         return IndexOutageTest.index(feed, store, OLD, NEW);
     }
 

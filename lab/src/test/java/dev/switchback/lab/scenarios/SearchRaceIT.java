@@ -54,16 +54,20 @@ class SearchRaceIT extends SearchScenario {
             records.delete(ANN).expect(204);
             records.put(BOB, named("Bob")).expect(200);
             openSearch.call("POST", "/" + rebuilt + "/_flush", "");
-            assertThat(nameIn(migration, ANN)).isEmpty();
+            openSearch.call("POST", "/" + rebuilt + "/_refresh", "");
+            String halfBuilt = "?consistency=eventual&layout=" + migration;
+            assertThat(Searches.names(
+                            searches.begin(halfBuilt, Searches.byId(ANN)).join().expect(200)))
+                    .isEmpty();
             if (acrossARestart) {
                 cluster.kill(SERVER);
                 cluster.restartWhatIsDown();
                 openSearch.call("GET", "/_cluster/health?wait_for_status=green&timeout=2m", "");
             }
         }
+        awaitRestAt(Phase.VERIFIED);
         assertThat(nameIn(migration, ANN)).isEmpty();
         assertThat(nameIn(migration, BOB)).containsExactly("Bob");
-        awaitRestAt(Phase.VERIFIED);
         expectRecordsIn(first, migration);
     }
 
