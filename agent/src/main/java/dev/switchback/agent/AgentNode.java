@@ -65,7 +65,7 @@ public final class AgentNode implements AutoCloseable {
             var _ = Payloads.send(context, new DataReply.Failed(problem));
         }));
         router.post(SearchRequest.PATH)
-                .handler(payloads.admitting((context, problem) -> NodeServer.send(context.response(), problem)));
+                .handler(payloads.admitting((context, problem) -> NodeServer.send(context.request(), problem)));
         router.route().handler(BodyHandler.create(false).setBodyLimit(MAX_BODY_BYTES));
         router.post(DataRequest.PATH).handler(shards.hops()::time).handler(context -> {
             DataRequest request = NodeServer.body(context, DataRequest.class);

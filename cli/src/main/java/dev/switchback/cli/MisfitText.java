@@ -5,6 +5,7 @@ import dev.switchback.protocol.operator.Misfits;
 import dev.switchback.protocol.operator.PlanPreview;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -13,6 +14,9 @@ final class MisfitText {
     private static final String CODE = "misfits";
     private static final int KEYS_IN_A_WARNING = 20;
     private static final int REASONS_IN_A_WARNING = 4;
+
+    /** What a spreadsheet would run, quoted or not. A negative number is none. */
+    private static final Pattern FORMULA = Pattern.compile("(?!-\\d+(\\.\\d+)?\\z)\\s*[=+@-]");
 
     private MisfitText() {}
 
@@ -25,6 +29,7 @@ final class MisfitText {
     static String csv(Misfits found) {
         return found.misfits().stream()
                 .map(each -> Stream.of(each.key(), each.shard(), each.reason())
+                        .map(cell -> FORMULA.matcher(cell).lookingAt() ? "'" + cell : cell)
                         .map(cell -> '"' + cell.replace("\"", "\"\"") + '"')
                         .collect(Collectors.joining(",", "", "\n")))
                 .collect(Collectors.joining("", "key,shard,reason\n", ""));

@@ -32,7 +32,7 @@ final class MisfitsVerb extends Verb {
     @Override
     ExitCode run() {
         Misfits found = find();
-        output().result(() -> csv ? MisfitText.csv(found) : MisfitText.table(found), found);
+        output().data(() -> csv ? MisfitText.csv(found) : MisfitText.table(found), found);
         output().note(MisfitText.summary(found));
         return ExitCode.DONE;
     }

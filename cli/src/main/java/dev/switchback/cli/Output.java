@@ -33,8 +33,16 @@ final class Output {
 
     /** {@code parts} are written as one JSON object, a later part's fields over an earlier one's. */
     void result(Supplier<String> text, Object... parts) {
+        data(() -> Printable.lines(text.get()), parts);
+    }
+
+    /** A result for a program, whose text is changed only on its way to a terminal. */
+    void data(Supplier<String> text, Object... parts) {
         eraseProgress();
-        out.println(json ? merged(parts).toPrettyString() : text.get().stripTrailing());
+        out.println(
+                json
+                        ? merged(parts).toPrettyString()
+                        : (terminal ? Printable.lines(text.get()) : text.get()).stripTrailing());
         out.flush();
     }
 
@@ -48,7 +56,8 @@ final class Output {
         if (json) {
             out.println(merged(parts));
         } else {
-            out.println(terminal ? CLEAR_SCREEN + text.stripTrailing() : text.stripTrailing() + "\n");
+            String shown = Printable.lines(text).stripTrailing();
+            out.println(terminal ? CLEAR_SCREEN + shown : shown + "\n");
         }
         if (out.checkError()) {
             throw new ProblemException(500, "output_closed", "nothing reads the output any more");
@@ -67,7 +76,7 @@ final class Output {
 
     void note(String line) {
         eraseProgress();
-        err.println(line);
+        err.println(Printable.lines(line));
         err.flush();
     }
 
@@ -80,7 +89,7 @@ final class Output {
     void progress(String stage, String line) {
         if (terminal) {
             // A line that wrapped could not be drawn over.
-            prompt(ERASE_LINE + WRAP_OFF + line.replace('\n', ' ') + WRAP_ON);
+            prompt(ERASE_LINE + WRAP_OFF + Printable.line(line.replace('\n', ' ')) + WRAP_ON);
             lineIsDrawn = true;
         } else if (!stage.equals(lastStage) || nextProgressLine.hasPassed()) {
             note(line);

@@ -56,7 +56,7 @@ final class ReadingVerbs {
 
         private ExitCode draft(PlanDraft.Request request) {
             String text = DraftText.of(request, controllers().draft(request));
-            output().result(() -> text, Map.of("plan", text));
+            output().data(() -> text, Map.of("plan", text));
             return ExitCode.DONE;
         }
 

@@ -57,7 +57,7 @@ final class Searches implements AutoCloseable {
                 if (json.has("error") || reply.statusCode() == 400 || reply.statusCode() == 413) {
                     return Comparison.Answer.failed(reasonIn(json));
                 }
-                if (reply.statusCode() == 401) {
+                if (reply.statusCode() == 401 || reply.statusCode() == 403) {
                     throw new ProblemException(403, "forbidden", "routers take only a token with the role application");
                 }
                 reason = reasonIn(json);

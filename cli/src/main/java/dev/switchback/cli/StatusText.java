@@ -49,7 +49,7 @@ final class StatusText {
             int more = status.waiting().size() - 1;
             parts.add(status.waiting().getFirst() + (more > 0 ? " (and " + more + " more)" : ""));
         }
-        return String.join("  ", parts);
+        return Printable.line(String.join("  ", parts));
     }
 
     static String migration(MigrationStatus status) {
@@ -63,7 +63,10 @@ final class StatusText {
 
     private static String migration(MigrationStatus status, boolean whole) {
         StringBuilder text = new StringBuilder(line(status)).append('\n');
-        status.waiting().stream().skip(1).limit(NAMES_SHOWN).forEach(reason -> text.append("  " + reason + "\n"));
+        status.waiting().stream()
+                .skip(1)
+                .limit(NAMES_SHOWN)
+                .forEach(reason -> text.append("  " + Printable.line(reason) + "\n"));
         if (whole && status.index() != null) {
             text.append(layouts(status.index()));
         }
@@ -78,7 +81,7 @@ final class StatusText {
             text.append(shadowReads(status.shadowReads()));
         }
         if (whole) {
-            status.notes().forEach(note -> text.append("note: " + note + "\n"));
+            status.notes().forEach(note -> text.append("note: " + Printable.line(note) + "\n"));
         }
         if (cutOver && !status.blockers().isEmpty()) {
             text.append("the cutover is done; these stand in the way of contract:\n");
@@ -98,7 +101,7 @@ final class StatusText {
         return line(status)
                 + status.blockers().stream()
                         .findFirst()
-                        .map(blocker -> "  " + blocker.message())
+                        .map(blocker -> "  " + Printable.line(blocker.message()))
                         .orElse("");
     }
 
@@ -137,12 +140,12 @@ final class StatusText {
     static String blockers(String label, List<Blocker> blockers) {
         StringBuilder text = new StringBuilder();
         for (Blocker blocker : blockers) {
-            text.append(label + " (" + blocker.code() + "): " + blocker.message() + "\n");
+            text.append(label + " (" + blocker.code() + "): " + Printable.line(blocker.message()) + "\n");
             if (!blocker.keys().isEmpty()) {
                 text.append("  keys: " + some(blocker.keys()) + "\n");
             }
             if (!blocker.next().isEmpty()) {
-                text.append("  to go on: " + blocker.next() + "\n");
+                text.append("  to go on: " + Printable.line(blocker.next()) + "\n");
             }
         }
         return text.toString();
@@ -224,7 +227,7 @@ final class StatusText {
 
     static String some(List<String> names) {
         int more = names.size() - NAMES_SHOWN;
-        return names.stream().limit(NAMES_SHOWN).collect(Collectors.joining(", "))
+        return names.stream().limit(NAMES_SHOWN).map(Printable::line).collect(Collectors.joining(", "))
                 + (more > 0 ? " and " + more + " more (see --output json)" : "");
     }
 

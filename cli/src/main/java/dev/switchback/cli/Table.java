@@ -17,8 +17,9 @@ final class Table {
     }
 
     void row(Object... cells) {
-        List<String> row =
-                Stream.of(cells).map(cell -> cell.toString().replace('\n', ' ')).toList();
+        List<String> row = Stream.of(cells)
+                .map(cell -> Printable.line(cell.toString().replace('\n', ' ')))
+                .toList();
         Arrays.setAll(widths, column -> Math.max(widths[column], row.get(column).length()));
         rows.add(row);
     }

@@ -47,7 +47,7 @@ final class Access implements Handler<RoutingContext> {
         }
         server.beforeTheBody(context, () -> {
             Token token = find(secret);
-            Door.require(token, roleFor(context));
+            Door.require(token, roleFor(context, token));
             context.put(CALLER, new Caller(token));
         });
     }
@@ -62,14 +62,20 @@ final class Access implements Handler<RoutingContext> {
         return new Keyring(state.policy().tokens().values()).find(secret);
     }
 
-    /** A command's role depends on its body, so {@link #requireFor} checks it. */
-    private static Role roleFor(RoutingContext context) {
+    /** Which of the two roles a command needs depends on its body, so {@link #requireFor} checks that. */
+    private static Role roleFor(RoutingContext context, @Nullable Token token) {
         HttpMethod method = context.request().method();
-        return method.equals(HttpMethod.GET)
-                        || method.equals(HttpMethod.HEAD)
-                        || context.normalizedPath().equals(CommandRequest.PATH)
-                ? Role.VIEWER
-                : Role.OPERATOR;
+        if (method.equals(HttpMethod.GET) || method.equals(HttpMethod.HEAD)) {
+            return Role.VIEWER;
+        }
+        boolean mayApprove = token != null
+                && token.has(Role.APPROVER)
+                && context.normalizedPath().equals(CommandRequest.PATH);
+        return mayApprove ? Role.APPROVER : Role.OPERATOR;
+    }
+
+    static boolean isOwner(RoutingContext context) {
+        return namedToken(context).isEmpty();
     }
 
     static void requireFor(RoutingContext context, Command command) {
@@ -86,7 +92,7 @@ final class Access implements Handler<RoutingContext> {
 
     /** For what would let a named token raise its own rights. */
     static void requireOwner(RoutingContext context) {
-        if (namedToken(context).isPresent()) {
+        if (!isOwner(context)) {
             throw new ProblemException(
                     403, "forbidden", "this needs the cluster's own token, and no named one will do");
         }

@@ -1,8 +1,10 @@
 package dev.switchback.controller;
 
 import dev.switchback.node.NodeServer;
+import dev.switchback.protocol.Json;
 import dev.switchback.protocol.ProblemException;
 import dev.switchback.protocol.operator.CommandRequest;
+import io.vertx.core.buffer.Buffer;
 import io.vertx.ext.web.RoutingContext;
 import java.lang.reflect.Method;
 import java.lang.reflect.RecordComponent;
@@ -12,9 +14,13 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JacksonException;
+import tools.jackson.core.JsonParser;
 
 /** Reads request bodies, and refuses one that lacks a field, so that no null reaches the rules or the log. */
 final class Bodies {
+    private static final int MOST_JSON_TOKENS = 100_000;
+
     private record Field(String name, Method accessor, boolean optional) {
         boolean isActor() {
             return name.equals("actor");
@@ -32,6 +38,9 @@ final class Bodies {
 
     /** In any body that has an {@code actor}, that becomes the one whom the token stands for. A command must suit its role. */
     static <T> T read(RoutingContext context, Class<T> type) {
+        if (!Access.isOwner(context)) {
+            requireFewTokens(context.body().buffer());
+        }
         T body = NodeServer.body(context, type);
         if (body instanceof Record record && FIELDS.get(type).stream().anyMatch(Field::isActor)) {
             body = withProvenActor(context, record, type);
@@ -41,6 +50,20 @@ final class Bodies {
             Access.requireFor(context, request.command());
         }
         return body;
+    }
+
+    /** Each value becomes an object, so a body of small ones takes twenty times its size. Nodes' reports have more. */
+    private static void requireFewTokens(@Nullable Buffer body) {
+        try (JsonParser parser = Json.MAPPER.createParser(body == null ? new byte[0] : body.getBytes())) {
+            for (int tokens = 1; parser.nextToken() != null; tokens++) {
+                if (tokens > MOST_JSON_TOKENS) {
+                    throw new ProblemException(
+                            413, "too_large", "the body has over " + MOST_JSON_TOKENS + " names, values and brackets");
+                }
+            }
+        } catch (JacksonException _) {
+            // Reading it says what is wrong.
+        }
     }
 
     private static <T> T withProvenActor(RoutingContext context, Record body, Class<T> type) {

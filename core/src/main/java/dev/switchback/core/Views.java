@@ -8,7 +8,6 @@ import dev.switchback.core.state.Leaving;
 import dev.switchback.core.state.Shard;
 import dev.switchback.core.state.State;
 import dev.switchback.core.state.SuspendedLayout;
-import dev.switchback.protocol.access.Role;
 import dev.switchback.protocol.orders.DatasetOrders;
 import dev.switchback.protocol.orders.Orders;
 import dev.switchback.protocol.orders.ShardOrders;
@@ -61,9 +60,7 @@ public final class Views {
                 datasets,
                 state.services(),
                 indexes,
-                state.policy().tokens().values().stream()
-                        .filter(token -> token.has(Role.APPLICATION))
-                        .toList());
+                List.copyOf(state.policy().tokens().values()));
     }
 
     static Stream<Dataset> routed(State state) {

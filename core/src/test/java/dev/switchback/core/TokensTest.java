@@ -44,6 +44,18 @@ class TokensTest {
     }
 
     @Test
+    void routersCanTellATokenOfAnotherRoleFromAWrongOne() {
+        Scenario world = new Scenario();
+        long published = world.state.revisions().routing();
+        world.run(add("ana", Role.OPERATOR));
+
+        assertThat(Views.routing(world.state).tokens())
+                .extracting(Token::roles)
+                .containsExactly(List.of(Role.OPERATOR));
+        assertThat(world.state.revisions().routing()).isGreaterThan(published);
+    }
+
+    @Test
     void aNameOrASecretBelongsToOneToken() {
         Scenario world = new Scenario().run(add("ana", Role.VIEWER));
         assertThat(world.refusal(add("Ana", Role.APPROVER))).containsExactly("token_exists");
@@ -91,7 +103,8 @@ class TokensTest {
     private static List<String> accepted(Scenario world) {
         Keyring keyring = new Keyring(Views.routing(world.state).tokens());
         return Stream.of("ana", "shop", "second", "third", "fourth")
-                .filter(secret -> keyring.find(secret) != null)
+                .filter(secret ->
+                        Stream.ofNullable(keyring.find(secret)).anyMatch(token -> token.has(Role.APPLICATION)))
                 .toList();
     }
 }

@@ -15,9 +15,11 @@ import io.vertx.core.VertxOptions;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.Http2Settings;
 import io.vertx.core.http.HttpHeaders;
+import io.vertx.core.http.HttpMethod;
 import io.vertx.core.http.HttpServerOptions;
 import io.vertx.core.http.HttpServerRequest;
 import io.vertx.core.http.HttpServerResponse;
+import io.vertx.core.transport.Transport;
 import io.vertx.ext.web.Router;
 import io.vertx.ext.web.RoutingContext;
 import io.vertx.ext.web.handler.BodyHandler;
@@ -52,11 +54,15 @@ public final class NodeServer implements AutoCloseable {
     private final Door door;
     private final NodeMetrics metrics = new NodeMetrics();
     private final ExecutorService blockingCalls = Executors.newVirtualThreadPerTaskExecutor();
+    private @Nullable CompletableFuture<Buffer> scraping;
 
     public NodeServer(NodeConfig config, int eventLoops) {
         this.config = config;
         this.eventLoops = eventLoops;
-        this.vertx = Vertx.vertx(new VertxOptions().setEventLoopPoolSize(eventLoops));
+        this.vertx = Vertx.builder()
+                .with(new VertxOptions().setEventLoopPoolSize(eventLoops))
+                .withTransport(config.tls() == null ? UpgradeOffers.transport() : Transport.NIO)
+                .build();
         this.door = new Door(config);
         if (config.tls() != null) {
             long expires = config.tls().expires().getEpochSecond();
@@ -86,9 +92,25 @@ public final class NodeServer implements AutoCloseable {
     public void listen(
             long maxBodyBytes, BooleanSupplier ready, Handler<RoutingContext> guard, Consumer<Router> routes) {
         listenStreaming(maxBodyBytes, ready, guard, router -> {
-            router.route().handler(BodyHandler.create(false).setBodyLimit(maxBodyBytes));
+            router.route().handler(bodiesOfWrites(maxBodyBytes));
             routes.accept(router);
         });
+    }
+
+    /** A read's body means nothing, and is dropped: whoever may only look must not be able to fill the heap. */
+    private static Handler<RoutingContext> bodiesOfWrites(long maxBodyBytes) {
+        BodyHandler bodies = BodyHandler.create(false).setBodyLimit(maxBodyBytes);
+        return context -> {
+            HttpMethod method = context.request().method();
+            if (method.equals(HttpMethod.GET) || method.equals(HttpMethod.HEAD)) {
+                if (!context.request().isEnded()) {
+                    context.request().resume();
+                }
+                context.next();
+            } else {
+                bodies.handle(context);
+            }
+        };
     }
 
     /** Like {@link #listen}, for routes that read each body themselves and fail with 413 past the limit. */
@@ -115,7 +137,7 @@ public final class NodeServer implements AutoCloseable {
                 try {
                     own.handle(request);
                 } catch (RuntimeException failure) {
-                    send(request.response(), problemOf(failure));
+                    send(request, problemOf(failure));
                 }
             };
         });
@@ -141,9 +163,10 @@ public final class NodeServer implements AutoCloseable {
         if (config.tls() != null) {
             config.tls().secure(options);
         }
+        UnreadReplies unread = new UnreadReplies(door);
         vertx.deployVerticle(
                         () -> context -> vertx.createHttpServer(options)
-                                .requestHandler(refusingBadEscapes(handlers.get()))
+                                .requestHandler(unread.counting(refusingBadEscapes(handlers.get())))
                                 .invalidRequestHandler(NodeServer::refuseMalformed)
                                 .listen(),
                         new DeploymentOptions().setInstances(eventLoops))
@@ -187,15 +210,22 @@ public final class NodeServer implements AutoCloseable {
         }
     }
 
-    public static void send(HttpServerResponse response, Problem problem) {
+    public static void send(HttpServerRequest request, Problem problem) {
+        HttpServerResponse response = request.response();
         if (!response.ended() && !response.closed()) {
             if (problem.status() == 401) {
                 response.putHeader("WWW-Authenticate", "Bearer");
             }
-            response.setStatusCode(problem.status())
-                    .putHeader(HttpHeaders.CONTENT_TYPE, Problem.MEDIA_TYPE)
-                    .end(Buffer.buffer(Json.bytes(problem)));
+            response.setStatusCode(problem.status()).putHeader(HttpHeaders.CONTENT_TYPE, Problem.MEDIA_TYPE);
+            var _ = end(request, Buffer.buffer(Json.bytes(problem)));
         }
+    }
+
+    /** Vert.x leaves the body out of a reply to HEAD only in HTTP/1.1. */
+    public static Future<Void> end(HttpServerRequest request, Buffer body) {
+        return request.method().equals(HttpMethod.HEAD)
+                ? request.response().end()
+                : request.response().end(body);
     }
 
     private Router router(
@@ -210,18 +240,25 @@ public final class NodeServer implements AutoCloseable {
         });
         router.get("/metrics")
                 .handler(context -> Future.fromCompletionStage(
-                                CompletableFuture.supplyAsync(metrics::scrape, blockingCalls),
-                                context.vertx().getOrCreateContext())
+                                scrape(), context.vertx().getOrCreateContext())
                         .onSuccess(text -> context.response()
                                 .putHeader(HttpHeaders.CONTENT_TYPE, "text/plain; version=0.0.4; charset=utf-8")
                                 .end(text))
                         .onFailure(context::fail));
         router.route().handler(guard);
         routes.accept(router);
-        Handler<RoutingContext> explain = context -> send(context.response(), problemOf(context, maxBodyBytes));
+        Handler<RoutingContext> explain = context -> send(context.request(), problemOf(context, maxBodyBytes));
         router.route().failureHandler(explain);
         router.errorHandler(400, explain).errorHandler(404, explain).errorHandler(405, explain);
         return router;
+    }
+
+    /** Anyone may ask, thousands of times at once, so those who come during a scrape share it. */
+    private synchronized CompletableFuture<Buffer> scrape() {
+        if (scraping == null || scraping.isDone()) {
+            scraping = CompletableFuture.supplyAsync(() -> Buffer.buffer(metrics.scrape()), blockingCalls);
+        }
+        return scraping;
     }
 
     /** Vert.x takes a stray percent sign for a fault of the server. */
@@ -229,7 +266,7 @@ public final class NodeServer implements AutoCloseable {
         return request -> {
             if (request.uri().indexOf('%') >= 0
                     && BAD_ESCAPE.matcher(request.uri()).find()) {
-                send(request.response(), Problem.of(400, "bad_request", "a % in a path or query must be sent as %25"));
+                send(request, Problem.of(400, "bad_request", "a % in a path or query must be sent as %25"));
             } else {
                 next.handle(request);
             }
@@ -238,7 +275,7 @@ public final class NodeServer implements AutoCloseable {
 
     private static void refuseMalformed(HttpServerRequest request) {
         send(
-                request.response(),
+                request,
                 switch (request.decoderResult().cause()) {
                     case TooLongHttpLineException _ ->
                         Problem.of(

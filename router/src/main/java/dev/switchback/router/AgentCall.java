@@ -66,6 +66,7 @@ final class AgentCall implements Channel.Receiver {
     void send(HttpClientRequest opened, Object message) {
         begin();
         request = opened;
+        link.countWritesOverHttp(write ? 1 : 0);
         opened.putHeader(DataRequest.HOP_MICROS, Integer.toString(link.hopMicros()))
                 .putHeader(HttpHeaders.CONTENT_TYPE, "application/json")
                 .exceptionHandler(_ -> closed())
@@ -81,8 +82,9 @@ final class AgentCall implements Channel.Receiver {
     private void overdue() {
         long leftMillis = timeout.minus(link.all().suspicions().length()).toMillis();
         timer = link.all().vertx().setTimer(leftMillis, _ -> {
-            if (request != null && write && link.isSilentOverHttp()) {
-                // The other end may be gone without a word, and TCP would take minutes to notice.
+            if (request != null && link.isSilentOverHttp() && (write || !link.awaitsWritesOverHttp())) {
+                // The other end may be gone without a word, and TCP would take minutes to notice. A read
+                // leaves the closing to a write, which may yet be answered in its own, longer time.
                 var _ = request.connection().close();
             }
             finish(new Outcome.Lost(link + " did not answer in " + timeout.toMillis() + " ms"));
@@ -186,6 +188,9 @@ final class AgentCall implements Channel.Receiver {
         }
         if (timer != -1) {
             link.all().vertx().cancelTimer(timer);
+        }
+        if (request != null && write) {
+            link.countWritesOverHttp(-1);
         }
         if (channel != null) {
             channel.end(numberOnChannel);

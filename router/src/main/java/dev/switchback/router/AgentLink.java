@@ -34,6 +34,7 @@ final class AgentLink {
     private final Limits limits;
     private boolean down;
     private boolean silentOverHttp;
+    private int writesOverHttp;
     private long timesHeard;
     private int hopMicros;
     private Future<Boolean> probe = Future.succeededFuture(true);
@@ -174,6 +175,14 @@ final class AgentLink {
 
     boolean isSilentOverHttp() {
         return silentOverHttp;
+    }
+
+    void countWritesOverHttp(int more) {
+        writesOverHttp += more;
+    }
+
+    boolean awaitsWritesOverHttp() {
+        return writesOverHttp > 0;
     }
 
     /** How much longer the last call took than the agent had it, which the agent's throttle reads. */

@@ -1,6 +1,7 @@
 package dev.switchback.router;
 
 import dev.switchback.protocol.ProblemException;
+import io.netty.handler.codec.http.TooLongHttpHeaderException;
 import io.vertx.core.Future;
 import io.vertx.core.MultiMap;
 import io.vertx.core.Promise;
@@ -61,6 +62,7 @@ final class BackendCall {
         if (outcome.future().isComplete()) {
             var _ = connected.reset();
         } else {
+            BackendReplies.screen(connected.connection());
             (content.length() == 0 && !write ? connected.send() : connected.send(content))
                     .onComplete(this::receive, this::broken);
         }
@@ -90,7 +92,11 @@ final class BackendCall {
     }
 
     private void broken(Throwable cause) {
-        finish(new Outcome.Lost("the connection to " + backend + " was lost"));
+        if (cause instanceof TooLongHttpHeaderException) {
+            abort(new Outcome.Dropped(new ProblemException(Limits.replyHeadersTooLarge())));
+        } else {
+            finish(new Outcome.Lost("the connection to " + backend + " was lost"));
+        }
     }
 
     private void abort(Outcome result) {

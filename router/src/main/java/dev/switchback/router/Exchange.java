@@ -120,7 +120,7 @@ final class Exchange {
 
     private SettleRequest settleRequest(byte[] body) {
         try {
-            SettleRequest settle = Json.read(body, SettleRequest.class);
+            SettleRequest settle = body.length > Limits.TICKET_BYTES ? null : Json.read(body, SettleRequest.class);
             if (settle != null
                     && target.dataset().equals(settle.dataset())
                     && settle.layout() != null

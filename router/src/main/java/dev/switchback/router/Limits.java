@@ -38,6 +38,10 @@ record Limits(
 
     static final int BODY_BYTES = 4 << 20;
     static final int REPLY_BYTES = 9 << 20;
+    static final int REPLY_HEADER_BYTES = 32 << 10;
+    /** Far above a real one. Its parts become objects, many times their size as text. */
+    static final int TICKET_BYTES = 64 << 10;
+
     static final int NESTING = 200;
     static final int KEY_PARTS = 32;
     static final int BATCH_OPERATIONS = 1000;
@@ -52,6 +56,16 @@ record Limits(
     Duration readTimeoutAfter(Duration elapsed) {
         boolean isLast = elapsed.plus(readTimeout).compareTo(retryFor) >= 0;
         return isLast ? Collections.max(List.of(readTimeout, writeTimeout.minus(elapsed))) : readTimeout;
+    }
+
+    /** A service's request may spend all that it is allowed on its body, its retries, its backend and its reply. */
+    Duration longestRequest() {
+        return clientTimeout.multipliedBy(3).plus(retryFor);
+    }
+
+    static Problem replyHeadersTooLarge() {
+        return Problem.of(
+                502, "reply_too_large", "the reply's headers are over the limit of " + REPLY_HEADER_BYTES + " bytes");
     }
 
     static Problem replyTooLarge() {

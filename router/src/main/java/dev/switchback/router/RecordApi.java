@@ -1,5 +1,6 @@
 package dev.switchback.router;
 
+import dev.switchback.node.NodeServer;
 import dev.switchback.protocol.Json;
 import dev.switchback.protocol.Problem;
 import dev.switchback.protocol.ProblemException;
@@ -67,7 +68,7 @@ final class RecordApi implements Handler<HttpServerRequest> {
             turnstile.requireFresh(request);
             share = budget.admit(request.response()::closed);
         } catch (ProblemException overloaded) {
-            var _ = send(request.response(), problem(request, overloaded), startNanos);
+            var _ = send(request, problem(request, overloaded), startNanos);
             return;
         }
         Future<Buffer> reply;
@@ -77,9 +78,7 @@ final class RecordApi implements Handler<HttpServerRequest> {
             reply = Future.failedFuture(refused);
         }
         reply.transform((body, failure) -> watched(
-                        request,
-                        share,
-                        send(request.response(), failure == null ? body : problem(request, failure), startNanos)))
+                        request, share, send(request, failure == null ? body : problem(request, failure), startNanos)))
                 .onComplete((_, _) -> share.release());
     }
 
@@ -168,13 +167,13 @@ final class RecordApi implements Handler<HttpServerRequest> {
     }
 
     /** Ends once the reply has left the router's memory. */
-    private Future<Void> send(HttpServerResponse response, Buffer body, long startNanos) {
+    private Future<Void> send(HttpServerRequest request, Buffer body, long startNanos) {
         timersByStatus
                 .computeIfAbsent(
-                        response.getStatusCode(),
+                        request.response().getStatusCode(),
                         status -> metrics.timer("switchback.router.requests", "status", status.toString()))
                 .record(System.nanoTime() - startNanos, TimeUnit.NANOSECONDS);
-        return response.end(body);
+        return NodeServer.end(request, body);
     }
 
     private Future<Void> watched(HttpServerRequest request, Budget.Share share, Future<Void> written) {

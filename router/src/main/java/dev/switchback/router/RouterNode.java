@@ -17,18 +17,19 @@ public final class RouterNode implements AutoCloseable {
     // share
     // a write and a wake-up, so there is a second only where it has cores of its own.
     private static final int EVENT_LOOPS = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 2);
-    private static final Duration DRAIN_PATIENCE = Duration.ofSeconds(10);
     private static final Duration DRAIN_POLL = Duration.ofMillis(5);
 
     private final NodeServer server;
     private final Roll roll;
     private final Budget budget;
+    private final Duration drainPatience;
     private final AtomicBoolean closed = new AtomicBoolean();
 
-    private RouterNode(NodeServer server, Roll roll, Budget budget) {
+    private RouterNode(NodeServer server, Roll roll, Budget budget, Duration drainPatience) {
         this.server = server;
         this.roll = roll;
         this.budget = budget;
+        this.drainPatience = drainPatience;
     }
 
     public static RouterNode start(NodeConfig config) {
@@ -70,7 +71,7 @@ public final class RouterNode implements AutoCloseable {
         }
         roll.start();
         DataReply.warmUp();
-        return new RouterNode(server, roll, budget);
+        return new RouterNode(server, roll, budget, limits.longestRequest());
     }
 
     /** By the table that the router holds, so no controller has to be up. */
@@ -95,7 +96,7 @@ public final class RouterNode implements AutoCloseable {
         roll.stopServing();
         try {
             try (server) {
-                long deadline = System.nanoTime() + DRAIN_PATIENCE.toNanos();
+                long deadline = System.nanoTime() + drainPatience.toNanos();
                 while (budget.usedBytes() > 0 && System.nanoTime() - deadline < 0) {
                     Thread.sleep(DRAIN_POLL);
                 }

@@ -55,7 +55,9 @@ final class ServiceProxy {
         this.allowance = new Allowance<>();
         this.retries = server.metrics().counter("switchback.router.retries");
         this.http = vertx.createHttpClient(
-                new HttpClientOptions().setKeepAliveTimeout(KEEP_ALIVE_SECONDS),
+                new HttpClientOptions()
+                        .setKeepAliveTimeout(KEEP_ALIVE_SECONDS)
+                        .setMaxHeaderSize(Limits.REPLY_HEADER_BYTES),
                 new PoolOptions().setHttp1MaxSize(CONNECTIONS_PER_BACKEND));
     }
 
@@ -162,7 +164,12 @@ final class ServiceProxy {
                 case Outcome.NotTaken(String why) -> retry(store, why);
                 case Outcome.Lost(String why) when write -> throw unknown(why);
                 case Outcome.Lost(String why) -> retry(store, why);
-                case Outcome.Dropped _ when write -> throw unknown("the router had no room for the reply");
+                case Outcome.Dropped(ProblemException why)
+                when write ->
+                    throw unknown(
+                            why.problem().code().equals(Budget.OVERLOADED)
+                                    ? "the router had no room for the reply"
+                                    : why.problem().detail());
                 case Outcome.Dropped(ProblemException why) -> throw why;
             }
         }

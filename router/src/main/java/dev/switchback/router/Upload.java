@@ -65,7 +65,8 @@ final class Upload {
         } else if (!share.takeForArrived(chunk.length())) {
             fail(Budget.overloaded());
         } else if (pieces.isEmpty() || pieces.getLast().length() >= PIECE_BYTES) {
-            pieces.add(chunk);
+            // A small one is added to, and a chunk may be a slice that cannot grow.
+            pieces.add(chunk.length() < PIECE_BYTES ? Buffer.buffer().appendBuffer(chunk) : chunk);
         } else {
             pieces.getLast().appendBuffer(chunk);
         }

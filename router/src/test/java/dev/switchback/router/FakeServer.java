@@ -46,7 +46,7 @@ abstract class FakeServer implements AutoCloseable {
 
     static void reply(HttpServerRequest request, Object message) {
         if (message instanceof Problem problem) {
-            NodeServer.send(request.response(), problem);
+            NodeServer.send(request, problem);
         } else {
             request.response().end(Buffer.buffer(Json.bytes(message)));
         }

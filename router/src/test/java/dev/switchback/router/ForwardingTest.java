@@ -149,6 +149,37 @@ class ForwardingTest extends RouterFixture {
     }
 
     @Test
+    void aConnectionThatHasFallenSilentIsClosedByReadsToo() throws IOException {
+        start(limits(LONG, SHORT, SHORT.multipliedBy(5), LONG));
+        CompletableFuture<HttpServerRequest> held = agent.willHold();
+        CompletableFuture<HttpResponse<String>> first = sendAsync("GET", KEY, new byte[0]);
+        CompletableFuture<Void> closed = new CompletableFuture<>();
+        held.join().connection().closeHandler(closed::complete);
+        agent.hung = true;
+        spareAgent.close();
+
+        assertThat(closed).succeedsWithin(LONG.dividedBy(2));
+        agent.hung = false;
+        assertThat(first.join().statusCode()).isEqualTo(200);
+    }
+
+    @Test
+    void butNotWhileAWriteOnItMayYetBeAnswered() throws IOException {
+        start(limits(LONG, SHORT, SHORT.multipliedBy(5), LONG));
+        CompletableFuture<HttpServerRequest> held = agent.willHold();
+        CompletableFuture<HttpResponse<String>> write = putAsync(KEY);
+        held.join();
+        agent.hung = true;
+        spareAgent.close();
+        var _ = sendAsync("GET", KEY, new byte[0]);
+        await(() -> metric("switchback_router_retries_total") >= 3);
+
+        agent.hung = false;
+        FakeServer.reply(held.join(), FakeAgent.echo(agent.requests.getFirst()));
+        assertThat(write.join().statusCode()).isEqualTo(201);
+    }
+
+    @Test
     void aReadLeavesAHungAgentWhichThenGetsNoWritesUntilItAnswersAProbe() throws IOException {
         start(limits(LONG, SHORT, LONG.multipliedBy(5), LONG));
         agent.hung = true;

@@ -25,6 +25,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** While {@code people} moves from three shards to five, it is routed as fifteen links. */
@@ -62,8 +63,11 @@ class MoveTest extends RouterFixture {
         FakeServer.reply(held.join(), DataReply.failed(503, "busy", "not now"));
 
         assertThat(write.join().statusCode()).isEqualTo(201);
-        assertThat(agent.requests).extracting(DataRequest::shard).containsExactly(LINK, 2);
-        assertThat(agent.requests).extracting(DataRequest::authority).containsExactly(ORIGINAL, SPLIT);
+        // Which agent is asked again depends on how long the first has taken.
+        List<DataRequest> requests = Stream.concat(agent.requests.stream(), spareAgent.requests.stream())
+                .toList();
+        assertThat(requests).extracting(DataRequest::shard).containsExactly(LINK, 2);
+        assertThat(requests).extracting(DataRequest::authority).containsExactly(ORIGINAL, SPLIT);
     }
 
     @Test
@@ -144,6 +148,15 @@ class MoveTest extends RouterFixture {
         for (String bad : List.of("", "null", "{}", TICKET.replace("people", "files"))) {
             assertProblem(send("POST", SETTLE, bad), 400, "bad_body");
         }
+    }
+
+    @Test
+    void aTicketWithMillionsOfEpochsIsRefusedUnread() throws IOException {
+        start(patient());
+        agent.willAnswer(new DataReply.Served(List.of()));
+        String huge = TICKET.replace("[4]", "[" + "4,".repeat(1_000_000) + "4]");
+
+        assertProblem(send("POST", SETTLE, huge), 400, "bad_body");
     }
 
     private String firstCursor() {

@@ -66,11 +66,13 @@ abstract class RouterFixture {
 
     @AfterEach
     void stop() {
+        // These first, or the router would wait for the requests that a test has left unanswered.
+        http.shutdownNow();
+        Stream.of(agent, spareAgent).forEach(FakeServer::close);
         if (router != null) {
             router.close();
         }
-        http.shutdownNow();
-        Stream.of(controller, otherController, agent, spareAgent).forEach(FakeServer::close);
+        Stream.of(controller, otherController).forEach(FakeServer::close);
     }
 
     static Limits limits(Duration retryFor, Duration suspectAfter, Duration readTimeout, Duration writeTimeout) {

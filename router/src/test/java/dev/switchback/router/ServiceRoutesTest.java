@@ -11,15 +11,23 @@ import dev.switchback.protocol.routing.RoutingTable;
 import dev.switchback.protocol.spec.Placement;
 import dev.switchback.protocol.spec.ServiceSpec;
 import dev.switchback.protocol.spec.Slicing;
+import io.netty.buffer.Unpooled;
 import io.vertx.core.MultiMap;
+import io.vertx.core.http.HttpServerRequest;
+import io.vertx.core.net.impl.ConnectionBase;
+import java.io.BufferedReader;
 import java.io.IOException;
+import java.io.InputStreamReader;
 import java.net.Socket;
 import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -189,14 +197,124 @@ class ServiceRoutesTest extends RouterFixture {
         await(() -> metric("switchback_router_in_flight_bytes") == 0);
     }
 
+    @Test
+    void anInterimReplyIsNotTakenForTheAnswer() throws IOException {
+        start(patient());
+        for (String method : List.of("GET", "HEAD", "POST")) {
+            for (int interim : List.of(100, 102, 103, 199)) {
+                monolith.script.add(request -> {
+                    writeBeforeReply(request, "HTTP/1.1 " + interim + " Wait\r\n\r\n");
+                    request.response()
+                            .setStatusCode(409)
+                            .putHeader("Content-Length", "2")
+                            .end("no");
+                });
+                HttpResponse<String> reply = sendAsync(method, PATH, new byte[0])
+                        .orTimeout(30, TimeUnit.SECONDS)
+                        .join();
+                assertThat(reply.statusCode()).isEqualTo(409);
+                assertThat(reply.body()).isEqualTo(method.equals("HEAD") ? "" : "no");
+            }
+        }
+        assertThat(monolith.seen).hasSize(12);
+    }
+
+    @Test
+    void aSwitchOfProtocolsThatNobodyAskedForIsNoAnswer() throws IOException {
+        start(patient());
+        monolith.script.add(request -> writeBeforeReply(request, "HTTP/1.1 101 Switching Protocols\r\n\r\n"));
+
+        assertThat(raw("POST " + PATH, "")).startsWith("HTTP/1.1 504");
+    }
+
+    @Test
+    void aBackendsHintDoesNotKeepAnIdleConnectionForLonger() throws IOException {
+        start(patient());
+        CompletableFuture<Void> closed = new CompletableFuture<>();
+        monolith.script.add(request -> {
+            request.connection().closeHandler(closed::complete);
+            request.response().putHeader("Keep-Alive", "timeout=3600").end();
+        });
+        get(PATH);
+
+        assertThat(closed).succeedsWithin(LONG.dividedBy(2));
+    }
+
+    @Test
+    void largeReplyHeadersPassAndLargerOnesAreNamedAtOnce() throws IOException {
+        start(patient());
+        String large = "x".repeat(20_000);
+        monolith.script.add(
+                request -> request.response().putHeader("Set-Cookie", large).end());
+        assertThat(header(get(PATH), "Set-Cookie")).isEqualTo(large);
+
+        Consumer<HttpServerRequest> tooLarge = request ->
+                request.response().putHeader("Set-Cookie", large.repeat(2)).end();
+        monolith.script.addAll(List.of(tooLarge, tooLarge));
+        assertThat(assertProblem(get(PATH), 502, "reply_too_large").detail()).contains("headers");
+        assertThat(assertProblem(send("POST", PATH, ""), 504, "outcome_unknown").detail())
+                .contains("headers");
+        assertThat(monolith.seen).hasSize(3);
+    }
+
+    @Test
+    void anOfferOfHttp2DoesNotMakeABrokenBodyPassForAWholeOne() throws IOException {
+        start(patient());
+        String offer = "Connection: Upgrade, HTTP2-Settings\r\nUpgrade: h2c\r\nHTTP2-Settings: AAMAAABk\r\n";
+        String begun = offer + "Transfer-Encoding: chunked\r\n\r\n3\r\nabc\r\n";
+
+        assertThat(statusLine(begun + "no size\r\n")).doesNotContain("101", "200");
+        assertThat(statusLine(begun + "3\r\ndef\r\n0\r\n\r\n")).isEqualTo("HTTP/1.1 200 OK");
+        assertThat(monolith.seen).extracting(FakeBackend.Seen::body).containsExactly("abcdef");
+        assertThat(statusLine(offer + "\r\n")).startsWith("HTTP/1.1 101");
+    }
+
+    @Test
+    void aRouterThatStopsWaitsAsLongAsItsBackendMayTake() throws IOException {
+        start(patient());
+        CompletableFuture<HttpServerRequest> taken = new CompletableFuture<>();
+        monolith.script.add(taken::complete);
+        CompletableFuture<HttpResponse<String>> write = sendAsync("POST", PATH, new byte[0]);
+        HttpServerRequest slow = taken.join();
+
+        CompletableFuture<Void> stopped = CompletableFuture.runAsync(router::close);
+        monolith.vertx.setTimer(12_000, _ -> slow.response().end("booked"));
+
+        assertThat(write.join().body()).isEqualTo("booked");
+        stopped.join();
+    }
+
+    private static void writeBeforeReply(HttpServerRequest request, String text) {
+        var _ = ((ConnectionBase) request.connection())
+                .channel()
+                .pipeline()
+                .firstContext()
+                .writeAndFlush(Unpooled.copiedBuffer(text, StandardCharsets.US_ASCII));
+    }
+
+    /** Empty if the router hangs up. */
+    private String statusLine(String rest) throws IOException {
+        try (Socket socket = sent("POST " + PATH, rest)) {
+            return Objects.toString(
+                    new BufferedReader(new InputStreamReader(socket.getInputStream(), StandardCharsets.UTF_8))
+                            .readLine(),
+                    "");
+        }
+    }
+
     private String raw(String requestLine, String rest) throws IOException {
-        try (Socket socket = new Socket(url.getHost(), url.getPort())) {
-            socket.getOutputStream()
-                    .write((requestLine + " HTTP/1.1\r\nHost: router\r\nConnection: close\r\nAuthorization: Bearer "
-                                    + FakeServer.TOKEN + "\r\n" + rest + "\r\n")
-                            .getBytes(StandardCharsets.UTF_8));
+        try (Socket socket = sent(requestLine, "Connection: close\r\n" + rest + "\r\n")) {
             return new String(socket.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
         }
+    }
+
+    private Socket sent(String requestLine, String rest) throws IOException {
+        Socket socket = new Socket(url.getHost(), url.getPort());
+        socket.getOutputStream()
+                .write((requestLine + " HTTP/1.1\r\nHost: router\r\nAuthorization: Bearer " + FakeServer.TOKEN + "\r\n"
+                                + rest)
+                        .getBytes(StandardCharsets.UTF_8));
+        return socket;
     }
 
     private void announce(long revision, List<Route> routes) {

@@ -46,7 +46,7 @@ final class Node {
         for (int tried = 0; ; tried++) {
             Reply reply = exchange(call, () -> isGivenUp.test(this));
             // 502 and 504 are a proxy's, and a node that is cut off from its cluster answers 503.
-            if (reply.status() >= 502) {
+            if (reply.status() >= 502 && !reply.hasTooManyBuckets()) {
                 throw reply.fault().exception();
             }
             if (reply.status() != 429

@@ -33,6 +33,11 @@ record Reply(int status, byte[] body) {
         return status / 100 == 2;
     }
 
+    /** The query's own fault, for which OpenSearch has the status of an outage. */
+    boolean hasTooManyBuckets() {
+        return status == 503 && fault().error().findValuesAsString("type").contains("too_many_buckets_exception");
+    }
+
     /** The body of a success. */
     JsonNode json() {
         return stream(JSON::readTree);

@@ -5,10 +5,10 @@ import dev.switchback.stores.api.SearchStore.Result;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -44,6 +44,15 @@ final class Searches {
             "replies are JSON",
             PARTIAL,
             "a reply covers every shard, or is an error");
+    private static final Map<String, String> REFUSED_IN_BODY = Map.of(
+            SearchBody.POINT_IN_TIME,
+            OUTLIVES,
+            SearchBody.LOOKUP,
+            "it could read another index; put the terms, document or shape into the query",
+            SearchBody.WRAPPER,
+            "it is not JSON in Base64, and could read another index",
+            SearchBody.UNREADABLE,
+            "it is nested too deeply, or has too long a name");
 
     private Searches() {}
 
@@ -52,12 +61,13 @@ final class Searches {
         for (Map.Entry<String, String> parameter : parameters.entrySet()) {
             String name = parameter.getKey();
             if (REFUSED.containsKey(name) && !isAsWeAsk(name, parameter.getValue())) {
-                return refuse(name);
+                return refuse(name, REFUSED);
             }
             rest.append('&').append(Call.text(name)).append('=').append(Call.text(parameter.getValue()));
         }
-        if (namesPointInTime(body)) {
-            return refuse("pit");
+        Optional<String> forbidden = SearchBody.forbiddenIn(body);
+        if (forbidden.isPresent()) {
+            return refuse(forbidden.get(), REFUSED_IN_BODY);
         }
         return primaries.read((node, alias) -> {
             Call call = Call.of("POST", Call.path(alias, rest.toString()), body.isBlank() ? "" : body);
@@ -90,6 +100,10 @@ final class Searches {
     }
 
     private static Result resultOf(Reply reply, IndexLayout layout) {
+        if (reply.hasTooManyBuckets()) {
+            // Clients repeat what gets 503.
+            return new Result(400, reply.text());
+        }
         if (reply.isOk() || !isClientsFault(reply.fault(), layout)) {
             // A client's filter_path may have removed these, and then the status decides.
             JsonNode head = reply.stream(parser -> Reply.fieldsBefore("hits", parser));
@@ -104,15 +118,6 @@ final class Searches {
                 : Set.of(PARTIAL, "ignore_unavailable").contains(name) && value.equals("false");
     }
 
-    private static boolean namesPointInTime(String body) {
-        try {
-            return body.contains("\"pit\"") && Reply.JSON.readTree(body).has("pit");
-        } catch (JacksonException _) {
-            // OpenSearch says what is wrong with it.
-            return false;
-        }
-    }
-
     private static boolean isClientsFault(Fault fault, IndexLayout layout) {
         if (fault.isMissingIndex()) {
             // A query can look its terms up in another index.
@@ -123,11 +128,11 @@ final class Searches {
     }
 
     /** In the shape of OpenSearch's own refusals, which its clients can read. */
-    private static Result refuse(String name) {
+    private static Result refuse(String name, Map<String, String> reasons) {
         ObjectNode body = Reply.JSON.createObjectNode();
         body.putObject("error")
                 .put("type", "illegal_argument_exception")
-                .put("reason", "[" + name + "] is not allowed here, because " + REFUSED.get(name));
+                .put("reason", "[" + name + "] is not allowed here, because " + reasons.get(name));
         return new Result(400, body.put("status", 400).toString());
     }
 }
