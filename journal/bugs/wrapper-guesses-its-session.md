@@ -1,5 +1,5 @@
 # The wrapper lost a session's state, or left it for the next borrower
-Status: fixed. Row: L15. Checks: `wrapper-schema-left-in-pool` `wrapper-settings-left-in-pool` `wrapper-session-lost-in-silence` `write-setting-named-at-run-time` `wrapper-lastval-after-handoff` `wrapper-rollback-starves-pool` `client-wrapper-function-setting-missed` `wrapper-schema-stays-in-manual-commit`
+Status: fixed. Row: L15. Checks: `wrapper-schema-left-in-pool` `wrapper-settings-left-in-pool` `wrapper-session-lost-in-silence` `write-setting-named-at-run-time` `wrapper-lastval-after-handoff` `wrapper-rollback-starves-pool` `client-wrapper-function-setting-missed` `wrapper-schema-stays-in-manual-commit` `wrapper-function-setting-dropped` `wrapper-many-functions-close-connections` `wrapper-strangers-temp-table-closes`
 
 ## Who found it
 Independent testers (models) of the wrapper and of writes.
@@ -23,3 +23,7 @@ A connection that lives through a handoff costs about six more round trips and a
 ## What failed on the way
 Carrying every setting whose source is the session would have brought one pool's `search_path` to the other store. Releasing idle statements, to give their session back, would not have helped one whose result set is never closed.
 The fix's tester (a model) found that with auto-commit off a last `setSchema` was still dropped at `close()`, and that a kept `CopyManager` did not see it. Both now have a case.
+It also found three bugs that the fix had caused:
+- A pool's first session may have served others, so a function's `search_path` was taken for the pool's. It now follows if the connection may have run a function that names it. Quoted function names were misread too.
+- Following calls downwards from every trigger took 0.5 s of the server's time with 1,000 functions, and 40 connections at once ran out of their 2 s. The search now starts at the few functions that touch a session, and goes up to their callers. Only the check shows this one, since a test may not be timed.
+- Any temporary table closed the connection, even an empty one that the pool had made. Now only one does that has rows, or hides a real table.

@@ -1,5 +1,5 @@
 # Threads that shared a wrapped connection lost writes
-Status: fixed. Row: new. Checks: `client-wrapper-shared-connection-loses-writes`
+Status: fixed. Row: new. Checks: `client-wrapper-shared-connection-loses-writes` `wrapper-close-does-not-cancel`
 
 ## Who found it
 An independent tester (a model) of the clients.
@@ -17,7 +17,8 @@ A connection, its statements and its results share one lock. Only `abort`, `canc
 `BehindItsBackTest.threadsThatShareAConnectionLoseNoWrite`, seen to fail before.
 
 ## Cost
-An uncontended lock for each call. `close()` now waits for a statement under way; `abort` does not.
+An uncontended lock for each call.
 
 ## What failed on the way
-Nothing.
+The fix's tester (a model) found that `close()` and `getWarnings()` from another thread now waited for the running statement, which then committed. `close()` ends it first, as
+the driver does, and a statement's warnings need no turn (`anotherThreadMayFollowAStatementAndEndIt`).

@@ -3,6 +3,8 @@ package dev.switchback.client;
 import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 
 /**
  * What SQL may do to its session. It errs on the side of saying too much, which costs a round trip.
@@ -41,6 +43,10 @@ record Effects(Set<String> variables, Set<String> calls, Set<Kind> kinds) {
 
     static Effects calling(Set<String> functions) {
         return new Effects(Set.of(), functions, Set.of());
+    }
+
+    Effects keeping(Predicate<String> variable) {
+        return new Effects(variables.stream().filter(variable).collect(Collectors.toSet()), calls, kinds);
     }
 
     boolean has(Kind kind) {

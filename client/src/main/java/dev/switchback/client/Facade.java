@@ -24,6 +24,13 @@ abstract class Facade implements InvocationHandler {
         this.turn = turn;
     }
 
+    boolean isOutOfTurn(Call call) {
+        return OUT_OF_TURN.contains(call.name());
+    }
+
+    /** It is being closed while another thread has the turn. The driver would end what that thread runs on it. */
+    void interrupt() throws SQLException {}
+
     final Lock turn() {
         return turn;
     }
@@ -56,10 +63,15 @@ abstract class Facade implements InvocationHandler {
     }
 
     private @Nullable Object handleInTurn(Call call) throws SQLException {
-        if (OUT_OF_TURN.contains(call.name())) {
+        if (isOutOfTurn(call)) {
             return handle(call);
         }
-        turn.lock();
+        if (!turn.tryLock()) {
+            if (call.name().equals("close")) {
+                interrupt();
+            }
+            turn.lock();
+        }
         try {
             return handle(call);
         } finally {

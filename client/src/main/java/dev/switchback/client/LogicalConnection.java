@@ -414,6 +414,14 @@ final class LogicalConnection extends Facade {
         }
     }
 
+    @Override
+    void interrupt() {
+        Session current = session;
+        if (current != null) {
+            current.cut();
+        }
+    }
+
     /** From any thread, so it leaves all else to {@link #close}. */
     private void abort() {
         aborted = true;

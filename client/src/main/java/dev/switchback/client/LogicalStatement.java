@@ -47,7 +47,7 @@ final class LogicalStatement extends Facade {
                 // The driver closes its own on completion, if it was told to.
                 return closed || (current != null && session != null && !session.isBroken() && current.isClosed());
             }
-            case "cancel" -> {
+            case "cancel", "getWarnings", "clearWarnings" -> {
                 return current == null ? null : call.on(current);
             }
             default -> {}
@@ -76,6 +76,20 @@ final class LogicalStatement extends Facade {
         }
         String sql = call.argument(0, String.class);
         return SqlText.vet(sql).and(ComputedNames.in(sql).given(replay::parameter));
+    }
+
+    /** A thread may follow a long statement's notices. */
+    @Override
+    boolean isOutOfTurn(Call call) {
+        return super.isOutOfTurn(call) || call.name().endsWith("Warnings");
+    }
+
+    @Override
+    void interrupt() throws SQLException {
+        Statement current = statement;
+        if (current != null) {
+            current.cancel();
+        }
     }
 
     void close() {

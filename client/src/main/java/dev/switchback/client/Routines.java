@@ -4,32 +4,42 @@ import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 
 /** Remembers the functions that a connection's SQL has named, to tell from their bodies what they may have done to its session. */
 final class Routines {
     private static final int MOST_NAMES = 1000;
 
-    // Objects below 16384 are built in. A function that a trigger, default, view or policy uses runs without being
-    // named.
-    private static final String BODIES = """
-            WITH RECURSIVE own AS MATERIALIZED (
-              SELECT p.oid, pg_catalog.lower(p.proname) AS name, coalesce(pg_catalog.pg_get_function_sqlbody(p.oid), p.prosrc) AS body
-              FROM pg_catalog.pg_proc p WHERE p.oid >= 16384 AND p.pronamespace::pg_catalog.regnamespace::text !~ '^"?switchback'),
-            reached AS (
-              SELECT * FROM own WHERE ? OR name = ANY (?) OR oid IN (
-                SELECT refobjid FROM pg_catalog.pg_depend
-                WHERE refclassid = 'pg_catalog.pg_proc'::pg_catalog.regclass AND classid <> refclassid AND refobjid >= 16384)
-              UNION
-              SELECT own.* FROM reached, pg_catalog.regexp_matches(pg_catalog.lower(reached.body), '([[:alnum:]_$]+)"?[[:space:]]*[(]', 'g') called
-              JOIN own ON own.name = called[1])
-            SELECT body, oid IN (SELECT oid FROM reached) FROM own
-            WHERE body ~* 'set_config|[[:<:]]set[[:space:]]+(session[[:space:]]+)?[[:alnum:]_]+[.]'
-                  AND EXISTS (SELECT FROM reached WHERE body ~* '[[:<:]]execute[[:>:]]')
-               OR oid IN (SELECT oid FROM reached) AND body ~* '[[:<:]](set|listen|temp|temporary)[[:>:]]|set_config|advisory_lock'""";
+    // Objects below 16384 are built in.
+    private static final String OWN = """
+            FROM pg_catalog.pg_proc p, pg_catalog.lower(coalesce(pg_catalog.pg_get_function_sqlbody(p.oid), p.prosrc)) body
+            WHERE p.oid >= 16384 AND p.pronamespace::pg_catalog.regnamespace::text !~ '^"?switchback'
+            """;
 
-    // SET also begins a clause of UPDATE. The server lists no custom setting, and neither of these two.
+    // SET also begins a clause of UPDATE, so a plain name counts only where a statement may begin.
+    private static final String TOUCHING_THE_SESSION = "SELECT pg_catalog.lower(p.proname), body " + OWN + """
+            AND body ~ $$set_config|advisory_lock|[[:<:]]listen[[:>:]]|[[:<:]]temp(orary)?[[:space:]]+table\
+            |(^|[;']|--[^[:cntrl:]]*|[*]/|[[:<:]](begin|atomic|then|else|loop))[[:space:]]*set[[:space:]]$$""";
+
+    // A function that a trigger, default, view or policy uses runs without being named.
+    private static final String ARE_ATTACHED = """
+            SELECT p.oid::text FROM pg_catalog.pg_proc p JOIN pg_catalog.pg_depend d ON (d.refclassid, d.refobjid) = (p.tableoid, p.oid)
+            WHERE d.classid <> d.refclassid AND p.oid >= 16384 AND pg_catalog.lower(p.proname) = ANY (?) LIMIT 1""";
+
+    // Also those that call a function whose name they put together.
+    private static final String CALLERS = "SELECT pg_catalog.lower(p.proname) " + OWN + """
+            AND (EXISTS (SELECT FROM pg_catalog.unnest(?) name
+                         WHERE pg_catalog.strpos(body, name) > 0
+                           AND body ~ ('(^|[^[:alnum:]_])' || pg_catalog.regexp_replace(name, '[^[:alnum:]_]', '.', 'g') || '"?[[:space:]]*[(]'))
+                 OR body ~ $$execute[^;]*(select|call)[[:space:]]+(%[is.%]+|'[^;']*')[(]$$)""";
+
+    // The server lists no custom setting, and neither of these two.
     private static final String SETTINGS = """
             SELECT name FROM pg_catalog.unnest(?) name
             WHERE name ~ '[.]' OR name IN ('role', 'session_authorization')
@@ -43,32 +53,72 @@ final class Routines {
         }
     }
 
-    /**
-     * By the bodies on this connection's server. If one of them has EXECUTE, it may call a function by a name that it puts together,
-     * so then the settings that any function names count too.
-     */
-    Effects effectsOn(Connection connection) throws SQLException {
-        Effects effects = Effects.NONE;
-        try (PreparedStatement statement = connection.prepareStatement(BODIES)) {
-            statement.setBoolean(1, named.size() > MOST_NAMES);
-            statement.setArray(2, connection.createArrayOf("text", named.toArray()));
+    /** Reads the functions of this connection's server. */
+    Touching on(Connection connection) throws SQLException {
+        Map<String, Effects> effects = new HashMap<>();
+        try (PreparedStatement statement = connection.prepareStatement(TOUCHING_THE_SESSION);
+                ResultSet rows = statement.executeQuery()) {
+            while (rows.next()) {
+                effects.merge(rows.getString(1), SqlText.ofBody(rows.getString(2)), Effects::and);
+            }
+        }
+        Set<String> words = new HashSet<>();
+        effects.values().forEach(each -> words.addAll(each.variables()));
+        Set<String> settings = texts(connection, SETTINGS, words);
+        effects.replaceAll((name, each) -> each.keeping(settings::contains));
+        return new Touching(connection, effects, settings);
+    }
+
+    /** The functions that could touch a session. */
+    final class Touching {
+        private final Connection connection;
+        private final Map<String, Effects> effects;
+        private final Set<String> settings;
+
+        private Touching(Connection connection, Map<String, Effects> effects, Set<String> settings) {
+            this.connection = connection;
+            this.effects = effects;
+            this.settings = settings;
+        }
+
+        /** That any of them names. */
+        Set<String> settings() {
+            return settings;
+        }
+
+        /** Whether the connection may have run one that does this, directly or through others. */
+        boolean mayHaveRun(Predicate<Effects> harmful) throws SQLException {
+            Set<String> seen = new HashSet<>();
+            Set<String> next = effects.entrySet().stream()
+                    .filter(each -> harmful.test(each.getValue()))
+                    .map(Map.Entry::getKey)
+                    .collect(Collectors.toSet());
+            while (seen.addAll(next)) {
+                if (named.size() > MOST_NAMES
+                        || !Collections.disjoint(named, next)
+                        || !texts(connection, ARE_ATTACHED, next).isEmpty()) {
+                    return true;
+                }
+                next = texts(connection, CALLERS, next);
+                next.removeAll(seen);
+            }
+            return false;
+        }
+    }
+
+    private static Set<String> texts(Connection connection, String query, Set<String> given) throws SQLException {
+        Set<String> texts = new HashSet<>();
+        if (given.isEmpty()) {
+            return texts;
+        }
+        try (PreparedStatement statement = connection.prepareStatement(query)) {
+            statement.setArray(1, connection.createArrayOf("text", given.toArray()));
             try (ResultSet rows = statement.executeQuery()) {
                 while (rows.next()) {
-                    Effects ofBody = SqlText.ofBody(rows.getString(1));
-                    effects = effects.and(rows.getBoolean(2) ? ofBody : Effects.on(ofBody.variables()));
+                    texts.add(rows.getString(1));
                 }
             }
         }
-        Set<String> settings = new HashSet<>();
-        try (PreparedStatement statement = connection.prepareStatement(SETTINGS)) {
-            statement.setArray(
-                    1, connection.createArrayOf("text", effects.variables().toArray()));
-            try (ResultSet rows = statement.executeQuery()) {
-                while (rows.next()) {
-                    settings.add(rows.getString(1));
-                }
-            }
-        }
-        return new Effects(settings, Set.of(), effects.kinds());
+        return texts;
     }
 }

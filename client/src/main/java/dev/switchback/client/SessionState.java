@@ -26,8 +26,10 @@ final class SessionState {
     private static final String IS_ANCHORED = """
             SELECT EXISTS (SELECT FROM pg_catalog.pg_locks WHERE pid = pg_catalog.pg_backend_pid() AND locktype = 'advisory')
                 OR EXISTS (SELECT FROM pg_catalog.pg_listening_channels())
-                OR EXISTS (SELECT FROM pg_catalog.pg_depend
-                           WHERE (refclassid, refobjid) = ('pg_catalog.pg_namespace'::pg_catalog.regclass, pg_catalog.pg_my_temp_schema()))""";
+                OR EXISTS (SELECT FROM pg_catalog.pg_depend d JOIN pg_catalog.pg_class own ON (own.tableoid, own.oid) = (d.classid, d.objid)
+                           WHERE (refclassid, refobjid) = ('pg_catalog.pg_namespace'::pg_catalog.regclass, pg_catalog.pg_my_temp_schema())
+                             AND (pg_catalog.pg_relation_size(own.oid) > 0
+                                  OR EXISTS (SELECT FROM pg_catalog.pg_class WHERE relname = own.relname AND relpersistence <> 't')))""";
 
     private SessionState() {}
 
@@ -45,7 +47,10 @@ final class SessionState {
         }
     }
 
-    /** Whether it holds a lock, a channel or a temporary object, none of which another session can be given. */
+    /**
+     * Whether it holds a lock, a channel or a temporary table, none of which another session can be given. A table that is empty, and
+     * hides no real one, may be anyone's: to use it on the next session is an error, and no wrong answer.
+     */
     static boolean isAnchored(Connection connection) throws SQLException {
         try (PreparedStatement statement = connection.prepareStatement(IS_ANCHORED);
                 ResultSet row = statement.executeQuery()) {

@@ -110,27 +110,33 @@ final class Settings {
     void inheritFrom(Session left) throws SQLException {
         bringUp(left);
         Connection connection = left.connection();
-        Effects ofFunctions = routines.effectsOn(connection);
-        untraceable |= ofFunctions.has(Effects.Kind.UNTRACEABLE);
+        Routines.Touching functions = routines.on(connection);
+        untraceable |= functions.mayHaveRun(effects -> effects.has(Effects.Kind.UNTRACEABLE));
         anchored = SessionState.isAnchored(connection);
 
         // A built-in one that the application has not made is the server's or the pool's, and may rightly differ in the
         // next store.
         Map<String, @Nullable String> builtIn = SessionState.builtInSettings(connection);
-        builtIn.entrySet().removeAll(left.server().poolSettings().entrySet());
-        ofFunctions.variables().stream().filter(name -> name.contains(".")).forEach(variables::add);
-        variables.addAll(builtIn.keySet());
+        Set<Map.Entry<String, @Nullable String>> ofThePool =
+                left.server().poolSettings().entrySet();
+        functions.settings().stream().filter(name -> name.contains(".")).forEach(variables::add);
+        for (Map.Entry<String, @Nullable String> each : builtIn.entrySet()) {
+            if (!ofThePool.contains(each)
+                    || functions.mayHaveRun(effects -> effects.variables().contains(each.getKey()))) {
+                variables.add(each.getKey());
+            }
+        }
         readVariables(connection);
         left.hasSettingsUpTo(latest);
     }
 
     /** For a session that could not be asked. Only the next server's functions can tell what it may have held. */
     void inheritUnseen(Session next) throws SQLException {
-        Effects ofFunctions = routines.effectsOn(next.connection());
         // One that the application has named is taken to be as it was last read.
-        untraceable |= ofFunctions.has(Effects.Kind.UNTRACEABLE)
-                || ofFunctions.has(Effects.Kind.ANCHORS)
-                || !variables.containsAll(ofFunctions.variables());
+        untraceable |= routines.on(next.connection())
+                .mayHaveRun(effects -> effects.has(Effects.Kind.UNTRACEABLE)
+                        || effects.has(Effects.Kind.ANCHORS)
+                        || !variables.containsAll(effects.variables()));
     }
 
     /** The next session has served others. */

@@ -27,8 +27,9 @@ final class SqlText {
                     + "(ISOLATION\\s++LEVEL\\s++(?:SERIALIZABLE|REPEATABLE\\s++READ|READ\\s++(?:UN)?COMMITTED))");
     private static final Pattern SET_CONFIG = Pattern.compile("(?i)set_config\\s*+\\(\\s*+'++([\\w.]++)'");
     private static final Pattern SESSION_LOCK = Pattern.compile("(?i)advisory_(?:un)?lock");
-    private static final Pattern CALL = Pattern.compile(
-            "(?i)(?<![\\p{L}\\d_$])(?:call\\s++(?:\"?\\w++\"?\\.)?+\"?([\\p{L}\\d_$]++)|([\\p{L}\\d_$]++)\"?\\s*+\\()");
+    private static final String NAME = "(?:\"[^\"]{1,63}+\"|(?<![\\p{L}\\d_$])[\\p{L}\\d_$]++)";
+    private static final Pattern CALL =
+            Pattern.compile("(?i)\\bcall\\s++(?:" + NAME + "\\.)?+(" + NAME + ")|(" + NAME + ")\\s*+\\(");
     private static final Pattern SET_IN_A_BODY = Pattern.compile(
             "(?i)\\bset\\s++(?:session\\s++)?(?:role\\b(?!\\s*+=)|time\\s++zone|authorization|[\\w.\"]++(?=\\s*+(?:=|to\\b)))");
     private static final Pattern COMPUTED_SET = Pattern.compile(
@@ -100,7 +101,8 @@ final class SqlText {
     private static Effects ofCallsIn(String sql) {
         Set<String> calls = new HashSet<>();
         for (Matcher call = CALL.matcher(sql); call.find(); ) {
-            calls.add(call.group(call.group(1) == null ? 2 : 1).toLowerCase(Locale.ROOT));
+            calls.add(
+                    call.group(call.group(1) == null ? 2 : 1).replace("\"", "").toLowerCase(Locale.ROOT));
         }
         Effects effects = Effects.calling(calls);
         for (Matcher call = SET_CONFIG.matcher(sql); call.find(); ) {
@@ -198,10 +200,8 @@ final class SqlText {
 
     /** Another plain name after SET is more likely a column's. If it is a setting's, the session tells so when it is left. */
     private static Effects ofBlock(String sql) {
-        Effects ofBody = ofBody(sql.replaceAll(DOLLAR_QUOTE, " "));
-        Set<String> settings = new HashSet<>(ofBody.variables());
-        settings.removeIf(name -> !name.contains(".") && !OFTEN_SET.contains(name));
-        return new Effects(settings, ofBody.calls(), ofBody.kinds());
+        return ofBody(sql.replaceAll(DOLLAR_QUOTE, " "))
+                .keeping(name -> name.contains(".") || OFTEN_SET.contains(name));
     }
 
     private static Effects settingNamedBy(List<String> words) {

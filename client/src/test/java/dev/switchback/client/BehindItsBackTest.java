@@ -174,6 +174,26 @@ class BehindItsBackTest extends SqlFixture {
     }
 
     @Test
+    void anotherThreadMayFollowAStatementAndEndIt() throws Exception {
+        for (boolean byConnection : List.of(false, true)) {
+            try (Connection connection = both().getConnection();
+                    PreparedStatement slow = connection.prepareStatement("DO $$ BEGIN INSERT INTO notes VALUES ("
+                            + (byConnection ? 1 : 2) + "); RAISE NOTICE 'half'; PERFORM pg_sleep(20); END $$")) {
+                Future<Boolean> running = inBackground(slow::execute);
+                await(() -> main.hasSessionWaitingFor("PgSleep"));
+                while (slow.getWarnings() == null) {
+                    Thread.onSpinWait();
+                }
+
+                (byConnection ? connection : slow).close();
+
+                assertThatThrownBy(running::get).hasCauseInstanceOf(SQLException.class);
+            }
+        }
+        assertThat(main.ids()).isEmpty();
+    }
+
+    @Test
     void anOutParameterOutlastsAFailureAndAHandoff() throws SQLException {
         Stream.of(main, leave)
                 .forEach(shard -> shard.execute("CREATE FUNCTION share(days int) RETURNS int RETURN 100 / days"));

@@ -35,6 +35,8 @@ class PooledSessionsTest extends SqlFixture {
                 CREATE FUNCTION become(who text) RETURNS void LANGUAGE plpgsql AS $$ BEGIN EXECUTE format('SET ROLE %I', who); END $$;
                 CREATE FUNCTION go_east() RETURNS void LANGUAGE plpgsql AS $$ BEGIN SET TIME ZONE 'Asia/Tokyo'; END $$;
                 CREATE FUNCTION act_for(who text) RETURNS text RETURN set_config('app.tenant', coalesce(who, current_setting('app.usual', true)), false);
+                CREATE FUNCTION "set-tenant"() RETURNS text RETURN set_config('app.tenant', 'acme', false);
+                CREATE FUNCTION enter() RETURNS text RETURN set_config('search_path', 'acme', false);
                 CREATE FUNCTION claim(job int) RETURNS boolean RETURN pg_try_advisory_lock(job);
                 CREATE FUNCTION keep(name text) RETURNS text RETURN set_config('app.' || name, 'x', false);
                 CREATE FUNCTION keep_tenant() RETURNS text LANGUAGE sql AS $$ SELECT keep('tenant') $$;
@@ -95,6 +97,7 @@ class PooledSessionsTest extends SqlFixture {
     @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
             SELECT become('pg_monitor')                     | SELECT current_user                  | pg_monitor
             SELECT act_for('acme')                          | SELECT current_setting('app.tenant') | acme
+            SELECT "set-tenant"()                           | SELECT current_setting('app.tenant') | acme
             SELECT go_east()                                | SHOW TimeZone                        | Asia/Tokyo
             DO $$ BEGIN SET app.tenant = 'acme'; END $$     | SELECT current_setting('app.tenant') | acme
             DO $$ BEGIN SET work_mem = '9MB'; END $$        | SHOW work_mem                        | 9MB
@@ -105,6 +108,31 @@ class PooledSessionsTest extends SqlFixture {
             cutOver();
             assertThat(one(connection, question)).isEqualTo(answer);
             assertThat(database(connection)).isEqualTo(leave.name);
+        }
+    }
+
+    @Test
+    void whatAFunctionSetsFollowsThoughAnEarlierBorrowerHadSetItToo() throws SQLException {
+        one(oldPool, "SELECT enter()");
+        try (Connection connection = wrapped.getConnection()) {
+            one(connection, "SELECT public.enter()");
+            cutOver();
+            assertThat(one(connection, "SELECT current_schema")).isEqualTo("acme");
+        }
+    }
+
+    @Test
+    void anEmptyTemporaryTableClosesNoConnectionAndOneWithRowsDoes() throws SQLException {
+        oldPool.setMaximumPoolSize(2);
+        newPool.setMaximumPoolSize(2);
+        oldPool.setConnectionInitSql("CREATE TEMP TABLE scratch (id int)");
+        try (Connection idle = wrapped.getConnection();
+                Connection using = wrapped.getConnection()) {
+            database(idle);
+            run(using, "INSERT INTO scratch VALUES (1)");
+            cutOver();
+            assertThat(database(idle)).isEqualTo(leave.name);
+            assertState("08003", () -> database(using));
         }
     }
 
@@ -137,7 +165,8 @@ class PooledSessionsTest extends SqlFixture {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"SELECT claim(7)", "SELECT become('pg_monitor')", "SELECT go_east()"})
+    @ValueSource(
+            strings = {"SELECT claim(7)", "SELECT become('pg_monitor')", "SELECT go_east()", "SELECT \"set-tenant\"()"})
     void soDoesWhatALostSessionMayHaveHeld(String sql) throws SQLException {
         try (Connection connection = both().getConnection()) {
             run(connection, sql);
