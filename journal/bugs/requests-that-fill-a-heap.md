@@ -12,13 +12,13 @@ Nothing counted a reply that was made outside a budget, such as a 401 or `/metri
 
 ## Fix
 - `UnreadReplies` counts each answered HTTP/2 stream until it closes, which also covers a request that is never ended. Past the bound it cuts off the connection that holds most. Callers of `/metrics` share a scrape that is under way.
-- `SearchBody` streams a search's body. A ticket of over 64 KiB is refused unread.
+- `SearchBody` streams a search's body, and `Tombstones` a document. A ticket of over 64 KiB is refused unread.
 - A controller refuses a viewer's command before its body, drops the body of a GET, and counts the JSON tokens of a named token's body before it builds them.
 
-Still unbounded, by reading and not tried: how many bodies of 8 MiB operators and approvers send to a controller at once, and how many reads a viewer has under way there. `Tombstones.areImitatedBy` still builds the tree of a document that mentions our field.
+Still unbounded, by reading and not tried: how many bodies of 8 MiB operators and approvers send to a controller at once, and how many reads a viewer has under way there.
 
 ## Test
-`Http2Test`, `MoveTest.aTicketWithMillionsOfEpochsIsRefusedUnread`, `SearchBodyTest.aBodyIsLookedAtWithoutBeingBuilt` and `AccessTest`. Each failed without the fix.
+`Http2Test`, `MoveTest.aTicketWithMillionsOfEpochsIsRefusedUnread`, `SearchBodyTest.aBodyIsLookedAtWithoutBeingBuilt`, `TombstonesTest` and `AccessTest`. Each failed without the fix.
 
 ## Cost
 A little bookkeeping for each HTTP/2 stream, and a pass over every search's body; not measured. A viewer that tries `approve` is told of the role operator.

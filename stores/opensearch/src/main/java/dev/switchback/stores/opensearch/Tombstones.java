@@ -1,6 +1,7 @@
 package dev.switchback.stores.opensearch;
 
 import tools.jackson.core.JacksonException;
+import tools.jackson.core.JsonParser;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -48,8 +49,20 @@ final class Tombstones {
 
     /** Whether a live document has our field, and so would be hidden. */
     static boolean areImitatedBy(String source) {
-        try {
-            return source.contains(FIELD) && Reply.JSON.readTree(source).has(FIELD);
+        if (!source.contains(FIELD)) {
+            return false;
+        }
+        // As a tree, a document could take fifty times its size.
+        try (JsonParser parser = Reply.JSON.createParser(source)) {
+            parser.nextToken();
+            for (String name = parser.nextName(); name != null; name = parser.nextName()) {
+                if (name.equals(FIELD)) {
+                    return true;
+                }
+                parser.nextToken();
+                parser.skipChildren();
+            }
+            return false;
         } catch (JacksonException _) {
             return false;
         }
