@@ -65,6 +65,8 @@ public final class TriggerCode {
         }
         parts.add(new Arrivals(blueprint).functions(layouts));
         parts.add(new Keyless(blueprint).function());
+        parts.add(Spellings.functions(blueprint));
+        parts.add(new Bypasses(blueprint).table());
         return String.join("\n", parts);
     }
 
@@ -120,8 +122,9 @@ public final class TriggerCode {
             String name = "0_switchback_action_" + action.number();
             all.add(trigger(action.parent(), name, "AFTER UPDATE OR DELETE", ROW, "true", action.call()));
         }
-        return String.join("\n", all)
-                + Partitions.of(scope, blueprint.tableNames()).cover();
+        return new Bypasses(blueprint)
+                .around(String.join("\n", all)
+                        + Partitions.of(scope, blueprint.tableNames()).cover());
     }
 
     /** Closes new tables in the transaction that creates them. {@link #triggers} replaces these triggers. */

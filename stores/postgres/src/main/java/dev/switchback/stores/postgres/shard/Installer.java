@@ -22,6 +22,7 @@ import dev.switchback.stores.postgres.codegen.Blueprint;
 import dev.switchback.stores.postgres.codegen.Changes;
 import dev.switchback.stores.postgres.codegen.CodeSwap;
 import dev.switchback.stores.postgres.codegen.Partitions;
+import dev.switchback.stores.postgres.codegen.Spellings;
 import dev.switchback.stores.postgres.codegen.TriggerCode;
 import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.model.Expansion;
@@ -203,7 +204,8 @@ public final class Installer {
         site.step(installed.tables(), LockMode.WRITERS, session -> {
             if (site.beginFrom(installed, session)
                     && (session.isTrue("SELECT " + scope.render("shard/shard#outdated"))
-                            || Stamp.read(session, site.names()).isOfEarlierRelease())) {
+                            || Stamp.read(session, site.names()).isOfEarlierRelease()
+                            || new Spellings(session, site.names()).haveChanged())) {
                 Blueprint blueprint = Blueprint.single(
                         session,
                         Keys.installed(session, site.names(), site.slicing()),

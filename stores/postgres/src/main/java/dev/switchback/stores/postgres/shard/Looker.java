@@ -14,6 +14,7 @@ import dev.switchback.stores.postgres.catalog.Doomed;
 import dev.switchback.stores.postgres.codegen.Arrivals;
 import dev.switchback.stores.postgres.codegen.Bypasses;
 import dev.switchback.stores.postgres.codegen.Changes;
+import dev.switchback.stores.postgres.codegen.Spellings;
 import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.model.Expansion;
 import dev.switchback.stores.postgres.model.Installed;
@@ -116,7 +117,10 @@ public record Looker(Site site) {
                     mirror != null
                             ? stamp.callsForRefit(amendment, seen.shapeChanged())
                                     || Arrivals.areDue(session, site.names())
-                            : (seen.outdated() || stamp.isOfEarlierRelease())
+                                    || new Spellings(session, site.names()).callForRefit()
+                            : (seen.outdated()
+                                            || stamp.isOfEarlierRelease()
+                                            || new Spellings(session, site.names()).haveChanged())
                                     && installed.expansion() == null
                                     && !installed.moving(),
                     installed.attached(),

@@ -13,6 +13,7 @@ import dev.switchback.stores.postgres.codegen.Carry;
 import dev.switchback.stores.postgres.codegen.Changes;
 import dev.switchback.stores.postgres.codegen.CodeSwap;
 import dev.switchback.stores.postgres.codegen.Facts;
+import dev.switchback.stores.postgres.codegen.Spellings;
 import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.model.Alteration;
 import dev.switchback.stores.postgres.model.Alteration.AddedColumn;
@@ -29,7 +30,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Makes a server's functions again in the middle of a migration: for an amendment, or because an earlier release made them.
+ * Makes a server's functions again in the middle of a migration: for an amendment, because an earlier release made them, or
+ * because a name in them has changed.
  *
  * @param move present if the other layout is in another store
  */
@@ -65,7 +67,7 @@ public record Refit(
                     // In one database the next swap's own carrying would write over them.
                     || (move == null && stamp.valuesOwed() && OwedValues.areDue(session, site.names()))
                     || stamp.amendment() > Stamp.numberOf(amendment)
-                    || !(stamp.lacks(amendment) || stamp.isOfEarlierRelease())) {
+                    || !(stamp.lacks(amendment) || stamp.isOfEarlierRelease() || isRespelled(session))) {
                 return Optional.empty();
             }
             missing = missingColumns(session);
@@ -101,7 +103,9 @@ public record Refit(
     private void swap(Session session, Installed installed, boolean amending, LockAttempt attempt) {
         // It keeps out every ALTER and no writer, so the seal covers no change that was not looked at.
         session.execute("LOCK TABLE " + String.join(", ", installed.tables()) + " IN SHARE UPDATE EXCLUSIVE MODE");
-        if (!amending && session.isTrue(site.names().scope().render("codegen/amend#shape_changed"))) {
+        if (!amending
+                && session.isTrue(site.names().scope().render("codegen/amend#shape_changed"))
+                && !isRespelled(session)) {
             return;
         }
         Blueprint blueprint = blueprint(session, installed);
@@ -183,6 +187,11 @@ public record Refit(
                                         ? moving.layout().value() <= next.id().value()
                                         : moving.layout().equals(next.id())))
                         .isPresent();
+    }
+
+    /** A move's other store would keep the earlier name, so there the change waits to be undone. */
+    private boolean isRespelled(Session session) {
+        return move == null && new Spellings(session, site.names()).callForRefit();
     }
 
     private boolean isInOldStore() {

@@ -1,0 +1,26 @@
+package dev.switchback.stores.postgres.codegen;
+
+import dev.switchback.stores.postgres.jdbc.Session;
+import dev.switchback.stores.postgres.sql.Names;
+import dev.switchback.stores.postgres.sql.Sql;
+
+/** Fills in spellings.sql, which tells when the generated functions hold a name or a default that is no longer right. */
+public record Spellings(Session session, Names names) {
+
+    static String functions(Blueprint blueprint) {
+        return blueprint
+                .scope()
+                .with("tables", Sql.textArray(blueprint.tableNames()))
+                .render("codegen/spellings#functions");
+    }
+
+    public boolean haveChanged() {
+        return session.hasRelation(names.code() + ".respelled")
+                && session.isTrue(names.scope().render("codegen/spellings#any"));
+    }
+
+    /** Whether they have, and the functions can be made again in the middle of a migration within one store. */
+    public boolean callForRefit() {
+        return haveChanged() && session.isTrue(names.scope().render("codegen/spellings#alone"));
+    }
+}
