@@ -41,13 +41,14 @@ and goes round again for what the user's triggers write meanwhile. A statement t
 ## Test
 `TwinTest` runs seeded random statements on tables with cascades, triggers, a partition, a domain and deferrable rules, a third of them from inside a
 trigger, at five steps of a split and of a retype. After each, the outcome and the rows must equal an untouched twin's. All three seeds of the split failed before the
-fix; the retype's schema was finished after it. `WholeStatementTest` has the refusals, the commit and the lost setting: 9 of its first 13 cases failed before.
+fix; the retype's schema was finished after it. Seventeen further seeds passed once. `WholeStatementTest` has the refusals, the commit and the lost setting: 9 of its first 13 cases failed before.
 
 `LadderTest`'s case `column-of-kept-child` expected a refusal of one statement that wrote two different records. It now expects that to work, and
 the refusal of the same statement on one record.
 
 ## Cost
-Not measured. Each plain statement in a split runs one more trigger function. One that ends in several triggers, such as an upsert or a cascade, also
+Not measured against the release. Five statements on `TwinTest`'s schema, whose row trigger writes for each row, took 5 to 15 times as long for 10,000 records
+as for 1,000 (one run, on a busy machine). Each plain statement in a split runs one more trigger function. One that ends in several triggers, such as an upsert or a cascade, also
 writes and deletes a row for each 500 keys. A routed write to tables with triggers of the user's compares its record once more after cutover, to learn its side.
 On tables with a deferrable rule, a misfit of class 23 is reported at commit and not by its statement.
 

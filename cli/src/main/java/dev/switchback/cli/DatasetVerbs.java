@@ -43,12 +43,14 @@ final class DatasetVerbs {
         private Path file;
 
         private String dataset = "";
+        private boolean hasFurtherTables;
 
         @Override
         Command command() {
             DatasetFile read = DatasetFile.read(file);
 
             dataset = read.dataset().name();
+            hasFurtherTables = read.dataset().tables().size() > 1;
             return new Command.Adopt(read.dataset(), toSend(read.store()));
         }
 
@@ -58,6 +60,11 @@ final class DatasetVerbs {
                     .orElseThrow(() -> ProblemException.refused(
                             "released", dataset + " was released in the meantime", "adopt it again"));
             output().result(() -> StatusText.dataset(status), receipt, status);
+            if (hasFurtherTables) {
+                output().note(
+                                "note: a write to any row of a record now locks the whole record until commit, so two transactions that"
+                                        + " write its rows in different orders can deadlock (40P01); have them lock the root row first, or retry");
+            }
             return MigrationVerb.doneIf(status.blockers().isEmpty());
         }
     }

@@ -22,6 +22,7 @@ import dev.switchback.stores.api.StoreDriver;
 import dev.switchback.stores.api.Watch;
 import dev.switchback.stores.postgres.catalog.DefaultSettings;
 import dev.switchback.stores.postgres.catalog.Inspector;
+import dev.switchback.stores.postgres.catalog.SearchPath;
 import dev.switchback.stores.postgres.catalog.Shelf;
 import dev.switchback.stores.postgres.catalog.Table;
 import dev.switchback.stores.postgres.index.FeedInstaller;
@@ -94,10 +95,16 @@ public final class PostgresDriver implements StoreDriver {
         inspector.onEveryShard(request.store(), (session, shard) -> {
             if (Installed.exists(session, names)) {
                 Shelf.requireDrops(session, names);
+                SearchPath.requireSafe(
+                        session, Installed.require(session, names).tables());
             }
             return shard;
         });
         if (target != null) {
+            inspector.onEveryShard(target, (session, shard) -> {
+                SearchPath.requireSafe(session, List.of());
+                return shard;
+            });
             FreshColumns.await(inspector, request.store(), names);
             replication.ofMove(target);
             return new MovePlanner(inspector, request, target).preview();

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.switchback.fleet.LoneDump;
+import dev.switchback.protocol.Json;
 import dev.switchback.stores.postgres.jdbc.Server;
 import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.sql.Sql;
@@ -42,6 +43,22 @@ class BackupTest {
                 }
                 assertThatThrownBy(() -> database.write("TABLE switchback_things.misfits"))
                         .hasMessageContaining("permission denied");
+            }
+        });
+    }
+
+    @Test
+    void theOwnerOfTablesThatHideRowsCanDumpAWaitingTableAndOurs() throws Throwable {
+        OwnServers.run(() -> {
+            try (Rig rig = new Rig("""
+                    CREATE TABLE accounts (id integer PRIMARY KEY, name text, n integer); INSERT INTO accounts VALUES (1);
+                    ALTER TABLE accounts ENABLE ROW LEVEL SECURITY""", Json.MAPPER.readTree("{\"accounts\": [\"id\"]}"))) {
+                handOver(rig.database);
+                Indexed.feed(rig.adopt());
+                rig.migrate(rig.draft("ALTER TABLE accounts ALTER n TYPE bigint"));
+                assertRestores(rig.database, "keeper", "hidden");
+                rig.verify().contract();
+                assertThat(rig.patch("1", "{\"n\": 2}").record()).contains("2");
             }
         });
     }

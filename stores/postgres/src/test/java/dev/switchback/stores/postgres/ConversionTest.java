@@ -46,6 +46,7 @@ class ConversionTest {
                     .database
                     .write("INSERT INTO tasks VALUES (2, '%1$s'); INSERT INTO steps VALUES (2, 1, '%1$s')"
                             .formatted(before));
+            rig.database.alter("GRANT USAGE ON SCHEMA switchbacknew_things TO application");
             rig.database.write("INSERT INTO %2$stasks VALUES (3, '%1$s'); INSERT INTO %2$ssteps VALUES (3, 1, '%1$s')"
                     .formatted(after, STAGED));
             assertThat(rowsHolding(rig, before)).isEqualTo("6");

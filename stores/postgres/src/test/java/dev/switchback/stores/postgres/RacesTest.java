@@ -21,6 +21,7 @@ import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** Races with which other migration tools have failed, within one store and in a move. */
@@ -53,6 +54,45 @@ class RacesTest {
             writer.commit();
             assertThat(cutOver.get().records().get(List.of("1"))).contains("late");
             assertLayoutsAgree(run);
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"SPLIT, false", "SPLIT, true", "MOVE, true"})
+    void aWriterOfALineMayGoOnToItsOrderWhileAnotherWaitsForThat(Way way, boolean started) throws Exception {
+        String schema = """
+                CREATE TABLE orders (id integer PRIMARY KEY, total integer); INSERT INTO orders VALUES (1, 0);
+                CREATE TABLE lines (id integer REFERENCES orders, n integer, PRIMARY KEY (id, n))""";
+        String plan = """
+                dataset: {orders: [id], lines: [id]}
+                to: {keep: [orders], create: 'CREATE TABLE lines (id integer, n bigint, PRIMARY KEY (id, n))', tables: {lines: {record_key: [id]}}}""";
+        try (Migrating run =
+                way.adopt(schema, way == Way.SPLIT ? plan : "{dataset: {orders: [id], lines: [id]}, to: {}}")) {
+            if (started) {
+                run.start().fill();
+            }
+            for (String write : List.of(
+                    "INSERT INTO lines VALUES (1, 0)",
+                    "UPDATE lines SET n = n",
+                    "INSERT INTO lines SELECT 1, generate_series(1, 200)")) {
+                try (Connection first = begin(run, write)) {
+                    Future<Boolean> second = inBackground(() -> {
+                        run.old().write("UPDATE orders SET total = total + 1");
+                        return true;
+                    });
+                    while (!second.isDone()
+                            && run.old()
+                                    .texts(
+                                            "SELECT 1 FROM pg_stat_activity WHERE datname = current_database() AND pg_blocking_pids(pid) <> '{}'")
+                                    .isEmpty()) {
+                        Thread.sleep(10);
+                    }
+                    Database.execute(first, "UPDATE orders SET total = total + 1");
+                    first.commit();
+                    second.get();
+                }
+            }
+            assertThat(run.old().texts("SELECT total FROM orders")).containsExactly("6");
         }
     }
 

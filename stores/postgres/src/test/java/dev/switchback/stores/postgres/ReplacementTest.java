@@ -85,6 +85,7 @@ class ReplacementTest {
     void theWaitingTableHidesWhatTheOldOneHides() throws SQLException {
         try (Rig rig = furnished()) {
             rig.adopt().migrate(rig.draft(WIDEN_FURNISHED));
+            rig.database.alter("GRANT USAGE ON SCHEMA switchbacknew_things TO application");
             rig.database.write("CREATE TEMP TABLE seen AS SELECT code FROM switchbacknew_things.orders;"
                     + "SELECT 1 / (array_agg(code ORDER BY code) = '{a,b}')::integer FROM seen");
             assertThatThrownBy(() -> rig.database.write("DELETE FROM switchbacknew_things.\"Order lines\""))
@@ -121,7 +122,7 @@ class ReplacementTest {
         try (Rig rig = plain("")) {
             rig.adopt()
                     .migrate(rig.draft("ALTER TABLE orders ALTER total TYPE numeric(9, 2) USING total::numeric(9, 2)"));
-            assertThatThrownBy(() -> rig.database.write("UPDATE switchbacknew_things.orders SET total = 1.5"))
+            assertThatThrownBy(() -> rig.database.alter("UPDATE switchbacknew_things.orders SET total = 1.5"))
                     .hasMessageContaining("does not fit the layout original");
             rig.verify().contract();
             assertThat(rig.patch("1", "{\"total\": 1.5}").record()).contains("1.50");

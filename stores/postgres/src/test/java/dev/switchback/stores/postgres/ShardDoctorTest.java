@@ -22,6 +22,8 @@ class ShardDoctorTest {
             create_right       | REVOKE CREATE ON DATABASE {db} FROM {role}
             plpgsql            | REVOKE USAGE ON LANGUAGE plpgsql FROM PUBLIC
             schema_right       | REVOKE CREATE ON SCHEMA public FROM pg_database_owner
+            search_path        | GRANT CREATE ON SCHEMA public TO PUBLIC
+            search_path        | GRANT CREATE ON SCHEMA public TO application
             ownership          | ALTER TABLE "Notes" OWNER TO application
             connections        | ALTER DATABASE {db} CONNECTION LIMIT 10
             synchronous_commit | ALTER DATABASE {db} SET synchronous_commit = off

@@ -150,7 +150,7 @@ class WholeStatementTest {
 
     @Test
     void aRecordThatWaitsForTheCommitIsNotOverwrittenFromTheNewTables() throws SQLException {
-        retypeLists().cutOver();
+        retypeLists().cutOver().database.alter("GRANT USAGE ON SCHEMA switchbacknew_things TO application");
         assertRefused(
                 "UPDATE lists SET n = -1 WHERE id = 1; UPDATE switchbacknew_things.lists SET place = 0 WHERE id = 1");
     }

@@ -10,7 +10,7 @@ import java.util.List;
 
 /** Fills in publications.sql and backups.sql, which keep our tables from stopping what takes in a whole database. */
 public record Neighbours(Session session, Names names) {
-    private record Identity(String statement, boolean isNew, boolean published) {}
+    private record Alteration(String statement, boolean isNew, boolean published) {}
 
     /** Why our own tables, and these to be made or widened, would stop a subscriber. */
     public static List<Blocker> subscribersAtRisk(Session session, List<String> made, List<String> widened) {
@@ -42,7 +42,6 @@ public record Neighbours(Session session, Names names) {
     public void afterCreatingFunctions(List<String> oldTables) {
         Scope scope = scope(Sql.textArray(oldTables));
         runEach(scope.render("catalog/backups#admit"));
-        runEach(scope.render("catalog/backups#trigger_rights"));
         fitNewTables(scope);
     }
 
@@ -54,22 +53,23 @@ public record Neighbours(Session session, Names names) {
     /** For a transaction that has just run a plan's SQL. */
     public void afterCreatingLayout() {
         runEach(installed().render("catalog/backups#grants_on_new_tables"));
+        runEach(installed().render("catalog/backups#grants"));
     }
 
     /** A condition: there is something to {@link #follow}. */
     public String behind() {
         Scope scope = installed();
         return "EXISTS (\n%s\n) OR EXISTS (\n%s\n)"
-                .formatted(scope.render("catalog/publications#identities"), scope.render("catalog/backups#grants"));
+                .formatted(alterations(scope), scope.render("catalog/backups#grants"));
     }
 
     /** Catches up with later publications and rights, and with tables that an earlier release made. What is busy waits for the next look. */
     public void follow() {
         Scope scope = installed();
-        for (Identity identity : identities(scope)) {
+        for (Alteration alteration : dueAlterations(scope)) {
             try {
                 session.execute("SELECT set_config('lock_timeout', '%s', true); %s"
-                        .formatted(identity.published() ? "100ms" : "1ms", identity.statement()));
+                        .formatted(alteration.published() ? "100ms" : "1ms", alteration.statement()));
             } catch (StoreException e) {
                 if (e.kind() != StoreException.Kind.CONTENDED) {
                     throw e;
@@ -86,13 +86,19 @@ public record Neighbours(Session session, Names names) {
     }
 
     private void fitNewTables(Scope scope) {
-        session.execute(
-                Sql.lines(identities(scope).stream().filter(Identity::isNew).toList(), Identity::statement));
+        runEach(scope.render("catalog/backups#trigger_rights"));
+        session.execute(Sql.lines(
+                dueAlterations(scope).stream().filter(Alteration::isNew).toList(), Alteration::statement));
         runEach(scope.render("catalog/backups#grants"));
     }
 
-    private List<Identity> identities(Scope scope) {
-        return session.records(scope.render("catalog/publications#identities"), Identity.class);
+    private List<Alteration> dueAlterations(Scope scope) {
+        return session.records(alterations(scope), Alteration.class);
+    }
+
+    private static String alterations(Scope scope) {
+        return scope.render("catalog/publications#identities") + "\nUNION ALL\n"
+                + scope.render("catalog/backups#row_security");
     }
 
     private void runEach(String query) {
@@ -106,6 +112,8 @@ public record Neighbours(Session session, Names names) {
     private Scope scope(String tables) {
         Scope scope = names.scope()
                 .with("tables", tables)
+                .with("stagingName", Sql.literal(Sql.identifier(names.staging())))
+                .with("grantee", new Scope().render("catalog/backups#grantee"))
                 .with("stateName", Sql.literal(names.state()))
                 .with("codeName", Sql.literal(names.code()))
                 .with(

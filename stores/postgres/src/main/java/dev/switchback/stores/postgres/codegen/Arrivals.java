@@ -40,7 +40,7 @@ public record Arrivals(Blueprint blueprint) {
 
     /** These come before the other triggers, whose replacement makes every partition look new. */
     String triggers() {
-        Scope scope = scope().with("notStoring", new Scope().render("codegen/triggers#not_storing"));
+        Scope scope = scope().with("notStoring", new Trust(blueprint.keys().names()).notStoring());
         if (blueprint.next() == null) {
             return scope.render("codegen/arrivals#forget");
         }

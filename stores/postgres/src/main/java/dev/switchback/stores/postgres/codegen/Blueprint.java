@@ -8,6 +8,7 @@ import dev.switchback.stores.postgres.catalog.MappedTable;
 import dev.switchback.stores.postgres.catalog.Mapping;
 import dev.switchback.stores.postgres.catalog.Neighbours;
 import dev.switchback.stores.postgres.catalog.Resolver;
+import dev.switchback.stores.postgres.catalog.SearchPath;
 import dev.switchback.stores.postgres.catalog.Table.Column;
 import dev.switchback.stores.postgres.jdbc.Errors;
 import dev.switchback.stores.postgres.jdbc.Session;
@@ -207,14 +208,9 @@ public record Blueprint(
         return move == null ? ordinary : MoveCode.scope(ordinary, keys, move);
     }
 
-    /** Our triggers run as the tables' owner, so a caller's temporary table must never stand in for a real one. */
-    public static void guardSearchPath(Session session) {
-        session.texts("SELECT set_config('search_path', current_setting('search_path') || ', pg_temp', true)");
-    }
-
     /** Creates the code schema and its functions. It locks none of the user's tables. */
     public void createFunctions(Session session) {
-        guardSearchPath(session);
+        SearchPath.guard(session);
         LayoutCode layouts = new LayoutCode(this);
         MoveCode moving = move == null ? null : new MoveCode(this, move, layouts);
         List<String> parts = new ArrayList<>(List.of(

@@ -10,7 +10,7 @@ import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.model.FactKey;
 import dev.switchback.stores.postgres.model.Move;
 import dev.switchback.stores.postgres.model.Replacement;
-import dev.switchback.stores.postgres.model.Transplant;
+import dev.switchback.stores.postgres.model.TriggerGuard;
 import dev.switchback.stores.postgres.sql.Names;
 import dev.switchback.stores.postgres.sql.Scope;
 import dev.switchback.stores.postgres.sql.Sql;
@@ -25,10 +25,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Fills in facts.sql, fact_kinds.sql and reach.sql: all that a shard's layouts, functions and verdict rest on. */
 public record Facts(Blueprint blueprint) {
-    /** As the server prints the condition of a {@code TriggerGuard}. */
-    private static final String GUARD =
-            "(current_setting('" + Transplant.LANDING + "'::text, true) IS DISTINCT FROM 'on'::text)";
-
     /** Functions of an earlier release know only the columns and rules, until the agents have replaced them. */
     public static boolean areKept(Session session, Names names) {
         return session.hasRelation(names.code() + ".agreed");
@@ -78,7 +74,8 @@ public record Facts(Blueprint blueprint) {
         Scope base = withKinds(blueprint.keys().names().scope())
                 .with("tables", Sql.textArray(blueprint.tableNames()))
                 .with("oldTables", Sql.textArray(blueprint.old().tableNames()))
-                .with("guard", Sql.literal(GUARD))
+                .with("guard", Sql.literal(TriggerGuard.AS_PRINTED))
+                .with("boundGuard", Sql.literal(new Trust(blueprint.keys().names()).boundGuardPattern()))
                 .with(
                         "documents",
                         blueprint

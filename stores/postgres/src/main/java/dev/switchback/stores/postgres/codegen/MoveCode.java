@@ -64,7 +64,7 @@ public record MoveCode(Blueprint blueprint, Move move, LayoutCode layouts) {
                 .with("isOld", move.isOld())
                 .with("sequences", Sql.textArray(sequences))
                 .with("hasSequences", !sequences.isEmpty())
-                .with("landing", Sql.literal(Transplant.LANDING));
+                .with("landing", new Trust(keys.names()).landing());
     }
 
     /** Adds {@code floor}, which every write's counter is above. */

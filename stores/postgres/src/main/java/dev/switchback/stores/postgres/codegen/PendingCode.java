@@ -15,7 +15,8 @@ record PendingCode(Blueprint blueprint) {
 
     /** Adds the statements that go around our own writes. */
     Scope aroundStoring(Scope scope) {
-        return scope.with("holdMirror", render(scope, "hold")).with("resumeMirror", render(scope, "resume"));
+        Scope entry = scope.with("storingEntry", new Trust(blueprint.keys().names()).storingEntry());
+        return scope.with("holdMirror", render(entry, "hold")).with("resumeMirror", render(entry, "resume"));
     }
 
     /** Adds the statements that go around a routed write's storing of these arrays of keys and records. */

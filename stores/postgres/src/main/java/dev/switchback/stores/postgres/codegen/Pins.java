@@ -31,7 +31,7 @@ public record Pins(Blueprint blueprint) {
                                 .render("shard/changes#pin_table"))
                 + Sql.lines(
                         mappings.toList(),
-                        mapping -> "CREATE VIEW " + viewOf(mapping) + " AS "
+                        mapping -> "CREATE VIEW " + viewOf(mapping) + " WITH (security_invoker) AS "
                                 + RecordForm.of(blueprint).query(mapping) + ";");
     }
 

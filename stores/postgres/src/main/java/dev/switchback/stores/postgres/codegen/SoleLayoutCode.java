@@ -45,6 +45,14 @@ record SoleLayoutCode(Blueprint blueprint) {
         }
         String few = ifAtMost(scope, FEW_ROWS, keys.ofFirst(event, FEW_ROWS));
         return scope.with("function", functionOf(table, event))
+                .with(
+                        "lockRoots",
+                        table.equals(blueprint.old().root())
+                                ? ""
+                                : scope.with("most", FEW_ROWS)
+                                        .with("batches", Sql.literal(keys.batches(event.transitionTables())))
+                                        .with("first", keys.ofFirst(event, FEW_ROWS))
+                                        .render(TEMPLATES + "lock_roots"))
                 .with("bumpOne", bump(scope, one, "epoch_of_one"))
                 .with("bumpFew", bump(scope, few, "epoch_of_one"))
                 .with("bumpMany", Sql.literal(bump(scope, "(" + keys.all(event) + ") k", "epoch_of_many")))

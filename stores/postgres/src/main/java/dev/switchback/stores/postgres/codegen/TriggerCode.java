@@ -4,6 +4,7 @@ import dev.switchback.protocol.spec.TableSpec;
 import dev.switchback.stores.postgres.catalog.MappedTable;
 import dev.switchback.stores.postgres.catalog.Mapping;
 import dev.switchback.stores.postgres.catalog.Probe;
+import dev.switchback.stores.postgres.catalog.SearchPath;
 import dev.switchback.stores.postgres.catalog.Table.Column;
 import dev.switchback.stores.postgres.catalog.Table.ForeignKey;
 import dev.switchback.stores.postgres.jdbc.Session;
@@ -18,23 +19,29 @@ public final class TriggerCode {
     private static final String STATEMENT = "FOR EACH STATEMENT";
     private static final String ROW = "FOR EACH ROW";
     private static final String ANY_WRITE = "BEFORE INSERT OR UPDATE OR DELETE";
-    private static final String NOT_STORING = new Scope().render("codegen/triggers#not_storing");
 
     private final Blueprint blueprint;
     private final Blueprint.@Nullable Migration migration;
     private final Scope scope;
     private final SoleLayoutCode sole;
+    private final Trust trust;
 
     public TriggerCode(Blueprint blueprint) {
         this.blueprint = blueprint;
         this.migration = blueprint.migration();
         this.scope = blueprint.scope();
         this.sole = new SoleLayoutCode(blueprint);
+        this.trust = new Trust(blueprint.keys().names());
     }
 
     String functions(Session session, LayoutCode layouts) {
-        List<String> parts = new ArrayList<>(
-                List.of(scope.render("catalog/subscriptions#functions"), scope.render("codegen/written#next_batch")));
+        List<String> parts = new ArrayList<>(List.of(
+                trust.functions(blueprint),
+                scope.render("catalog/subscriptions#functions"),
+                scope.render("codegen/written#next_batch")));
+        parts.add(
+                scope.with("rootKeyNames", Sql.textArray(blueprint.old().root().key()))
+                        .render("codegen/written#lock_roots_first"));
         if (blueprint.move() == null) {
             parts.add(scope.render("codegen/unfenced#table"));
             parts.add(scope.with("unadmitted", scope.render("codegen/unfenced#unadmitted"))
@@ -93,7 +100,7 @@ public final class TriggerCode {
                     "switchback_fill",
                     "BEFORE INSERT",
                     ROW,
-                    "(" + leavesOut("NEW.") + " OR " + noneGiven + ") AND " + NOT_STORING,
+                    "(" + leavesOut("NEW.") + " OR " + noneGiven + ") AND " + trust.notStoring(),
                     "fill()"));
         }
         for (MappedTable table : blueprint.newTables()) {
@@ -104,7 +111,7 @@ public final class TriggerCode {
                 all.add(afterWrites(table));
                 all.add(beforeWrites(table));
             } else {
-                all.add(trigger(table, "switchback_statement", ANY_WRITE, STATEMENT, NOT_STORING, "closed()"));
+                all.add(trigger(table, "switchback_statement", ANY_WRITE, STATEMENT, trust.notStoring(), "closed()"));
                 all.add(byRow(table, "closed()"));
             }
         }
@@ -143,7 +150,7 @@ public final class TriggerCode {
     }
 
     private String beforeWrites(MappedTable table) {
-        return trigger(table, "switchback_statement", ANY_WRITE, STATEMENT, NOT_STORING, "begin_statement()");
+        return trigger(table, "switchback_statement", ANY_WRITE, STATEMENT, trust.notStoring(), "begin_statement()");
     }
 
     private String afterWrites(MappedTable table) {
@@ -156,7 +163,7 @@ public final class TriggerCode {
                                 "switchback_" + event.word(),
                                 "AFTER " + event,
                                 event.referencing() + " " + STATEMENT,
-                                NOT_STORING,
+                                trust.notStoring(),
                                 (sole.applies() ? sole.functionOf(table, event) : general) + "()"))
                 + byRow(table, WrittenCode.name(blueprint, table, true) + "()");
     }
@@ -172,7 +179,8 @@ public final class TriggerCode {
     /** The one kind of trigger that a partition has from its first moment. partitions.sql takes over from it. */
     private String inLaterPartitions(MappedTable table, String function) {
         return table.table().partitioned()
-                ? trigger(table, "switchback_row", "AFTER INSERT OR UPDATE OR DELETE", ROW, NOT_STORING, function)
+                ? trigger(
+                        table, "switchback_row", "AFTER INSERT OR UPDATE OR DELETE", ROW, trust.notStoring(), function)
                 : "";
     }
 
@@ -267,7 +275,7 @@ public final class TriggerCode {
                                                 Sql.identifier(table.table().shortName()),
                                                 Sql.columns("", Pins.namesOf(table)),
                                                 table.name().equals(root.name()) ? row : pins.table(table))))
-                .with("path", session.texts("SHOW search_path").getFirst() + ", " + Sql.identifier(schema))
+                .with("path", SearchPath.followedBy(session, schema))
                 .with("loadOne", layouts.loadOneShown(query))
                 .with("key", keyOf(root, "NEW"))
                 .with("givesOldOnly", "(SELECT %s FROM %s t)".formatted(givesOldOnly(blueprint, root), row))

@@ -42,6 +42,7 @@ final class WrittenCode {
     String function() {
         Scope filled = scope.with("function", name(blueprint, table, byRow))
                 .with("ending", blueprint.migration() == null ? "" : ending())
+                .with("lockRoots", lockRoots("_keys"))
                 .with("oneRow", "")
                 .with("decide", "")
                 .with("each", scope.render(TEMPLATES + "mirror"))
@@ -67,6 +68,14 @@ final class WrittenCode {
     private String ending() {
         return scope.with("named", byRow ? "true" : scope.fill("${code}.end_statement(TG_RELID, TG_OP)"))
                 .render(TEMPLATES + "ending");
+    }
+
+    /** A writer of the new tables locks them in its own way. */
+    private String lockRoots(String ofKeys) {
+        return blueprint.old().has(table.name())
+                        && !table.equals(blueprint.old().root())
+                ? scope.with("keys", ofKeys).fill("_ignored := ${code}.lock_roots_first(${keys});")
+                : "";
     }
 
     private String render(String statements, String template) {
@@ -101,6 +110,7 @@ final class WrittenCode {
         Optional<MirrorRowCode> alone = MirrorRowCode.of(blueprint, layouts, table);
         return old.with("rowIdentity", alone.map(code -> code.identity("n.")).orElse(""))
                 .with("mirrorsRowAlone", alone.map(code -> code.call("_found")).orElse("false"))
+                .with("lockRoot", lockRoots("ARRAY[k]"))
                 .with("newKey", blueprint.keys().of("n.", table.key()))
                 .with("sameIdentity", identical(table.identity()))
                 .with("changesOldSide", blueprint.isDropped(table) ? "true" : "NOT " + identical(oldOnly))

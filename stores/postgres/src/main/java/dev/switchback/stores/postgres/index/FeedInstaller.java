@@ -11,6 +11,7 @@ import dev.switchback.stores.api.StoreException;
 import dev.switchback.stores.postgres.catalog.Keys;
 import dev.switchback.stores.postgres.catalog.Neighbours;
 import dev.switchback.stores.postgres.catalog.Probe;
+import dev.switchback.stores.postgres.catalog.SearchPath;
 import dev.switchback.stores.postgres.catalog.Shelf;
 import dev.switchback.stores.postgres.catalog.Table;
 import dev.switchback.stores.postgres.codegen.Blueprint;
@@ -140,7 +141,7 @@ public record FeedInstaller(Site site) {
     /** Creates the schema if need be, and gives the values for its templates. */
     private Scope prepare(Session session) {
         Keys.useOwnOperators(session, site.names(), List.of());
-        Blueprint.guardSearchPath(session);
+        SearchPath.guard(session);
         Keys keys = Keys.installed(session, site.names(), site.slicing());
         Scope scope = keys.scope()
                 .with("pinned", Blueprint.PINNED)

@@ -10,6 +10,7 @@ import dev.switchback.stores.postgres.catalog.Mapping;
 import dev.switchback.stores.postgres.catalog.SqlText;
 import dev.switchback.stores.postgres.catalog.Table;
 import dev.switchback.stores.postgres.jdbc.Session;
+import dev.switchback.stores.postgres.sql.Names;
 import dev.switchback.stores.postgres.sql.Scope;
 import dev.switchback.stores.postgres.sql.Sql;
 import java.util.ArrayList;
@@ -46,7 +47,7 @@ public record Staging(Session session, String schema, List<Replacement> replacem
     }
 
     public static String schemaOf(String dataset) {
-        return "switchbacknew_" + dataset;
+        return Names.of(dataset).staging();
     }
 
     /** The plan's SQL, such that the tables it makes under the old ones' names land here. */

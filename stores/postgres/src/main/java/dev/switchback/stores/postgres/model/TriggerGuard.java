@@ -10,8 +10,14 @@ import java.util.List;
 /**
  * Keeps the user's own triggers from firing a second time when a record lands from the other store. A trigger that
  * reaches a table outside the dataset is left alone, because it exists in only one of the stores.
+ *
+ * <p>This is the guard as a move's design stores it. trust.sql binds it to its dataset in the transaction that installs it.
  */
 public record TriggerGuard(List<Attachment> triggers) {
+    /** As the server prints the condition. */
+    public static final String AS_PRINTED =
+            "(current_setting(" + Sql.literal(Transplant.LANDING) + "::text, true) IS DISTINCT FROM 'on'::text)";
+
     private static final String NOT_LANDING =
             "current_setting(" + Sql.literal(Transplant.LANDING) + ", true) IS DISTINCT FROM 'on'";
     private static final String WHEN = " WHEN ";

@@ -4,6 +4,7 @@ import dev.switchback.protocol.ProblemException;
 import dev.switchback.protocol.doctor.Finding;
 import dev.switchback.stores.api.StoreException;
 import dev.switchback.stores.postgres.catalog.Neighbours;
+import dev.switchback.stores.postgres.catalog.SearchPath;
 import dev.switchback.stores.postgres.catalog.Subscriptions;
 import dev.switchback.stores.postgres.catalog.Table;
 import dev.switchback.stores.postgres.jdbc.Server;
@@ -63,6 +64,13 @@ public record ShardDoctor(String shard, String url) {
                 Objects.requireNonNullElse(freeDiskBytes, -1L)));
         Neighbours.subscribersAtRisk(session, List.of(), List.of())
                 .forEach(each -> findings.add(Finding.failure(shard, "publication", each.message(), each.next())));
+        SearchPath.exposures(session, found)
+                .forEach(each -> findings.add(new Finding(
+                        each.certain() ? Finding.Level.FAILURE : Finding.Level.WARNING,
+                        shard,
+                        "search_path",
+                        each.message(),
+                        each.next())));
         Subscriptions.feeding(session, found)
                 .forEach(each -> findings.add(Finding.warning(
                         shard,

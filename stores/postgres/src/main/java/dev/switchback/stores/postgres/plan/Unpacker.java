@@ -1,6 +1,7 @@
 package dev.switchback.stores.postgres.plan;
 
 import dev.switchback.stores.postgres.catalog.Attachment;
+import dev.switchback.stores.postgres.catalog.DefaultPrivileges;
 import dev.switchback.stores.postgres.catalog.Definition;
 import dev.switchback.stores.postgres.catalog.Definitions;
 import dev.switchback.stores.postgres.jdbc.Session;
@@ -23,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 /** Writes the statements that make a cargo on one new shard, given what that shard has already. */
 final class Unpacker {
     private static final int RELEASE_WITH_MAINTAIN = 17;
+    private static final Set<String> GRANTABLE = Set.of("TABLE", "SEQUENCE", "SCHEMA", "TYPE", "ROUTINE");
 
     private final Map<String, Boolean> roles;
     private final int release;
@@ -66,6 +68,10 @@ final class Unpacker {
         missing.forEach(object -> all.add(Objects.requireNonNull(object.sql())));
         all.addAll(cargo.ownerships());
         cargo.beforeCopy().forEach(attachment -> all.add(attachment.statements()));
+        all.add(DefaultPrivileges.revokeOn(missing.stream()
+                .filter(object -> GRANTABLE.contains(Objects.toString(object.keyword())))
+                .map(object -> object.keyword() + " " + object.identity())
+                .toList()));
         for (Definition object : missing) {
             all.add(Objects.requireNonNullElse(object.comments(), ""));
             all.addAll(grants(object));

@@ -17,6 +17,7 @@ import dev.switchback.stores.postgres.catalog.MappedTable;
 import dev.switchback.stores.postgres.catalog.Mapping;
 import dev.switchback.stores.postgres.catalog.Neighbours;
 import dev.switchback.stores.postgres.catalog.Resolver;
+import dev.switchback.stores.postgres.catalog.SearchPath;
 import dev.switchback.stores.postgres.catalog.Table;
 import dev.switchback.stores.postgres.catalog.Table.Column;
 import dev.switchback.stores.postgres.jdbc.Session;
@@ -85,6 +86,7 @@ public record DatasetCheck(DatasetSpec dataset, StoreSpec store) {
         Keys keys = keysOf(session, names, slicing, rootSpec);
         Mapping mapping = Resolver.plain(session, names, slicing.keyColumns())
                 .resolve(Layout.adopted(new LayoutId(0), dataset), null);
+        SearchPath.requireSafe(session, mapping.tableNames());
 
         Refusals refusals = new Refusals();
         if (!keys.columns().stream().allMatch(Column::notNull)

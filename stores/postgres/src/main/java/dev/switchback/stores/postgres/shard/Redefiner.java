@@ -3,7 +3,9 @@ package dev.switchback.stores.postgres.shard;
 import dev.switchback.protocol.ProblemException;
 import dev.switchback.stores.api.LockAttempt;
 import dev.switchback.stores.api.StoreException;
+import dev.switchback.stores.postgres.catalog.DefaultPrivileges;
 import dev.switchback.stores.postgres.codegen.Facts;
+import dev.switchback.stores.postgres.codegen.Trust;
 import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.model.Alteration;
 import dev.switchback.stores.postgres.model.FactKey;
@@ -112,9 +114,10 @@ public record Redefiner(Names names, List<Redefinition> wanted) {
                 requireSameFunction(session, each);
             } else {
                 make(session, each);
+                revokeDefaults(session, each);
             }
         }
-        session.execute("SET LOCAL check_function_bodies = on");
+        session.execute("SET LOCAL check_function_bodies = on;" + new Trust(names).bindGuards());
         if (!toCompare.isEmpty()) {
             Map<FactKey, Held> after = held(session);
             toCompare.forEach(each -> requireEqual(each, after.get(each.key())));
@@ -190,6 +193,15 @@ public record Redefiner(Names names, List<Redefinition> wanted) {
             } else {
                 throw e;
             }
+        }
+    }
+
+    /** The rights that it has where it was first made are carried after it. */
+    private static void revokeDefaults(Session session, Redefinition made) {
+        FactKey key = made.key();
+        if (made.isNew() && (key.kind().equals("partition") || key.kind().equals("function"))) {
+            session.execute(DefaultPrivileges.revokeOn(
+                    List.of(key.kind().equals("partition") ? "TABLE " + key.name() : "ROUTINE " + key.holder())));
         }
     }
 

@@ -34,6 +34,11 @@ public record Names(String dataset, String state, String code) {
         return Sql.identifier("switchbacksql_" + dataset);
     }
 
+    /** Where a table waits to take an old one's name. It is not quoted. */
+    public String staging() {
+        return "switchbacknew_" + dataset;
+    }
+
     /** The schema of what feeds search indexes. */
     public String feed() {
         return Sql.identifier("switchbackix_" + dataset);

@@ -1,4 +1,5 @@
 -- pg_dump fails on the first table that it may not read, so whoever could dump a database before we came may read what we add.
+-- Nobody gets more than that, whatever default privileges say.
 
 -- name: our_relations
 -- By way of pg_depend, because pg_class has no index that begins with the schema.
@@ -8,7 +9,8 @@ WHERE refclassid = 'pg_namespace'::regclass AND refobjid = ANY (${ourSchemas}) A
 -- name: may_read
 -- A condition on the role r: it sees every row of the tables, and so learns nothing from ours.
 NOT EXISTS (SELECT FROM unnest(${tables}) name JOIN pg_class c ON c.oid = to_regclass(name)
-            WHERE NOT has_table_privilege(r.oid, c.oid, 'SELECT') OR c.relrowsecurity AND NOT r.rolbypassrls AND NOT pg_has_role(r.oid, c.relowner, 'USAGE'))
+            WHERE NOT has_table_privilege(r.oid, c.oid, 'SELECT') OR NOT has_schema_privilege(r.oid, c.relnamespace, 'USAGE')
+               OR c.relrowsecurity AND NOT r.rolbypassrls AND NOT pg_has_role(r.oid, c.relowner, 'USAGE'))
 
 -- name: admit
 -- The owners of the tables and of the database, and a role that may read every table and write none of these.
@@ -28,13 +30,47 @@ SELECT oid, rolname FROM (${admitted}) r WHERE may_read
 
 -- name: grants
 -- A role that may no longer read the dataset keeps the schemas, and so reads our tables again once it may.
-SELECT DISTINCT format(CASE WHEN r.may_read THEN 'GRANT USAGE ON SCHEMA %s TO %I; GRANT SELECT ON %s TO %2$I;' ELSE 'REVOKE SELECT ON %3$s FROM %2$I CASCADE;' END,
-                       o.schema::regnamespace, r.rolname, o.oid::regclass)
-FROM (${admitted} OFFSET 0) r, LATERAL (SELECT * FROM (${ourRelations}) o WHERE r.oid IS NOT NULL OFFSET 0) o
+SELECT format('GRANT USAGE ON SCHEMA %s TO %I; GRANT SELECT ON %s TO %2$I;', o.schema::regnamespace, r.rolname, o.oid::regclass)
+FROM (${readers} OFFSET 0) r, LATERAL (SELECT * FROM (${ourRelations}) o WHERE r.oid IS NOT NULL OFFSET 0) o
 WHERE (SELECT relkind FROM pg_class WHERE oid = o.oid) IN ('r', 'S')
-  AND CASE WHEN r.may_read THEN NOT (has_table_privilege(r.oid, o.oid, 'SELECT') AND has_schema_privilege(r.oid, o.schema, 'USAGE'))
-           ELSE EXISTS (SELECT FROM pg_class c, aclexplode(c.relacl) x
-                        WHERE c.oid = o.oid AND (x.grantee, x.grantor, x.privilege_type) = (r.oid, c.relowner, 'SELECT') AND x.grantee <> c.relowner) END
+  AND NOT (has_table_privilege(r.oid, o.oid, 'SELECT') AND has_schema_privilege(r.oid, o.schema, 'USAGE'))
+UNION
+-- The owner of a waiting table keeps its schema, since foreign keys are checked as that role.
+SELECT format(CASE WHEN r.may_read THEN 'GRANT USAGE ON SCHEMA %I TO %I;' ELSE 'REVOKE USAGE ON SCHEMA %I FROM %I;' END, n.nspname, r.rolname)
+FROM (${admitted} OFFSET 0) r JOIN pg_namespace n ON n.oid = to_regnamespace(${stagingName})
+WHERE CASE WHEN r.may_read THEN NOT has_schema_privilege(r.oid, n.oid, 'USAGE')
+           ELSE EXISTS (SELECT FROM aclexplode(n.nspacl) x WHERE (x.grantee, x.grantor, x.privilege_type) = (r.oid, n.nspowner, 'USAGE'))
+                AND NOT EXISTS (SELECT FROM unnest(${tables}) name JOIN pg_class c ON c.oid = to_regclass(name) WHERE c.relowner = r.oid) END
+UNION
+SELECT format('REVOKE %s ON %s FROM %s CASCADE;', x.privilege_type, o.oid::regclass, ${grantee})
+FROM (${ourRelations}) o, LATERAL (SELECT relacl, relowner FROM pg_class WHERE oid = o.oid OFFSET 0) c, aclexplode(c.relacl) x
+WHERE x.grantee <> c.relowner AND x.grantor = c.relowner
+  AND NOT (x.privilege_type = 'SELECT' AND EXISTS (SELECT FROM pg_roles r WHERE r.oid = x.grantee AND ${mayRead}))
+UNION
+-- Whoever may create in our schema passes for one of us.
+SELECT format('REVOKE CREATE ON SCHEMA %I FROM %s CASCADE;', nspname, ${grantee}) FROM pg_namespace n, aclexplode(nspacl) x
+WHERE n.oid = ANY (${ourSchemas} || to_regnamespace(${sqlName})::oid) AND x.privilege_type = 'CREATE' AND x.grantee <> nspowner AND x.grantor = nspowner
+UNION
+-- An earlier release opened the waiting tables' schema to all.
+SELECT format('REVOKE ALL ON SCHEMA %I FROM PUBLIC;', nspname) || concat((
+         SELECT string_agg(DISTINCT format('GRANT USAGE ON SCHEMA %I TO %s;', nspname, relowner::regrole), '')
+         FROM unnest(${tables}) name JOIN pg_class c ON c.oid = to_regclass(name)))
+FROM pg_namespace n, aclexplode(nspacl) x WHERE n.oid = to_regnamespace(${stagingName}) AND x.grantee = 0 AND x.grantor = nspowner
+
+-- name: grantee
+CASE x.grantee WHEN 0 THEN 'PUBLIC' ELSE x.grantee::regrole::text END
+
+-- name: row_security
+-- A member of pg_read_all_data needs no grant. So while the dataset hides rows, our tables that hold keys or values hide all of theirs.
+-- pg_dump fails on a table that hides rows from it, so these then belong to the dataset's owner.
+SELECT concat(format('ALTER TABLE %s %s ROW LEVEL SECURITY;', o.oid::regclass, CASE WHEN hides THEN 'ENABLE' ELSE 'DISABLE' END),
+              CASE WHEN hides AND NOT pg_has_role(owner, c.relowner, 'USAGE') THEN
+                format('GRANT ALL ON SCHEMA %s TO %s; ALTER TABLE %s OWNER TO %2$s; REVOKE CREATE ON SCHEMA %1$s FROM %2$s;',
+                       o.schema::regnamespace, owner::regrole, o.oid::regclass) END) AS statement,
+       age(c.xmin) <= 0 AS is_new, false AS published
+FROM (SELECT bool_or(relrowsecurity), min(relowner) FILTER (WHERE relrowsecurity) FROM unnest(${tables}) name JOIN pg_class c ON c.oid = to_regclass(name)) dataset(hides, owner),
+     (${ourRelations}) o, LATERAL (SELECT relowner, xmin FROM pg_class WHERE oid = o.oid AND relkind = 'r' AND relrowsecurity <> hides OFFSET 0) c
+WHERE EXISTS (SELECT FROM pg_attribute WHERE attrelid = o.oid AND attname IN ('k1', 'keys', 'label', 'parts', 'upto'))
 
 -- name: grants_on_new_tables
 -- Of those that this transaction has made.
@@ -43,8 +79,9 @@ WHERE c.relkind IN ('r', 'p', 'S') AND age(c.xmin) <= 0 AND c.relowner = quote_i
 
 -- name: trigger_rights
 -- These run as our role, so a reader must not put them on a table of its own. A table's owner needs them to add a partition.
-SELECT format('REVOKE ALL ON FUNCTION %s FROM PUBLIC;', p.oid::regprocedure)
+SELECT format('REVOKE ALL ON FUNCTION %s FROM %s CASCADE;', p.oid::regprocedure,
+              concat_ws(', ', 'PUBLIC', (SELECT string_agg(${grantee}, ', ') FROM aclexplode(p.proacl) x WHERE x.grantee <> p.proowner)))
        || concat((SELECT string_agg(DISTINCT format('GRANT EXECUTE ON FUNCTION %s TO %s;', p.oid::regprocedure, relowner::regrole), '')
                   FROM unnest(${tables}) name JOIN pg_class c ON c.oid = to_regclass(name)))
 FROM pg_depend d JOIN pg_proc p ON (p.tableoid, p.oid) = (d.classid, d.objid)
-WHERE (d.refclassid, d.refobjid) = ('pg_namespace'::regclass, to_regnamespace(${codeName})) AND p.prosecdef AND p.prorettype = 'trigger'::regtype
+WHERE d.refclassid = 'pg_namespace'::regclass AND d.refobjid = ANY (${ourSchemas}) AND age(p.xmin) <= 0 AND p.prosecdef AND p.prorettype = 'trigger'::regtype

@@ -73,7 +73,7 @@ UNION ALL
 SELECT g.tableoid, g.oid, t.holder, t.root, part.*
 FROM t JOIN pg_trigger g ON g.tgrelid = t.oid AND NOT g.tgisinternal AND g.tgparentid = 0
 JOIN pg_proc p ON p.oid = g.tgfoid AND p.pronamespace::regnamespace::text !~ '^"?switchback[a-z]*_',
-LATERAL (SELECT pg_get_triggerdef(g.oid), format('DROP TRIGGER IF EXISTS %I ON %s;', g.tgname, t.holder)) held(text, dropping),
+LATERAL (SELECT regexp_replace(pg_get_triggerdef(g.oid), ${boundGuard}, ${guard}), format('DROP TRIGGER IF EXISTS %I ON %s;', g.tgname, t.holder)) held(text, dropping),
 LATERAL (SELECT replace(replace(held.text, ' WHEN (' || ${guard} || ')', ''), ${guard} || ' AND ', '') || ';',
                 E'\nALTER TABLE ' || t.holder || CASE g.tgenabled WHEN 'D' THEN ' DISABLE' WHEN 'A' THEN ' ENABLE ALWAYS' WHEN 'R' THEN ' ENABLE REPLICA' END
                   || format(' TRIGGER %I;', g.tgname)) own(text, state),

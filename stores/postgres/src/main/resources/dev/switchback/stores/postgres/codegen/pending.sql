@@ -14,10 +14,10 @@
 -- Any role can change a setting, and a trigger can be turned off. So no write rests on the entries: what is left is mirrored at commit.
 
 -- name: hold
-    _ignored := set_config(${underWay}, concat('(storing)', current_setting(${underWay}, true)), true);
+    _ignored := set_config(${underWay}, concat(${storingEntry}, current_setting(${underWay}, true)), true);
 
 -- name: resume
-    _ignored := set_config(${underWay}, ${code}.without_entry(current_setting(${underWay}, true), '(storing)'), true);
+    _ignored := set_config(${underWay}, ${code}.without_entry(current_setting(${underWay}, true), ${storingEntry}), true);
 
 -- name: mirror_noted
   IF current_setting(${lastNote}, true) <> '' AND concat(current_setting(${underWay}, true)) = '' THEN

@@ -23,6 +23,7 @@ BEGIN
   IF pg_catalog.current_setting('transaction_isolation') OPERATOR(pg_catalog.<>) 'read committed' THEN
     PERFORM ${code}.enter_on_own_path() FROM ${rows} LIMIT 1;
   END IF;
+${lockRoots}
   ${bumpOne};
   IF FOUND THEN
     RETURN NULL;
@@ -38,6 +39,15 @@ ${noting}
   EXECUTE ${bumpMany};
   RETURN NULL;
 END $switchback$;
+
+-- name: lock_roots
+  IF EXISTS (SELECT FROM ${rows} OFFSET ${most}) THEN
+    FOR _noted IN EXECUTE ${batches} LOOP
+      PERFORM ${code}.lock_roots_first(_noted);
+    END LOOP;
+  ELSE
+    PERFORM ${code}.lock_roots_first(ARRAY(SELECT ROW(${keyNames})::${code}.key FROM (${first}) k));
+  END IF;
 
 -- name: bump
 INSERT INTO ${state}.versions AS v

@@ -4,9 +4,6 @@
 CREATE OR REPLACE TRIGGER ${name} ${event} ON ${table} ${scope}
 WHEN (${condition}) EXECUTE FUNCTION ${code}.${function};
 
--- name: not_storing
-current_setting('switchback.storing', true) IS DISTINCT FROM pg_trigger_depth()::text
-
 -- name: refuse_unmirrored
 -- The new tables are committed before mirroring starts, and a write to them in between would reach no other layout.
 CREATE FUNCTION ${code}.refuse_unmirrored() RETURNS trigger LANGUAGE plpgsql AS $switchback$

@@ -14,6 +14,16 @@ BEGIN
   RETURN _keys;
 END $switchback$;
 
+-- name: lock_roots_first
+-- A writer of the root holds that row before its trigger takes the version row. A writer of a further table must take the two in the
+-- same order, or it would deadlock when it went on to the root. A root that was renamed must not fail its write.
+CREATE FUNCTION ${code}.lock_roots_first(_keys ${code}.key[]) RETURNS void LANGUAGE plpgsql ${pinned} AS $switchback$
+BEGIN
+  IF ${rootKeyNames} <@ ARRAY(SELECT attname::text FROM pg_attribute WHERE attrelid = to_regclass(${rootName})) THEN
+    PERFORM ${code}.lock_roots(_keys);
+  END IF;
+END $switchback$;
+
 -- name: function
 CREATE FUNCTION ${code}.${function}() RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER ${pinned} AS $switchback$
 #variable_conflict use_column
@@ -36,6 +46,7 @@ ${collect}
 ${noting}
 ${decide}
   WHILE _keys <> '{}' LOOP
+${lockRoots}
 ${each}
     _keys := ${code}.next_batch(_batches);
   END LOOP;
@@ -99,6 +110,7 @@ ${statements}
         k := _found._key;
         _old_side := _found._old_side;
 ${noteOldSide}
+${lockRoot}
         INSERT INTO ${state}.versions AS v VALUES (${keyOfK}, _found._epoch, 1, ${mirror})
         ${onConflict};
         IF NOT ${mirrorsRowAlone} THEN

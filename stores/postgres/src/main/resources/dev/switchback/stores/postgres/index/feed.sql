@@ -35,7 +35,7 @@ CREATE TABLE ${feed}.misfits (
   layout bigint, ${keyDefinition}, epoch bigint NOT NULL, counter bigint NOT NULL, label text NOT NULL, reason text NOT NULL,
   PRIMARY KEY (layout, ${keyNames}));
 
-CREATE VIEW ${feed}.standing_misfits AS
+CREATE VIEW ${feed}.standing_misfits WITH (security_invoker) AS
   SELECT * FROM ${feed}.misfits k
   WHERE NOT EXISTS (SELECT FROM ${state}.versions t WHERE ${versionMatches} AND (t.epoch, t.counter) > (k.epoch, k.counter) OFFSET 0);
 

@@ -1,7 +1,7 @@
 -- Living with an ALTER TABLE that someone runs during a migration, and telling what it did.
 
 -- name: pin_table
-CREATE VIEW ${view} AS SELECT ${columns}, ctid, tableoid FROM ${table};
+CREATE VIEW ${view} WITH (security_invoker) AS SELECT ${columns}, ctid, tableoid FROM ${table};
 
 -- name: views
 -- The old tables' new rules, which the new layout would otherwise silently lack.

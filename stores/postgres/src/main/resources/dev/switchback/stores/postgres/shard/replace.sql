@@ -1,8 +1,17 @@
 -- A new table that takes an old one's name. It waits in a schema of its own, and contract moves it into the old one's place.
 
 -- name: create
+-- The schema is closed, since a table here would outlast a right that is revoked on the old one, or on its schema.
 CREATE SCHEMA ${staging};
-GRANT USAGE ON SCHEMA ${staging} TO PUBLIC;
+DO $replace$
+DECLARE
+  _role text;
+BEGIN
+  FOR _role IN SELECT DISTINCT CASE grantee WHEN 0 THEN 'PUBLIC' ELSE grantee::regrole::text END
+               FROM pg_namespace n, aclexplode(nspacl) WHERE n.oid = ${stagingName}::regnamespace AND grantee <> nspowner LOOP
+    EXECUTE format('REVOKE ALL ON SCHEMA %s FROM %s', ${stagingName}, _role);
+  END LOOP;
+END $replace$;
 SELECT set_config('search_path', ${stagingName} || ', ' || ${path}, true);
 ${create}
 ;
@@ -57,7 +66,7 @@ WHERE (o.oid = old_id OR o.oid IN (SELECT indexrelid FROM pg_index WHERE indreli
 -- The old table's owner, row security and settings. A storage option that the plan gave stays.
 ${pair},
 old AS (SELECT c.* FROM pair, pg_class c WHERE c.oid = old_id)
-SELECT format('GRANT CREATE ON SCHEMA %s TO %s; ALTER TABLE %s OWNER TO %2$s;', f.relnamespace::regnamespace, old.relowner::regrole, f.oid::regclass)
+SELECT format('GRANT USAGE, CREATE ON SCHEMA %s TO %s; ALTER TABLE %s OWNER TO %2$s;', f.relnamespace::regnamespace, old.relowner::regrole, f.oid::regclass)
 FROM old, family f WHERE f.relowner <> old.relowner
 UNION ALL
 SELECT format('ALTER TABLE %s %s ROW LEVEL SECURITY, %s ROW LEVEL SECURITY;', new_id,
