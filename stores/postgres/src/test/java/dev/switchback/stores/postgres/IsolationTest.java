@@ -3,6 +3,7 @@ package dev.switchback.stores.postgres;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.switchback.protocol.Json;
+import dev.switchback.stores.api.StoreException;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
@@ -36,7 +37,8 @@ class IsolationTest {
         Hosting.POOLED.run(() -> {
             try (Rig rig = new Rig(SCHEMA, TABLES)) {
                 Depositors depositors = new Depositors(rig.database, level);
-                depositors.around(rig::adopt, () -> rig.expand(Fixtures.plan(SPLIT)), rig::copy, rig::verify);
+                depositors.around(
+                        rig::adopt, () -> rig.expand(Fixtures.plan(SPLIT)), () -> copyUntilDone(rig), rig::verify);
                 depositors.around(rig::cutOver, rig::rollBack);
                 String deposits = depositors.stop();
                 assertThat(rig.verify().mirror().faults()).isEmpty();
@@ -61,6 +63,20 @@ class IsolationTest {
                 assertThat(rig.old.texts("SELECT sum(balance) FROM accounts")).containsExactly(deposits);
             }
         });
+    }
+
+    /** A chunk yields to a writer that holds one of its records, and the agent then goes on from there. */
+    private static void copyUntilDone(Rig rig) {
+        while (true) {
+            try {
+                rig.copy();
+                return;
+            } catch (StoreException e) {
+                if (e.kind() != StoreException.Kind.CONTENDED) {
+                    throw e;
+                }
+            }
+        }
     }
 
     /** Each committed transaction adds one to a balance. */
