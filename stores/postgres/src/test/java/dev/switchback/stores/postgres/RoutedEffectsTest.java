@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.switchback.protocol.Json;
 import dev.switchback.protocol.data.Operation;
+import dev.switchback.protocol.data.RecordResult;
 import dev.switchback.stores.api.StoreException;
 import java.sql.SQLException;
 import java.util.List;
@@ -173,6 +174,32 @@ class RoutedEffectsTest {
             form.patch(rig, "{\"note\": \"c\"}");
             assertThat(rig.database.texts("SELECT n FROM lines ORDER BY 1")).containsExactly("1", "2", "9");
         }
+    }
+
+    @Test
+    void theReplyShowsWhatADeferredTriggerWrote() throws SQLException {
+        try (Rig rig = orders(ADD_UP.replace("CREATE TRIGGER", "CREATE CONSTRAINT TRIGGER")
+                .replace("FOR EACH ROW", "INITIALLY DEFERRED FOR EACH ROW"))) {
+            assertThat(rig.patch("1", "{" + FIRST_LINE + "}")).matches(reply -> isAsStored(reply, rig.get("1")));
+
+            Operation[] emptied = {write(rig, PATCH, 1, "{\"lines\": []}"), write(rig, PATCH, 2, "{" + FIRST_LINE + "}")
+            };
+            assertThat(Rig.served(rig.batch(emptied)))
+                    .satisfiesExactly(
+                            first -> assertThat(isAsStored(first, rig.get("1"))).isTrue(),
+                            second ->
+                                    assertThat(isAsStored(second, rig.get("2"))).isTrue());
+
+            assertThat(rig.group(write(rig, PATCH, 1, "{" + FIRST_LINE + "}"), write(rig, PATCH, 1, "{\"lines\": []}")))
+                    .extracting(reply -> Rig.served(reply).getFirst().record())
+                    .satisfiesExactly(
+                            first -> assertThat(first).contains("\"total\":10"),
+                            second -> assertThat(second).contains("\"total\":0"));
+        }
+    }
+
+    private static boolean isAsStored(RecordResult reply, RecordResult read) {
+        return reply.version().equals(read.version()) && reply.record().equals(read.record());
     }
 
     private static Rig orders(String more) throws SQLException {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.switchback.protocol.Json;
+import dev.switchback.protocol.data.DataReply;
 import dev.switchback.protocol.data.Operation;
 import dev.switchback.stores.api.StoreException;
 import dev.switchback.stores.postgres.RoutedEffectsTest.Form;
@@ -30,7 +31,7 @@ class UnshownRowsTest {
                  "tables": {
                    "emails": {"record_key": ["id"], "rows": "SELECT id, 'home' AS kind, email, false AS seen FROM record"},
                    "phones": {"record_key": ["id"], "rows": "SELECT id, place, phone FROM record, unnest(phones) WITH ORDINALITY u(phone, place)"}},
-                 "record": "SELECT id, name, (SELECT email FROM emails e WHERE e.id = p.id AND kind = 'home') AS email, ARRAY(SELECT phone FROM phones f WHERE f.id = p.id AND place < 100 ORDER BY place) AS phones FROM people p"}""")));
+                 "record": "SELECT id, name, (SELECT email FROM emails e WHERE e.id = p.id AND kind = 'home') AS email, ARRAY(SELECT phone FROM phones f WHERE f.id = p.id AND place < 100 ORDER BY place) AS phones FROM people p WHERE name <> 'hidden'"}""")));
         rig.contract();
         rig.database.write("INSERT INTO emails VALUES (1, 'work', 'a@work', true); UPDATE emails SET seen = true");
     }
@@ -82,6 +83,31 @@ class UnshownRowsTest {
     void aDeleteTakesAllOfARecordsRows() throws SQLException {
         Rig.served(rig.batch(rig.operation(Operation.Kind.DELETE, List.of("1"), null)));
         assertThat(emails()).isEmpty();
+    }
+
+    @Test
+    void aRootRowThatGivesNoRecordIsNotPatchedOrDeleted() throws SQLException {
+        rig.database.write("UPDATE people SET name = 'hidden' WHERE id = 1");
+        List<String> before = rig.database.rowsOf(rig.database.tables());
+        Operation patch = rig.operation(Operation.Kind.PATCH, List.of("1"), "{\"name\": \"Anne\"}");
+        Operation delete = rig.operation(Operation.Kind.DELETE, List.of("1"), null);
+        Operation create = new Operation(Operation.Kind.PUT, patch.key(), patch.epoch(), "{}", null, List.of("*"));
+        for (Operation write : List.of(patch, delete, create)) {
+            assertThat(List.of(rig.group(write).getFirst(), rig.batch(write)))
+                    .allMatch(reply -> reply instanceof DataReply.Failed failed
+                            && failed.problem().status() == (write.equals(create) ? 412 : 404));
+        }
+        assertThat(rig.database.rowsOf(rig.database.tables())).isEqualTo(before);
+
+        rig.put("1", "{\"name\": \"Anne\", \"email\": \"b@home\"}");
+        assertThat(emails()).contains("a@work t").hasSize(2);
+    }
+
+    @Test
+    void aListGoesOnPastSuchRows() throws SQLException {
+        rig.database.write(
+                "INSERT INTO people SELECT g, 'hidden' FROM generate_series(3, 300) g; INSERT INTO people VALUES (301, 'Cy')");
+        assertThat(rig.records().keySet()).containsExactly(List.of("1"), List.of("2"), List.of("301"));
     }
 
     private List<String> emails() throws SQLException {

@@ -4,6 +4,7 @@ import dev.switchback.protocol.spec.Layout;
 import dev.switchback.protocol.spec.TableSpec;
 import dev.switchback.stores.postgres.catalog.Table.Column;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 
 /**
@@ -14,6 +15,7 @@ import java.util.stream.Stream;
  * @param query reads every record
  * @param fields that query's columns
  * @param wholeFields those of them that are nothing but a further table's rows
+ * @param domains the type under each domain that a field or a column has, with its length or precision
  */
 public record Mapping(
         Layout layout,
@@ -21,10 +23,11 @@ public record Mapping(
         MappedTable root,
         String query,
         List<Column> fields,
-        List<String> wholeFields) {
+        List<String> wholeFields,
+        Map<String, String> domains) {
     /** The same tables, which give the record of another layout. */
     public Mapping giving(List<Column> record, List<String> whole) {
-        return new Mapping(layout, tables, root, query, record, whole);
+        return new Mapping(layout, tables, root, query, record, whole, domains);
     }
 
     /** The fields that are still whole in a layout that lacks these tables and columns. */

@@ -11,6 +11,7 @@ import dev.switchback.stores.postgres.sql.Scope;
 import dev.switchback.stores.postgres.sql.Sql;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -66,7 +67,23 @@ public record Resolver(
                 mappedRoot,
                 query,
                 fields,
-                whole.stream().map(each -> each.table().shortName()).toList());
+                whole.stream().map(each -> each.table().shortName()).toList(),
+                domains(Stream.of(
+                                fields.stream(),
+                                Stream.ofNullable(record).flatMap(List::stream),
+                                tables.stream().flatMap(each -> each.table().columns().stream()))
+                        .flatMap(columns -> columns)));
+    }
+
+    private Map<String, String> domains(Stream<Column> columns) {
+        Object types = columns.map(Column::type).distinct().toArray(String[]::new);
+        return session
+                .query(
+                        new Scope().render("catalog/catalog#domains"),
+                        row -> Map.entry(row.getString(1), row.getString(2)),
+                        types)
+                .stream()
+                .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue));
     }
 
     private Found find(TableSpec spec) {

@@ -175,7 +175,7 @@ public record Blueprint(
     public Scope scope() {
         MappedTable root = old.root();
         Scope ordinary = new PendingCode(this)
-                .aroundStoring(keys.scope())
+                .aroundStoring(OwnZone.switching(keys.scope()))
                 .with("fences", keys.names().state() + ".fences")
                 .with("reasonOfError", new Scope().render("codegen/layout#reason_of_error"))
                 .with("hearWarnings", new Scope().render("jdbc/session#hear_warnings"))
@@ -221,8 +221,8 @@ public record Blueprint(
                 new Facts(this).functions(session),
                 scope().with("shardOfPlacement", keys.shardOfText("placement")).render("codegen/fences#shared"),
                 moving == null ? scope().render("codegen/fences#in_one_database") : moving.fences(),
-                layouts.functions(),
-                new RoutedCode(this, layouts).functions()));
+                keepingAlive(session, layouts.functions()),
+                keepingAlive(session, new RoutedCode(this, layouts).functions())));
         if (moving == null) {
             parts.add(scope().with(
                             "versionsAfter",
@@ -234,14 +234,20 @@ public record Blueprint(
                     .render("codegen/upkeep#collect_tombstones"));
         }
         if (migration != null) {
-            parts.add(new MirrorCode(this, layouts).functions());
+            parts.add(keepingAlive(session, new MirrorCode(this, layouts).functions()));
         }
         if (moving != null) {
-            parts.add(moving.functions());
+            parts.add(keepingAlive(session, moving.functions()));
         }
-        parts.add(new TriggerCode(this).functions(session, layouts));
+        parts.add(keepingAlive(session, new TriggerCode(this).functions(session, layouts)));
         session.execute(
                 "CREATE SCHEMA " + keys.names().code() + ";\n" + new Rewrites(this).guarding(String.join("\n", parts)));
         new Neighbours(session, keys.names()).afterCreatingFunctions(old.tableNames());
+    }
+
+    /** The functions of a wide table take long to write, and the server ends a transaction that stays silent. */
+    private static String keepingAlive(Session session, String part) {
+        session.execute("SELECT");
+        return part;
     }
 }

@@ -13,7 +13,12 @@ record Effects(Blueprint blueprint) {
                                 blueprint.tables(),
                                 table -> "(to_regclass(" + Sql.literal(table.name()) + "), "
                                         + Sql.textArray(table.key()) + ")"))
+                .with("oldTables", Sql.textArray(blueprint.old().tableNames()))
                 .render("codegen/effects#functions");
+    }
+
+    String hasDeferredTriggers() {
+        return blueprint.scope().with("isPlain", isPlain()).render("codegen/effects#has_deferred_triggers");
     }
 
     /** A condition that the planner turns into a constant. */

@@ -49,7 +49,7 @@ final class LayoutCode {
         blueprint
                 .tables()
                 .forEach(table -> parts.add(scope.with("rowType", rowType(table))
-                        .with("definition", Sql.list(table.stored(), Column::definition))
+                        .with("definition", Sql.list(table.stored(), form::definition))
                         .render("codegen/layout#row_type")));
         parts.add(scope.with("columnTypes", Sql.list(old.tables(), LayoutCode::columnTypes))
                 .render("codegen/layout#types_hold"));
@@ -57,6 +57,7 @@ final class LayoutCode {
         parts.add(scope.render("codegen/backfill#cut_keys"));
         parts.add(load("old", old));
         parts.add(scope.with("shown", form.shown(false)).render("codegen/record_form#load_shown"));
+        parts.add(new ClockWordsInRecords(blueprint, this).functions());
         parts.add(new Effects(blueprint).functions());
         StoreCode storeOld = StoreCode.ofOld(blueprint, this);
         parts.add(storeOld.ofSet("store_old"));
@@ -106,8 +107,18 @@ final class LayoutCode {
         return scopeOf(table).render("codegen/layout#rows_of_key");
     }
 
+    /** The same, even if they depend on the clock. */
+    String uncheckedRowsOf(MappedTable table, String variable) {
+        return wanted(table, "(SELECT (" + variable + ").*)", "");
+    }
+
     private String wanted(MappedTable table, String records) {
+        return wanted(table, records, new ClockWordsInRecords(blueprint, this).condition(table));
+    }
+
+    private String wanted(MappedTable table, String records, String andReadsNoClock) {
         return scope.with("records", records)
+                .with("andReadsNoClock", andReadsNoClock)
                 .with("rows", form.holds(table) ? form.rows(table) : table.rows())
                 .with("fields", form.holds(table) ? "*" : form.shown(true))
                 .with(
@@ -115,7 +126,7 @@ final class LayoutCode {
                         Sql.list(
                                 table.stored(),
                                 column -> form.conversions().convert(table.name(), column, "q." + column.quoted())
-                                        + "::" + column.type() + column.collate() + " AS " + column.quoted()))
+                                        + "::" + form.typeOf(column) + column.collate() + " AS " + column.quoted()))
                 .render("codegen/layout#rows_of_records");
     }
 
@@ -206,7 +217,7 @@ final class LayoutCode {
     }
 
     private String differing(MappedTable table, String wanted, String held, String orDiffers) {
-        return scope.with("columns", Sql.columns("t.", table.storedNames()))
+        return scope.with("columns", Sql.list(table.stored(), column -> form.selected("t.", column)))
                 .with("identity", Sql.columns("", table.identity()))
                 .with("wanted", wanted)
                 .with("held", held)
@@ -220,8 +231,9 @@ final class LayoutCode {
 
     /** The columns in which two rows with one identity can differ. A key can be spelled anew, as when 1.0 becomes 1.00. */
     static List<Column> compared(MappedTable table) {
+        List<String> identity = table.identity();
         return table.stored().stream()
-                .filter(column -> !column.equalsExactly() || !table.identity().contains(column.name()))
+                .filter(column -> !column.equalsExactly() || !identity.contains(column.name()))
                 .toList();
     }
 
@@ -230,7 +242,7 @@ final class LayoutCode {
     }
 
     private String differs(Column column, boolean asElement) {
-        Scope named = scope.with("column", column.quoted());
+        Scope named = new Scope().with("column", column.quoted());
         if (column.equalsExactly()) {
             return named.render("codegen/layout#value_differs");
         }
@@ -239,7 +251,7 @@ final class LayoutCode {
         if (asElement) {
             return named.render("codegen/layout#element_differs");
         }
-        return named.render("codegen/layout#text_differs");
+        return named.with("text", form.asText(column).orElse("text")).render("codegen/layout#text_differs");
     }
 
     private static String columnTypes(MappedTable table) {

@@ -53,7 +53,12 @@ record MirrorRowCode(Blueprint blueprint, LayoutCode layouts, MappedTable old, M
                                 i -> "o." + Sql.identifier(identity.get(i)) + " = $" + (i + 1)))
                 .with("converted", converted("o.", next.stored()))
                 .with("assignments", Sql.list(assigned(), name -> "%s = r.%1$s".formatted(Sql.identifier(name))))
-                .with("heldColumns", Sql.columns("t.", assigned()))
+                .with(
+                        "heldColumns",
+                        Sql.list(
+                                assigned(),
+                                name -> "t." + Sql.identifier(name) + "::"
+                                        + layouts.form().typeOf(next.table().column(name))))
                 .with("wantedColumns", Sql.columns("r.", assigned()))
                 .with("convertedBack", converted("t.", old.table().columns()))
                 .with("oldColumns", Sql.columns("o.", Pins.namesOf(old)))

@@ -61,7 +61,17 @@ public record OwnZone(
         OwnZone found = read(session, names);
         String zone = Objects.requireNonNullElse(found.given, found.ofLog);
         return (found.isKept ? "" : function(names, found.isAllUtc(zone) ? null : zone)) + "\n"
-                + names.scope().render("codegen/own_zone#back_in_utc");
+                + switching(names.scope())
+                        .with(
+                                "givenToRole",
+                                new Scope().with("setting", "_name").render("model/conversions#given_to_role"))
+                        .render("codegen/own_zone#functions");
+    }
+
+    /** Adds {@code asTheUser} and {@code asPinned}, the expressions that change to the user's settings and back. */
+    static Scope switching(Scope scope) {
+        return scope.with("asTheUser", scope.render("codegen/own_zone#as_the_user"))
+                .with("asPinned", scope.render("codegen/own_zone#as_pinned"));
     }
 
     /** A column's default, as an expression that is evaluated in this zone. */
@@ -69,7 +79,7 @@ public record OwnZone(
         String typed = "(" + expression + ")::" + type;
         return READS_NO_ZONE.matcher(expression).matches()
                 ? typed
-                : names.scope().with("expression", typed).render("codegen/own_zone#evaluated");
+                : switching(names.scope()).with("expression", typed).render("codegen/own_zone#evaluated");
     }
 
     /** Runs statements of a transaction in this zone, which the user's checks may read. */

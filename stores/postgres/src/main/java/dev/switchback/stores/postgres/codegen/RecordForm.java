@@ -12,6 +12,7 @@ import dev.switchback.stores.postgres.sql.Scope;
 import dev.switchback.stores.postgres.sql.Sql;
 import java.nio.charset.StandardCharsets;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -28,6 +29,7 @@ import java.util.stream.Collectors;
  * @param fields as they are shown
  * @param whole the further tables that every layout has whole, whose rows the record holds as they are
  * @param exact false in a move that was designed before there was this form, which keeps the one that its stores agree on
+ * @param domains the type under each. Our own types have those, so that only a table runs a domain's checks.
  */
 public record RecordForm(
         String schema,
@@ -35,7 +37,8 @@ public record RecordForm(
         List<Column> fields,
         List<MappedTable> whole,
         boolean exact,
-        Conversions conversions) {
+        Conversions conversions,
+        Map<String, String> domains) {
 
     /** Two stores may spell money differently. Clients see it as their own store does, so only what travels has this setting. */
     public static final String MONEY = "lc_monetary = 'C'";
@@ -48,7 +51,7 @@ public record RecordForm(
     /** Of a layout that has no other beside it. */
     public static RecordForm alone(String schema, List<String> keyFields, Mapping only) {
         return new RecordForm(
-                schema, keyFields, only.fields(), tables(only, only.wholeFields()), true, Conversions.NONE);
+                schema, keyFields, only.fields(), tables(only, only.wholeFields()), true, Conversions.NONE, Map.of());
     }
 
     public static RecordForm of(Blueprint blueprint) {
@@ -61,6 +64,10 @@ public record RecordForm(
                 design == null
                         ? old.wholeFields()
                         : List.copyOf(design.wholeRows().keySet()));
+        Map<String, String> domains = new HashMap<>(old.domains());
+        if (migration != null) {
+            domains.putAll(migration.next().domains());
+        }
         return new RecordForm(
                 blueprint.keys().names().code(),
                 blueprint.keys().slicing().keyColumns(),
@@ -71,7 +78,8 @@ public record RecordForm(
                 design == null || design.isExact(),
                 migration == null
                         ? Conversions.NONE
-                        : new Conversions(migration.expansion().replacements()));
+                        : new Conversions(migration.expansion().replacements()),
+                domains);
     }
 
     private static boolean hasWhole(Mapping next, MappedTable table) {
@@ -117,7 +125,10 @@ public record RecordForm(
 
     /** What both stores must agree on, for each field that holds rows. */
     public Map<String, String> rowDefinitions() {
-        return whole.stream().collect(Collectors.toMap(MappedTable::field, this::rowDefinition));
+        return whole.stream()
+                .collect(Collectors.toMap(
+                        MappedTable::field,
+                        table -> Sql.list(columns(table), column -> carried(column, column.definition()))));
     }
 
     String rowDefinition(MappedTable table) {
@@ -133,7 +144,7 @@ public record RecordForm(
         return new Scope()
                 .with("code", schema)
                 .with("rowTypes", rowTypes())
-                .with("shownDefinition", Sql.list(fields, Column::definition))
+                .with("shownDefinition", Sql.list(fields, this::definition))
                 .render("codegen/record_form#types");
     }
 
@@ -168,7 +179,7 @@ public record RecordForm(
                     String value = "r." + field.quoted();
                     return tableOf(field.name())
                             .map(table -> (fitsJson(table) ? "to_jsonb" : schema + ".as_jsonb") + "(" + value + ")")
-                            .orElseGet(() -> asText(field).isPresent() ? value + "::" + field.type() : value);
+                            .orElseGet(() -> asText(field).isPresent() ? value + "::" + typeOf(field) : value);
                 },
                 named);
     }
@@ -226,8 +237,28 @@ public record RecordForm(
         return Sql.list(fields, field -> value.apply(field) + (named ? " AS " + field.quoted() : ""));
     }
 
+    /** The type in which our functions hold the column's values. */
+    String typeOf(Column column) {
+        return domains.getOrDefault(column.type(), column.type());
+    }
+
+    String definition(Column column) {
+        return column.quoted() + " " + typeOf(column) + column.collate();
+    }
+
+    /** An expression: the column of the row with this prefix, in that type and under its own name. */
+    String selected(String prefix, Column column) {
+        return prefix
+                + column.quoted()
+                + (domains.containsKey(column.type()) ? "::" + typeOf(column) + " AS " + column.quoted() : "");
+    }
+
     private String carried(Column column) {
-        return asText(column).map(type -> column.quoted() + " " + type).orElseGet(column::definition);
+        return carried(column, definition(column));
+    }
+
+    private String carried(Column column, String otherwise) {
+        return asText(column).map(type -> column.quoted() + " " + type).orElse(otherwise);
     }
 
     /** The output of xml leaves out its declaration, and a cast to text does not. */

@@ -15,16 +15,16 @@ record RequestedRows(Blueprint blueprint, RecordForm form, MappedTable table) {
         Scope scope = named().with("rowType", form.rowType(table))
                 .with("definition", form.rowDefinition(table))
                 .with("columns", Sql.columns("c.", Table.names(columns)));
-        return withElementChecks(scope, table, "k.", blueprint.keys().parts())
+        return withElementChecks(scope, form, table, "k.", blueprint.keys().parts())
                 .with("values", Sql.list(columns, this::value))
                 .with("parsed", columns.isEmpty() ? "(SELECT) x" : parsed(scope))
                 .render("codegen/record_form#requested_rows");
     }
 
     /** Adds what it takes to refuse an element with an unknown field, or with a key other than the one in these variables. */
-    static Scope withElementChecks(Scope scope, MappedTable table, String prefix, List<String> key) {
+    static Scope withElementChecks(Scope scope, RecordForm form, MappedTable table, String prefix, List<String> key) {
         return scope.with("columnNames", Sql.textArray(Table.names(table.table().columns())))
-                .with("keyDefinition", definitions(table, table.key()))
+                .with("keyDefinition", definitions(form, table, table.key()))
                 .with(
                         "sameKey",
                         Sql.each(
@@ -43,7 +43,10 @@ record RequestedRows(Blueprint blueprint, RecordForm form, MappedTable table) {
         }
         List<String> own =
                 table.identity().subList(table.key().size(), table.identity().size());
-        return scope.with("ownKeyDefinition", definitions(table, table.identity()))
+        return scope.with("ownKeyDefinition", definitions(form, table, table.identity()))
+                .with(
+                        "readableElement",
+                        RequestedRecord.readable(scope, "e.element - same.names", RecordForm.columns(table)))
                 .with("table", blueprint.pins().table(table))
                 .with(
                         "matches",
@@ -59,13 +62,13 @@ record RequestedRows(Blueprint blueprint, RecordForm form, MappedTable table) {
                 : "x." + column.quoted();
         String absent = column.defaultValue() == null
                 ? ""
-                : " ELSE " + OwnZone.evaluated(blueprint.keys().names(), column.defaultValue(), column.type())
+                : " ELSE " + OwnZone.evaluated(blueprint.keys().names(), column.defaultValue(), form.typeOf(column))
                         + form.asText(column).map("::"::concat).orElse("");
         return "CASE WHEN e.element ? " + Sql.literal(column.name()) + " THEN " + given + absent + " END";
     }
 
-    private static String definitions(MappedTable table, List<String> columns) {
-        return Sql.list(columns, name -> table.table().column(name).definition());
+    private static String definitions(RecordForm form, MappedTable table, List<String> columns) {
+        return Sql.list(columns, name -> form.definition(table.table().column(name)));
     }
 
     private Scope named() {

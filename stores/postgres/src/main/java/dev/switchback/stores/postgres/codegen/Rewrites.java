@@ -5,8 +5,10 @@ import dev.switchback.stores.postgres.catalog.Mapping;
 import dev.switchback.stores.postgres.jdbc.Errors;
 import dev.switchback.stores.postgres.sql.Sql;
 import java.util.List;
+import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -23,6 +25,10 @@ record Rewrites(Blueprint blueprint) {
 
     /** The script, after this file's functions, and with the guards in its own. */
     String guarding(String script) {
+        Map<Mapping, String> queries = Stream.concat(
+                        Stream.of(blueprint.old()),
+                        Stream.ofNullable(blueprint.migration()).map(Blueprint.Migration::next))
+                .collect(Collectors.toMap(mapping -> mapping, blueprint.pins()::records));
         return blueprint
                         .scope()
                         .with("tables", Sql.list(blueprint.tables(), blueprint.pins()::table))
@@ -33,7 +39,7 @@ record Rewrites(Blueprint blueprint) {
                 + FUNCTION.matcher(script)
                         .replaceAll(function -> Matcher.quoteReplacement(
                                 STABLE.matcher(function.group(1)).find()
-                                        ? guarded(function.group(), readBy(function.group(2)))
+                                        ? guarded(function.group(), readBy(function.group(2), queries))
                                         : function.group()));
     }
 
@@ -62,12 +68,11 @@ record Rewrites(Blueprint blueprint) {
         return "SELECT FROM " + blueprint.pins().table(table) + (table.table().partitioned() ? "" : " WHERE false");
     }
 
-    private List<MappedTable> readBy(String body) {
+    private List<MappedTable> readBy(String body, Map<Mapping, String> queries) {
         String code = COMMENT_OR_LITERAL.matcher(body).replaceAll("$1");
-        List<Mapping> queried = Stream.concat(
-                        Stream.of(blueprint.old()),
-                        Stream.ofNullable(blueprint.migration()).map(Blueprint.Migration::next))
-                .filter(mapping -> body.contains(blueprint.pins().records(mapping)))
+        List<Mapping> queried = queries.entrySet().stream()
+                .filter(query -> body.contains(query.getValue()))
+                .map(Map.Entry::getKey)
                 .toList();
         return blueprint.tables().stream()
                 .filter(table -> code.contains(table.name())

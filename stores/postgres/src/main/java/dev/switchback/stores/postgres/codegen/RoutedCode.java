@@ -4,11 +4,9 @@ import dev.switchback.protocol.spec.TableSpec;
 import dev.switchback.stores.postgres.catalog.Field;
 import dev.switchback.stores.postgres.catalog.MappedTable;
 import dev.switchback.stores.postgres.catalog.Mapping;
-import dev.switchback.stores.postgres.catalog.Table;
 import dev.switchback.stores.postgres.catalog.Table.Column;
 import dev.switchback.stores.postgres.sql.Scope;
 import dev.switchback.stores.postgres.sql.Sql;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
 
@@ -23,7 +21,8 @@ record RoutedCode(Blueprint blueprint, LayoutCode layouts) {
         Scope scope = new PendingCode(blueprint)
                 .aroundRequest(
                         deciding(shared, "k.", "s.", "k.epoch", "k.asked", shared.get("epochOfK")), "_keys", "_given");
-        return scope.with("leave", scope.with("hasNoSetClause", false).render("codegen/routed#leave"))
+        return scope.render("codegen/requested#functions") + "\n"
+                + scope.with("leave", scope.with("hasNoSetClause", false).render("codegen/routed#leave"))
                         .with("keptChecks", old.adopted() ? arraysKept(keyFields) : mappedKept())
                         .with("storeRequests", old.adopted() ? "store_old" : "store_requests")
                         .with("isPlain", new Effects(blueprint).isPlain())
@@ -61,33 +60,30 @@ record RoutedCode(Blueprint blueprint, LayoutCode layouts) {
                         migration == null
                                 ? ""
                                 : layouts.loadOne(blueprint.pins().records(migration.next())))
-                .with("requesting", requesting())
+                .with("requesting", new RequestedRecord(blueprint, layouts).statements())
+                .with("hasDeferredTriggers", new Effects(blueprint).hasDeferredTriggers())
+                .with(
+                        "givesRecord",
+                        blueprint.old().adopted()
+                                ? "true"
+                                : scope.with("query", blueprint.pins().records(blueprint.old()))
+                                        .with(
+                                                "matches",
+                                                blueprint
+                                                        .keys()
+                                                        .matches(
+                                                                "q.",
+                                                                blueprint
+                                                                        .keys()
+                                                                        .slicing()
+                                                                        .keyColumns()))
+                                        .render("codegen/routed#gives_record"))
                 .with("tags", scope.render("codegen/routed#tags"))
                 .with(
                         "epochOfK",
                         blueprint.move() != null
                                 ? scope.render("move/move_outbox#epoch_of_key")
                                 : scope.fill("_fences[${sliceOfK} + 1]"));
-    }
-
-    private String requesting() {
-        Mapping old = blueprint.old();
-        List<String> keyFields = blueprint.keys().slicing().keyColumns();
-        List<String> wholeFields =
-                layouts.form().whole().stream().map(MappedTable::field).toList();
-        return blueprint
-                .scope()
-                .with("fieldNames", Sql.textArray(Table.names(old.fields())))
-                .with(
-                        "keyAsJson",
-                        Sql.each(", ", keyFields.size(), i -> Sql.literal(keyFields.get(i)) + ", k.k" + (i + 1)))
-                .with("recordHasKey", blueprint.keys().matches("_record.", keyFields))
-                .with("defaults", defaults(keyFields))
-                .with("lessWholeFields", wholeFields.isEmpty() ? "" : " - " + Sql.textArray(wholeFields))
-                .with("requestedRows", Sql.lines(requestedRows(), RequestedRows::statements))
-                .with("distinctChecks", distinctChecks())
-                .with("patchTargets", patchTargets())
-                .render("codegen/routed#requesting");
     }
 
     /** Adds the rules that decide an operation. {@code asked} and {@code found} begin the names of what they look at. */
@@ -103,56 +99,6 @@ record RoutedCode(Blueprint blueprint, LayoutCode layouts) {
                 .with("readIsStale", named.render("codegen/routed#read_is_stale"));
     }
 
-    private List<RequestedRows> requestedRows() {
-        return layouts.form().whole().stream()
-                .map(table -> new RequestedRows(blueprint, layouts.form(), table))
-                .toList();
-    }
-
-    /** The branches of a CASE over the fields that may be objects. The others are left alone, since jsonb may not hold them. */
-    private String patchTargets() {
-        return Sql.lines(
-                blueprint.old().fields().stream()
-                        .filter(field -> !field.fitsJson()
-                                && layouts.form().tableOf(field.name()).isEmpty())
-                        .toList(),
-                field -> "WHEN key = " + Sql.literal(field.name()) + " THEN to_jsonb(_current." + field.quoted() + ")");
-    }
-
-    private String defaults(List<String> keyFields) {
-        List<String> assignments = new ArrayList<>();
-        for (int i = 0; i < blueprint.fields().size(); i++) {
-            Field field = blueprint.fields().get(i);
-            if (field.defaultValue() != null && !keyFields.contains(field.name())) {
-                Column column = blueprint.old().fields().get(i);
-                assignments.add(new Scope()
-                        .with("name", Sql.literal(field.name()))
-                        .with(
-                                "value",
-                                OwnZone.evaluated(blueprint.keys().names(), field.defaultValue(), column.type())
-                                        + (column.fitsJson() || column.isJson() ? "" : "::text"))
-                        .render("codegen/routed#default"));
-            }
-        }
-        return String.join("\n", assignments);
-    }
-
-    /** Any other array of a mapped layout is compared when it is read back. */
-    private String distinctChecks() {
-        Mapping old = blueprint.old();
-        return Sql.lines(
-                old.adopted()
-                        ? old.tables().stream()
-                                .filter(table -> table.source() == TableSpec.Source.ARRAY)
-                                .toList()
-                        : layouts.form().whole(),
-                table -> layouts.scopeOf(table)
-                        .with("name", Sql.literal(table.field()))
-                        .with("identity", Sql.columns("t.", table.identity()))
-                        .with("wanted", layouts.rowsOf(table, "_record"))
-                        .render("codegen/routed#distinct_elements"));
-    }
-
     private String arraysKept(List<String> keyFields) {
         List<MappedTable> arrays = blueprint.old().tables().stream()
                 .filter(table -> table.source() == TableSpec.Source.ARRAY
@@ -160,7 +106,7 @@ record RoutedCode(Blueprint blueprint, LayoutCode layouts) {
                 .toList();
         return Sql.lines(
                 arrays,
-                child -> RequestedRows.withElementChecks(new Scope(), child, "_g.", keyFields)
+                child -> RequestedRows.withElementChecks(new Scope(), layouts.form(), child, "_g.", keyFields)
                         .with("field", Sql.identifier(child.table().shortName()))
                         .with("name", Sql.literal(child.table().shortName()))
                         .render("codegen/routed#array_kept"));

@@ -125,12 +125,13 @@ record StoreCode(
     }
 
     private String compareOne(MappedTable table, String held, String isHeld, String changedColumns) {
+        List<String> identity = table.identity();
         return layouts.scopeOf(table)
                 .with(
                         "merged",
                         Sql.list(
                                 table.stored(),
-                                column -> (table.identity().contains(column.name()) ? "" : "w.") + column.quoted()))
+                                column -> (identity.contains(column.name()) ? "" : "w.") + column.quoted()))
                 .with("isHeld", isHeld)
                 .with("changedColumns", changedColumns)
                 .with("differing", layouts.differingInOne(table, purpose == Purpose.EXACT_MIRROR, held))
@@ -210,6 +211,9 @@ record StoreCode(
                 .with(
                         "isWanted",
                         "(" + Sql.columns("t.", table.identity()) + ") = (" + Sql.columns("w.", table.identity()) + ")")
+                .with(
+                        "heldColumns",
+                        Sql.list(table.stored(), column -> layouts.form().selected("t.", column)))
                 .with(
                         "differingColumns",
                         layouts.differingColumns(table, assigned(table), purpose == Purpose.EXACT_MIRROR));

@@ -87,6 +87,13 @@ row_security_active(m.oid) AND NOT (
   FROM pg_policy, LATERAL (SELECT pg_get_expr(polqual, polrelid) IS NOT DISTINCT FROM 'true' AND coalesce(pg_get_expr(polwithcheck, polrelid), 'true') = 'true') p(lets_all_through)
   WHERE polrelid = m.oid AND EXISTS (SELECT FROM unnest(polroles) role WHERE role = 0 OR pg_has_role(role, 'USAGE'))) IS TRUE
 
+-- name: domains
+WITH RECURSIVE under(name, id, modifier) AS (
+  SELECT name, typbasetype, typtypmod FROM unnest(?::text[]) name JOIN pg_type ON oid = to_regtype(name) AND typtype = 'd'
+  UNION ALL
+  SELECT name, typbasetype, typtypmod FROM under JOIN pg_type ON oid = id AND typtype = 'd')
+SELECT name, format_type(id, modifier) FROM under JOIN pg_type ON oid = id AND typtype <> 'd'
+
 -- name: columns_used
 SELECT format('%I.%I', n.nspname, c.relname) AS table, a.attname AS column
 FROM pg_rewrite r

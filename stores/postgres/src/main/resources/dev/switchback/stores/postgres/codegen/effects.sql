@@ -2,11 +2,12 @@
 -- order records are written. Elsewhere we write as one would by hand.
 
 -- name: functions
--- A table without our triggers has taken the name of one that was renamed.
+-- A table without our triggers has taken the name of one that was renamed. A domain's checks run for each column that is set.
 CREATE FUNCTION ${code}.runs_nothing(_table regclass) RETURNS boolean LANGUAGE plpgsql AS $switchback$
 BEGIN
   RETURN (SELECT bool_and(p.pronamespace = to_regnamespace(${codeName})) FROM pg_trigger g JOIN pg_proc p ON p.oid = g.tgfoid
           WHERE tgrelid = _table AND NOT tgisinternal AND tgname <> 'switchbackix_truncate') IS TRUE
+     AND NOT EXISTS (SELECT FROM pg_attribute JOIN pg_type t ON t.oid = atttypid WHERE attrelid = _table AND typtype = 'd')
      AND NOT EXISTS (SELECT FROM pg_rewrite WHERE ev_class = _table)
      AND NOT EXISTS (SELECT FROM pg_class WHERE oid = _table AND (relrowsecurity OR relhassubclass));
 END $switchback$;
@@ -50,6 +51,24 @@ END $switchback$;
 CREATE FUNCTION ${code}.is_plain() RETURNS boolean LANGUAGE plpgsql IMMUTABLE AS $switchback$
 BEGIN
   RETURN ${code}.is_plain_now();
+END $switchback$;
+
+-- The user's triggers that wait for the commit, as a list for SET CONSTRAINTS, or null. Asked once for each plan.
+CREATE FUNCTION ${code}.deferred_triggers() RETURNS text LANGUAGE plpgsql IMMUTABLE AS $switchback$
+BEGIN
+  RETURN (SELECT string_agg(DISTINCT format('%s.%I', connamespace::regnamespace, conname), ', ')
+          FROM unnest(${oldTables}) name, LATERAL (SELECT to_regclass(name) UNION SELECT relid FROM pg_partition_tree(to_regclass(name))) tree(member)
+          JOIN pg_constraint k ON conrelid = member JOIN pg_trigger g ON tgconstraint = k.oid JOIN pg_proc p ON p.oid = tgfoid
+          WHERE contype = 't' AND condeferred AND pronamespace IS DISTINCT FROM to_regnamespace(${codeName}) AND has_schema_privilege(connamespace, 'USAGE'));
+END $switchback$;
+
+-- A reply must show what they write.
+CREATE FUNCTION ${code}.fire_deferred(_triggers text) RETURNS void LANGUAGE plpgsql AS $switchback$
+DECLARE
+  _ignored text := ${asTheUser};
+BEGIN
+  EXECUTE format('SET CONSTRAINTS %s IMMEDIATE; SET CONSTRAINTS %1$s DEFERRED', _triggers);
+  _ignored := ${asPinned};
 END $switchback$;
 
 -- The SET list for a bit string that has a bit for each assignment. It is null if no bit is set.
@@ -101,3 +120,6 @@ END $switchback$;
 -- name: is_plain
 -- The scan is planned away. What stays is that the plan depends on the tables.
 (${code}.is_plain() AND (true OR EXISTS (${scans})))
+
+-- name: has_deferred_triggers
+(NOT ${isPlain} AND ${code}.deferred_triggers() IS NOT NULL)

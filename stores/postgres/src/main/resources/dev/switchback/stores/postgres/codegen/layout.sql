@@ -37,7 +37,7 @@ SELECT ${columns}
 FROM record r, jsonb_array_elements(r.${field}) e(element), jsonb_to_record(e.element) x(${definition})
 
 -- name: rows_of_records
-WITH record AS (SELECT ${fields} FROM ${records} r WHERE r.${firstKeyField} IS NOT NULL)
+WITH record AS (SELECT ${fields} FROM ${records} r WHERE r.${firstKeyField} IS NOT NULL${andReadsNoClock})
 SELECT ${casts} FROM (
 ${rows}
 ) q
@@ -72,7 +72,7 @@ w.${column} IS DISTINCT FROM h.${column}
 -- name: text_differs
 -- Equal bytes are the short cut. A type's output and its cast to text may each leave something out, so both are compared.
 NOT record_image_eq(ROW(w.${column}), ROW(h.${column}))
-  AND ROW(w.${column}, w.${column}::text)::text COLLATE "C" <> ROW(h.${column}, h.${column}::text)::text
+  AND ROW(w.${column}, w.${column}::${text})::text COLLATE "C" <> ROW(h.${column}, h.${column}::${text})::text
 
 -- name: element_differs
 NOT record_image_eq(ROW(w.${column}), ROW(h.${column}))

@@ -16,14 +16,16 @@ RETURNS ${code}.answer LANGUAGE plpgsql AS $switchback$
 #variable_conflict use_column
 DECLARE
   _present boolean;
+  _shown boolean;
   _tags text[];
 BEGIN
   PERFORM FROM ${root} t WHERE ${rootMatches} FOR NO KEY UPDATE;
   _present := FOUND;
   -- A root row that was not there to lock may have come since, and must be seen together with its version.
-  SELECT _present OR (SELECT true FROM ${root} t WHERE ${rootMatches}) IS NOT NULL, ${tags}, greatest(v.counter, ${floor})
-  INTO _present, _tags, _answer.counter
+  SELECT _present OR (SELECT true FROM ${root} t WHERE ${rootMatches}) IS NOT NULL, ${givesRecord}, ${tags}, greatest(v.counter, ${floor})
+  INTO _present, _shown, _tags, _answer.counter
   FROM (SELECT) one LEFT JOIN (SELECT epoch, counter FROM ${state}.versions t WHERE ${versionMatches}) v ON true;
+  _shown := _present AND _shown;
   _answer.outcome := ${outcome};
   IF _answer.outcome = 'NOT_FOUND' THEN
     -- A refusal may tell a retry that its first try went through. A row lock is logged, so the commit waits for the standbys.
@@ -99,6 +101,9 @@ ${beginRequest}
 ${insertOrDeleteRow}
     IF _stored IS NULL THEN
       _ignored := ${storeRequest};
+    END IF;
+    IF _stored IS NOT TRUE THEN
+      PERFORM ${code}.fire_deferred(${code}.deferred_triggers()) WHERE ${hasDeferredTriggers};
     END IF;
 ${endRequest}
     IF _stored IS NOT TRUE THEN
@@ -223,9 +228,7 @@ ${code}.is_quiet(${rootName}), ${fields} INTO _stored, ${targets}
 
 -- name: begin_storing
 -- Only an agent's own call comes here, so no storing is under way around it.
-    _ignored := concat(set_config('switchback.storing', pg_trigger_depth()::text, true),
-                       CASE WHEN ${state}.zone() IS NOT NULL THEN set_config('TimeZone', ${state}.zone(), true) END);
+    _ignored := concat(set_config('switchback.storing', pg_trigger_depth()::text, true), ${asTheUser});
 
 -- name: end_storing
-    _ignored := concat(set_config('switchback.storing', '', true),
-                       CASE WHEN ${state}.zone() IS NOT NULL THEN set_config('TimeZone', 'UTC', true) END);
+    _ignored := concat(set_config('switchback.storing', '', true), ${asPinned});

@@ -5,28 +5,6 @@ CREATE TYPE ${code}.result AS (n integer, outcome text, epoch bigint, counter bi
 CREATE TYPE ${code}.operation AS (
   ${keyDefinition}, n integer, round bigint, kind text, epoch bigint, stale boolean, body jsonb, if_match text[], if_none_match text[]);
 
-CREATE FUNCTION ${code}.merge_patch(_target jsonb, _patch jsonb) RETURNS jsonb LANGUAGE plpgsql IMMUTABLE AS $switchback$
-BEGIN
-  IF jsonb_typeof(_patch) <> 'object' THEN
-    RETURN _patch;
-  END IF;
-  RETURN (SELECT coalesce(jsonb_object_agg(key, CASE WHEN p.value IS NULL THEN t.value ELSE ${code}.merge_patch(t.value, p.value) END), '{}')
-          FROM jsonb_each(CASE WHEN jsonb_typeof(_target) = 'object' THEN _target ELSE '{}' END) t
-          FULL JOIN jsonb_each(_patch) p USING (key)
-          WHERE p.value IS DISTINCT FROM 'null');
-END $switchback$;
-
--- The record that a PUT (_current is null) or a PATCH asks for. A patch leaves the bytes of other fields alone.
-CREATE FUNCTION ${code}.requested(k ${code}.key, _current ${code}.record, _body jsonb)
-RETURNS ${code}.record LANGUAGE plpgsql AS $switchback$
-#variable_conflict use_column
-DECLARE
-  _record ${code}.record;
-BEGIN
-${requesting}
-  RETURN _record;
-END $switchback$;
-
 -- Refuses a write of which the tables kept less than was given. A plain column may differ, as it would after
 -- an INSERT: its type rounds, or a trigger of the user's changes it.
 CREATE FUNCTION ${code}.require_kept(_keys ${code}.key[], _given ${code}.record[], _read ${code}.record[])
@@ -60,6 +38,8 @@ DECLARE
   _operations ${code}.operation[];
   _refused ${code}.result[];
   _applied ${code}.result[];
+  _unfinished ${code}.result[];
+  _deferred text;
   _keys ${code}.key[];
   _given ${code}.record[];
   _records ${code}.record[];
@@ -75,8 +55,9 @@ BEGIN
 ${beforeWrite}
 
   SELECT array_agg(ROW(${keyOfK}, n, round, kind, epoch, ${writeIsStale}, body::jsonb,
-                       string_to_array(if_match, ','), string_to_array(if_none_match, ','))::${code}.operation ORDER BY ${keyNames})
-  INTO _asked
+                       string_to_array(if_match, ','), string_to_array(if_none_match, ','))::${code}.operation ORDER BY ${keyNames}),
+         CASE WHEN ${hasDeferredTriggers} THEN ${code}.deferred_triggers() END
+  INTO _asked, _deferred
   FROM (SELECT *, CASE WHEN ${isPlain} AND NOT _atomic THEN row_number() OVER (PARTITION BY ${keyNames} ORDER BY n) ELSE n END AS round
         FROM unnest(_all, _kinds, _epochs, _bodies, _if_match, _if_none_match) WITH ORDINALITY
           AS o(${keyNames}, kind, epoch, body, if_match, if_none_match, n)) k;
@@ -97,8 +78,8 @@ ${beforeWrite}
                        CASE WHEN k.stale THEN 'STALE' ELSE ${outcome} END AS outcome
                 FROM unnest(_operations) k
                 LEFT JOIN LATERAL (SELECT epoch, counter FROM ${state}.versions t WHERE ${versionMatches} OFFSET 0) v ON true,
-                LATERAL (SELECT (SELECT true FROM ${root} t WHERE ${rootMatches}) IS NOT NULL AS present,
-                                ${tags} AS tags OFFSET 0) s
+                LATERAL (SELECT (SELECT true FROM ${root} t WHERE ${rootMatches}) IS NOT NULL AS present OFFSET 0) root,
+                LATERAL (SELECT root.present, root.present AND ${givesRecord} AS shown, ${tags} AS tags OFFSET 0) s
                 OFFSET 0) decided) k;
 
     IF _refused IS NOT NULL THEN
@@ -129,6 +110,9 @@ ${keepSpelling}
 
 ${beginRequest}
     _ignored := ${code}.${storeRequests}(_keys, _given);
+    IF _deferred IS NOT NULL AND NOT _atomic THEN
+      _ignored := ${code}.fire_deferred(_deferred);
+    END IF;
 ${endRequest}
     _records := ${code}.load_old(_keys);
     _ignored := ${code}.require_kept(_keys, _given, _records);
@@ -136,11 +120,26 @@ ${endRequest}
 ${mirrorNoted}
 
     -- The version is read again because a user's trigger that writes the record raises it too.
-    RETURN QUERY
-      SELECT (a).n, (a).outcome, v.epoch, v.counter, to_json(r)::text, NULL::text[]
+    _applied := ARRAY(
+      SELECT ROW((a).n, (a).outcome, v.epoch, v.counter, to_json(r)::text, NULL)::${code}.result
       FROM (SELECT unnest(_applied) AS a, unnest(_keys) AS key, unnest(_records) AS r) w,
-           LATERAL (SELECT (w.key).*) k, LATERAL (SELECT epoch, counter FROM ${state}.versions t WHERE ${versionMatches} OFFSET 0) v;
+           LATERAL (SELECT (w.key).*) k, LATERAL (SELECT epoch, counter FROM ${state}.versions t WHERE ${versionMatches} OFFSET 0) v);
+    IF _deferred IS NOT NULL AND _atomic THEN
+      _unfinished := array_append(_unfinished, _applied[1]);
+    ELSE
+      RETURN QUERY SELECT * FROM unnest(_applied);
+    END IF;
   END LOOP;
+
+  -- A batch's deferred triggers see all of it. The last result for each key is the record as it then is.
+  IF _unfinished IS NOT NULL THEN
+    _ignored := ${code}.fire_deferred(_deferred);
+    RETURN QUERY
+      SELECT u.n, u.outcome, coalesce(v.epoch, u.epoch), coalesce(v.counter, u.counter), coalesce(v.record, u.record), NULL::text[]
+      FROM unnest(_unfinished) u
+      LEFT JOIN (SELECT ${keyNames}, max(n) AS n FROM unnest(_asked) GROUP BY ${keyNames}) k USING (n)
+      LEFT JOIN LATERAL (SELECT epoch, counter, to_json(${loadOld})::text AS record FROM ${state}.versions t WHERE ${versionMatches} OFFSET 0) v ON true;
+  END IF;
 ${leave}
 END $switchback$;
 
@@ -171,6 +170,8 @@ RETURNS SETOF ${code}.result LANGUAGE plpgsql STABLE ${pinned} SET lock_timeout 
 #variable_conflict use_column
 DECLARE
   _key ${code}.key;
+  _keys ${code}.key[];
+  _listed integer := 0;
   _result ${code}.result;
   _ignored text := pg_advisory_xact_lock_shared(${structureLock});
 BEGIN
@@ -178,45 +179,23 @@ BEGIN
     _ignored := ${code}.require_confirmed(NULL);
   END IF;
 ${beforeList}
-  FOREACH _key IN ARRAY ${code}.keys_between((${code}.keys_of(_after))[1], NULL, _limit) LOOP
-    SELECT 1, 'FOUND', coalesce(nullif(v.epoch, 0), ${firstEpoch}), coalesce(v.counter, 0), to_json(${loadAuthority})::text, ${code}.parts_of(_key)
-    INTO _result
-    FROM (SELECT (_key).*) k LEFT JOIN LATERAL (SELECT epoch, counter FROM ${state}.versions t WHERE ${versionMatches} OFFSET 0) v ON true;
-    CONTINUE WHEN _result.record IS NULL;
-    RETURN NEXT _result;
-    _max_bytes := _max_bytes - octet_length(_result.record);
-    EXIT WHEN _max_bytes <= 0;
+  -- An empty page means the shard's end, so this goes on past root rows that give no record.
+  _key := (${code}.keys_of(_after))[1];
+  LOOP
+    _keys := ${code}.keys_between(_key, NULL, CASE WHEN _keys IS NULL THEN _limit ELSE greatest(_limit, 1000) END);
+    FOREACH _key IN ARRAY _keys LOOP
+      SELECT 1, 'FOUND', coalesce(nullif(v.epoch, 0), ${firstEpoch}), coalesce(v.counter, 0), to_json(${loadAuthority})::text, ${code}.parts_of(_key)
+      INTO _result
+      FROM (SELECT (_key).*) k LEFT JOIN LATERAL (SELECT epoch, counter FROM ${state}.versions t WHERE ${versionMatches} OFFSET 0) v ON true;
+      CONTINUE WHEN _result.record IS NULL;
+      RETURN NEXT _result;
+      _listed := _listed + 1;
+      _max_bytes := _max_bytes - octet_length(_result.record);
+      EXIT WHEN _max_bytes <= 0 OR _listed = _limit;
+    END LOOP;
+    EXIT WHEN _listed > 0 OR _keys = '{}';
   END LOOP;
 END $switchback$;
-
--- name: requesting
--- From _current and _body to _record, which may be another name for _current.
-DECLARE
-  _implied jsonb;
-  _elements jsonb;
-BEGIN
-  IF _body - ${fieldNames} <> '{}' THEN
-    RAISE invalid_parameter_value USING MESSAGE = format('the record has no field %s',
-      (SELECT string_agg(to_json(name)::text, ', ') FROM jsonb_object_keys(_body - ${fieldNames}) name));
-  END IF;
-  IF _current.${firstKeyField} IS NULL THEN
-    IF NOT _body ?& ${fieldNames} THEN
-      _implied := jsonb_build_object(${keyAsJson});
-${defaults}
-      _body := _implied || _body;
-    END IF;
-  ELSIF jsonb_path_exists(_body, 'strict $.* ? (@.type() == "object")') THEN
-    _body := (SELECT jsonb_object_agg(key, ${code}.merge_patch(CASE WHEN jsonb_typeof(value) <> 'object' THEN NULL::jsonb
-${patchTargets}
-                END, value)) FROM jsonb_each(_body));
-  END IF;
-  _record := jsonb_populate_record(_current, _body${lessWholeFields});
-${requestedRows}
-${distinctChecks}
-  IF (${recordHasKey}) IS NOT TRUE THEN
-    RAISE invalid_parameter_value USING MESSAGE = 'the key in the body is not the key in the path';
-  END IF;
-END;
 
 -- name: write_is_stale
 ${writersEpoch} IS DISTINCT FROM ${fence}
@@ -224,35 +203,27 @@ ${writersEpoch} IS DISTINCT FROM ${fence}
 -- name: read_is_stale
 ${readersEpoch} IS DISTINCT FROM ${fence}
 
+-- name: gives_record
+EXISTS (SELECT FROM (
+${query}
+) q WHERE ${matches} OFFSET 0)
+
 -- name: tags
 ARRAY['*', concat(coalesce(nullif(v.epoch, 0), ${firstEpoch}), '.', coalesce(v.counter, 0))]
 
 -- name: outcome
-CASE WHEN NOT ${found}present AND ${asked}kind <> 'PUT' THEN 'NOT_FOUND'
-     WHEN NOT (${found}present AND ${asked}if_match && ${found}tags) AND ${asked}if_match IS NOT NULL THEN 'PRECONDITION_FAILED'
+-- A root row that a mapping's query leaves out is no record. Still, a write that must create one may not overwrite it.
+CASE WHEN NOT ${found}shown AND ${asked}kind <> 'PUT' THEN 'NOT_FOUND'
+     WHEN NOT (${found}shown AND ${asked}if_match && ${found}tags) AND ${asked}if_match IS NOT NULL THEN 'PRECONDITION_FAILED'
      WHEN ${found}present AND ${asked}if_none_match && ${found}tags THEN 'PRECONDITION_FAILED'
      WHEN ${asked}kind = 'DELETE' THEN 'DELETED'
-     WHEN ${found}present THEN 'UPDATED'
+     WHEN ${found}shown THEN 'UPDATED'
      ELSE 'CREATED' END
 
 -- name: leave
   -- The zone is for the user's deferred triggers, which fire after this call. A SET clause would undo a local setting before that.
   _ignored := concat(CASE WHEN ${state}.zone() IS NOT NULL THEN set_config('TimeZone', ${state}.zone(), ${hasNoSetClause}) END,
 ${hearWarnings});
-
--- name: default
-    IF NOT _body ? ${name} THEN
-      _implied := _implied || jsonb_build_object(${name}, ${value});
-    END IF;
-
--- name: distinct_elements
-  -- Both would be compared with the one row that has their key. Whether two new rows clash is for the table to say.
-  IF _body ? ${name} THEN
-    IF EXISTS (SELECT FROM (SELECT ${identity} FROM (${wanted}) t GROUP BY ${identity} HAVING count(*) > 1) r
-               WHERE (SELECT true FROM ${table} t WHERE ${sameRow})) THEN
-      RAISE unique_violation USING MESSAGE = format('two elements of %s have the same key', ${name});
-    END IF;
-  END IF;
 
 -- name: array_kept
     IF EXISTS (SELECT FROM jsonb_array_elements(_g.${field}) e(element), jsonb_to_record(e.element) x(${keyDefinition})

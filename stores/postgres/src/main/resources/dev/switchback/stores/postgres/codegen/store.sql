@@ -29,14 +29,10 @@ END
     -- Our own triggers skip statements at this depth. What a user's trigger writes is deeper, and is not skipped.
     _ignored := set_config('switchback.storing', pg_trigger_depth()::text, true);
 ${holdMirror}
-    IF ${state}.zone() IS NOT NULL THEN
-      _ignored := set_config('TimeZone', ${state}.zone(), true);
-    END IF;
+    _ignored := ${asTheUser};
 
 -- name: end_storing
-    IF ${state}.zone() IS NOT NULL THEN
-      _ignored := set_config('TimeZone', 'UTC', true);
-    END IF;
+    _ignored := ${asPinned};
 ${resumeMirror}
     _ignored := set_config('switchback.storing', coalesce(_outer, ''), true);
 
@@ -106,7 +102,7 @@ ${requireWritten}
         -- A trigger may drop an update whose values an earlier trigger has put there.
         PERFORM ${code}.refuse_cancelled()
         FROM (SELECT unnest(_changed${n}) AS wanted, unnest(_columns${n}) AS columns) asked, LATERAL (SELECT (asked.wanted).*) w
-        WHERE (SELECT bit_count(asked.columns & ${differingColumns}) = 0 FROM (SELECT * FROM ${table} t WHERE ${isWanted}) h) IS NOT TRUE;
+        WHERE (SELECT bit_count(asked.columns & ${differingColumns}) = 0 FROM (SELECT ${heldColumns} FROM ${table} t WHERE ${isWanted}) h) IS NOT TRUE;
 
 -- name: update_changed
     IF _columns${n}[1] IS NULL THEN
