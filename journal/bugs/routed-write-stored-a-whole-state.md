@@ -49,7 +49,7 @@ the same statements are.
 
 ## What failed on the way
 
-Nothing that was built was thrown away. Three designs were dropped on paper. One `UPDATE` for each set of columns breaks deferrable swaps. Finding out which rows
+The fix brought [four bugs of its own](storing-only-the-change-broke-four-things.md). Three designs were dropped on paper. One `UPDATE` for each set of columns breaks deferrable swaps. Finding out which rows
 a record shows by deleting them in a savepoint fires the user's triggers, which change the record. Counting rows to find hidden ones is fooled by a
 mapping that gives a row for a null.
 

@@ -198,6 +198,39 @@ class RoutedEffectsTest {
         }
     }
 
+    @ParameterizedTest
+    @EnumSource
+    void aStatementTriggerOnAColumnFiresWhateverElseChanges(Form form) throws SQLException {
+        try (Rig rig = orders("""
+                ALTER TABLE orders ADD FOREIGN KEY (follows) REFERENCES orders;
+                ALTER TABLE lines ADD part_of int, ADD FOREIGN KEY (order_id, part_of) REFERENCES lines;
+                CREATE TABLE fired (name text);
+                CREATE FUNCTION note() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN INSERT INTO fired VALUES (TG_NAME); RETURN NULL; END';
+                CREATE TRIGGER before_price BEFORE UPDATE OF price ON lines EXECUTE FUNCTION note();
+                CREATE TRIGGER after_price AFTER UPDATE OF price ON lines EXECUTE FUNCTION note();
+                CREATE TRIGGER before_place BEFORE UPDATE OF place ON lines EXECUTE FUNCTION note();
+                CREATE TRIGGER after_place AFTER UPDATE OF place ON lines EXECUTE FUNCTION note()""")) {
+            form.patch(
+                    rig,
+                    "{\"lines\": [{\"n\": 1, \"price\": 11, \"place\": 1}, {\"n\": 2, \"price\": 20, \"place\": 3}]}");
+            assertThat(rig.database.texts("TABLE fired"))
+                    .containsExactlyInAnyOrder("before_price", "after_price", "before_place", "after_place");
+        }
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void anUpdateThatATriggerMakesRedundantIsNotTakenForACancelledOne(Form form) throws SQLException {
+        try (Rig rig = orders("""
+                CREATE FUNCTION fold() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN NEW.note := lower(NEW.note); RETURN NEW; END';
+                CREATE TRIGGER fold BEFORE UPDATE ON orders FOR EACH ROW EXECUTE FUNCTION fold();
+                CREATE TRIGGER lean BEFORE UPDATE ON orders FOR EACH ROW EXECUTE FUNCTION suppress_redundant_updates_trigger()""")) {
+            form.patch(rig, "{\"note\": \"A\"}");
+            rig.database.alter("CREATE TRIGGER veto BEFORE UPDATE ON orders FOR EACH ROW EXECUTE FUNCTION veto()");
+            assertThatThrownBy(() -> form.patch(rig, "{\"note\": \"c\"}")).hasMessageContaining("cancelled");
+        }
+    }
+
     private static boolean isAsStored(RecordResult reply, RecordResult read) {
         return reply.version().equals(read.version()) && reply.record().equals(read.record());
     }

@@ -14,12 +14,6 @@ import org.junit.jupiter.params.provider.EnumSource;
 
 /** A routed write stores and checks a value as plain SQL would. */
 class RoutedValuesTest {
-    /** The columns take the place of the first %s in both tables. */
-    private static final String TABLES = """
-            CREATE TABLE items (id int PRIMARY KEY, n int, %s);
-            CREATE TABLE parts (item int REFERENCES items, k int, n int, %1$s, PRIMARY KEY (item, k));
-            """;
-
     private static final String NEW_YORK = """
             DO $$ BEGIN EXECUTE format('ALTER DATABASE %I SET timezone = %L', current_database(), 'America/New_York'); END $$;
             """;
@@ -137,7 +131,10 @@ class RoutedValuesTest {
     }
 
     private static Rig items(String before, String columns) throws SQLException {
-        return unadopted(before + TABLES.formatted(columns), "{\"items\": [\"id\"], \"parts\": [\"item\"]}")
+        return unadopted(before + """
+                CREATE TABLE items (id int PRIMARY KEY, n int, %s);
+                CREATE TABLE parts (item int REFERENCES items, k int, n int, %1$s, PRIMARY KEY (item, k));
+                """.formatted(columns), "{\"items\": [\"id\"], \"parts\": [\"item\"]}")
                 .adopt();
     }
 

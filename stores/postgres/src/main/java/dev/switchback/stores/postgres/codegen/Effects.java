@@ -1,11 +1,12 @@
 package dev.switchback.stores.postgres.codegen;
 
+import dev.switchback.stores.postgres.sql.Scope;
 import dev.switchback.stores.postgres.sql.Sql;
 
-/** Fills in effects.sql. */
+/** Fills in effects.sql, and the functions of write_order.sql. */
 record Effects(Blueprint blueprint) {
     String functions() {
-        return blueprint
+        Scope scope = blueprint
                 .scope()
                 .with(
                         "tablesAndKeys",
@@ -13,8 +14,8 @@ record Effects(Blueprint blueprint) {
                                 blueprint.tables(),
                                 table -> "(to_regclass(" + Sql.literal(table.name()) + "), "
                                         + Sql.textArray(table.key()) + ")"))
-                .with("oldTables", Sql.textArray(blueprint.old().tableNames()))
-                .render("codegen/effects#functions");
+                .with("oldTables", Sql.textArray(blueprint.old().tableNames()));
+        return scope.render("codegen/effects#functions") + "\n" + scope.render("codegen/write_order#functions");
     }
 
     String hasDeferredTriggers() {

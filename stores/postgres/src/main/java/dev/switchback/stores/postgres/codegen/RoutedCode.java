@@ -24,6 +24,7 @@ record RoutedCode(Blueprint blueprint, LayoutCode layouts) {
         return scope.render("codegen/requested#functions") + "\n"
                 + scope.with("leave", scope.with("hasNoSetClause", false).render("codegen/routed#leave"))
                         .with("keptChecks", old.adopted() ? arraysKept(keyFields) : mappedKept())
+                        .with("tiesKept", StoreCode.ofOld(blueprint, layouts).tiesKept())
                         .with("storeRequests", old.adopted() ? "store_old" : "store_requests")
                         .with("isPlain", new Effects(blueprint).isPlain())
                         .with(

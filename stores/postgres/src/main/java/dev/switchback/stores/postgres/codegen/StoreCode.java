@@ -20,6 +20,8 @@ record StoreCode(
         List<MappedTable> tables,
         List<MappedTable> mayLoseRows,
         Purpose purpose) {
+    private static final String ORDER = "codegen/write_order#";
+
     enum Purpose {
         /** A further table's rows keep their own spelling of the record's key. */
         REQUEST,
@@ -85,6 +87,19 @@ record StoreCode(
                         .render("codegen/store_change#functions");
     }
 
+    /** Statements that check the rows of the record {@code _g} once it is stored. Those that a plan maps are read back instead. */
+    String tiesKept() {
+        return Sql.lines(
+                tables.stream()
+                        .filter(table -> table.source() != TableSpec.Source.QUERY)
+                        .toList(),
+                table -> textsOf(table)
+                        .with("identity", Sql.columns("t.", table.identity()))
+                        .with("storedNames", Sql.textArray(table.storedNames()))
+                        .with("rows", layouts.rowsOf(table, "_g"))
+                        .render(ORDER + "ties_kept"));
+    }
+
     private String function(String name, String parameters, String block) {
         Scope scope = blueprint.scope();
         return scope.with("name", name)
@@ -107,7 +122,7 @@ record StoreCode(
                                         " OR ",
                                         tables,
                                         table -> layouts.scopeOf(table).render("codegen/store#differs")))
-                .with("deletes", Sql.lines(tables.reversed(), this::delete))
+                .with("deletes", deletes())
                 .with("updates", Sql.lines(tables, table -> update(table) + "\n" + insert(table)))
                 .render("codegen/store#block");
     }
@@ -163,18 +178,78 @@ record StoreCode(
                 : scope.render("codegen/store#refuse_delete");
     }
 
-    private String update(MappedTable table) {
-        List<String> assignments = assigned(table).stream()
-                .map(column -> column.quoted() + " = r." + column.quoted())
-                .toList();
-        if (assignments.isEmpty()) {
+    /** The deletes, with the statement of write_order.sql that takes the place of some of them and of what follows. */
+    private String deletes() {
+        if (tables.isEmpty()) {
             return "";
         }
-        Scope scope = scopeOf(table).with("assignments", String.join(", ", assignments));
-        return scope.with("ofAllColumns", write(scope, "_changed", "update_one", byPlace("update", table), null))
-                .with("tableText", Sql.literal(scope.get("table")))
+        List<MappedTable> losing =
+                tables.reversed().stream().filter(mayLoseRows::contains).toList();
+        return blueprint
+                .scope()
+                .with("isPlain", new Effects(blueprint).isPlain())
+                .with("deletes", Sql.lines(tables.reversed(), this::deleteInItsPass))
+                .with(
+                        "parts",
+                        Sql.lines(losing, table -> textsOf(table).render(ORDER + "delete_part")) + "\n"
+                                + Sql.lines(tables, this::updateAndInsertParts))
+                .with(
+                        "parameters",
+                        Sql.list(
+                                tables,
+                                table -> layouts.scopeOf(table)
+                                        .fill("_gone${n}, _changed${n}, _columns${n}, _added${n}")))
+                .with("forget", Sql.lines(tables, this::forget))
+                .render(ORDER + "deletes");
+    }
+
+    private String deleteInItsPass(MappedTable table) {
+        return textsOf(table).with("delete", delete(table)).render(ORDER + "delete_in_its_pass");
+    }
+
+    private String updateAndInsertParts(MappedTable table) {
+        Scope scope = textsOf(table);
+        return scope.render(ORDER + "update_parts") + "\n" + scope.render(ORDER + "insert_part");
+    }
+
+    private String forget(MappedTable table) {
+        Scope scope = textsOf(table);
+        return scope.with("forgetGone", mayLoseRows.contains(table) ? scope.fill("_gone${n} := NULL;") : "")
+                .render(ORDER + "forget");
+    }
+
+    /** What the statements that are put together at run time need. */
+    private Scope textsOf(MappedTable table) {
+        Scope scope = layouts.scopeOf(table);
+        return scope.with("tableText", Sql.literal(scope.get("table")))
                 .with("sameRowText", Sql.literal(scope.get("sameRow")))
-                .with("assignmentTexts", Sql.textArray(assignments))
+                .with("namesText", Sql.literal(scope.get("names")))
+                .with("identityText", Sql.literal(Sql.columns("r.", table.identity())))
+                .with("assignmentTexts", Sql.textArray(assignments(table)))
+                .with(
+                        "place",
+                        blueprint.tables().stream()
+                                        .map(MappedTable::name)
+                                        .toList()
+                                        .indexOf(table.name())
+                                + 1)
+                .with("firstParameter", 4 * tables.indexOf(table) + 1);
+    }
+
+    private List<String> assignments(MappedTable table) {
+        return assigned(table).stream()
+                .map(column -> column.quoted() + " = r." + column.quoted())
+                .toList();
+    }
+
+    /** A move's landing has its own way with unique values, and stores too many records at once to try orders. */
+    private String update(MappedTable table) {
+        if (assigned(table).isEmpty()) {
+            return "";
+        }
+        Scope scope = scopeOf(table).with("assignments", String.join(", ", assignments(table)));
+        return scope.with("ofAllColumns", write(scope, "_changed", "update_one", byPlace("update", table), null))
+                .with("triesOrders", purpose != Purpose.EXACT_MIRROR)
                 .with("requireUpdated", ofRequest(scope, "require_updated"))
                 .render("codegen/store#update_changed");
     }
@@ -207,7 +282,7 @@ record StoreCode(
     }
 
     private Scope scopeOf(MappedTable table) {
-        return layouts.scopeOf(table)
+        return textsOf(table)
                 .with(
                         "isWanted",
                         "(" + Sql.columns("t.", table.identity()) + ") = (" + Sql.columns("w.", table.identity()) + ")")

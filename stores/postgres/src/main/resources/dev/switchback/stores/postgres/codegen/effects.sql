@@ -32,6 +32,10 @@ CREATE FUNCTION ${code}.column_names(_table oid, _numbers smallint[]) RETURNS te
   SELECT array_agg(attname::text ORDER BY array_position(_numbers, attnum)) FROM pg_attribute WHERE attrelid = _table AND attnum = ANY (_numbers)
 $switchback$;
 
+CREATE FUNCTION ${code}.ties_to_record(_key pg_constraint, _child_key text[], _parent_key text[]) RETURNS boolean LANGUAGE sql AS $switchback$
+  SELECT ${code}.column_names(_key.conrelid, _key.conkey) = _child_key AND ${code}.column_names(_key.confrelid, _key.confkey) = _parent_key
+$switchback$;
+
 -- Whether no trigger runs on any table of the dataset, no foreign key among them does more than tie a row to its record, and none
 -- from another table has an action that a write could set off.
 CREATE FUNCTION ${code}.is_plain_now() RETURNS boolean LANGUAGE plpgsql AS $switchback$
@@ -43,7 +47,7 @@ BEGIN
                   LATERAL (SELECT ${code}.column_names(f.confrelid, f.confkey) = parent.key) refers(to_key)
       WHERE f.contype = 'f' AND f.confrelid = parent.id
         AND CASE WHEN child.id IS NULL THEN f.confdeltype NOT IN ('a', 'r') OR NOT (f.confupdtype IN ('a', 'r') OR refers.to_key)
-                 ELSE NOT (refers.to_key AND ${code}.column_names(f.conrelid, f.conkey) = child.key) END))
+                 ELSE NOT ${code}.ties_to_record(f, child.key, parent.key) END))
     FROM own parent);
 END $switchback$;
 
@@ -77,34 +81,57 @@ BEGIN
   RETURN (SELECT string_agg(assignment, ', ') FROM unnest(_assignments) WITH ORDINALITY a(assignment, n) WHERE get_bit(_columns, n::integer - 1) = 1);
 END $switchback$;
 
+-- The different bit strings that set something, each with its SET list and its number of rows.
+CREATE FUNCTION ${code}.column_sets(_assignments text[], _columns varbit[]) RETURNS TABLE (columns varbit, list text, size bigint)
+LANGUAGE sql IMMUTABLE AS $switchback$
+  SELECT bits, ${code}.set_list(_assignments, bits), count(*) FROM unnest(_columns) bits WHERE bit_count(bits) > 0 GROUP BY bits
+$switchback$;
+
+CREATE FUNCTION ${code}.update_of(_table text, _list text, _same_row text, _rows text) RETURNS text LANGUAGE sql STABLE AS $switchback$
+  SELECT format('UPDATE %s t SET %s FROM %s r WHERE %s', _table, _list, _rows, _same_row)
+$switchback$;
+
+-- Of several UPDATEs of one table in one statement, the server would fire such triggers for only one.
+CREATE FUNCTION ${code}.has_statement_triggers_on_columns(_name text) RETURNS boolean LANGUAGE plpgsql AS $switchback$
+BEGIN
+  RETURN to_regclass(_name) IS NULL OR EXISTS (SELECT FROM pg_trigger WHERE tgrelid = to_regclass(_name) AND tgtype & 1 = 0 AND tgattr <> '');
+END $switchback$;
+
+-- Whether an UPDATE can pass a row over only because it would leave the row as it is. 19 is BEFORE UPDATE FOR EACH ROW.
+CREATE FUNCTION ${code}.skips_only_redundant_updates(_name text) RETURNS boolean LANGUAGE plpgsql AS $switchback$
+BEGIN
+  RETURN (SELECT bool_or(p.oid = 'pg_catalog.suppress_redundant_updates_trigger'::regproc) AND NOT bool_or(prosrc ~* '\mreturn\M[^;]*\m(null|old)\M')
+          FROM pg_trigger JOIN pg_proc p ON p.oid = tgfoid
+          WHERE (tgrelid = to_regclass(_name) OR tgrelid IN (SELECT relid FROM pg_partition_tree(to_regclass(_name))))
+            AND tgtype & 19 = 19 AND tgenabled <> 'D' AND pronamespace IS DISTINCT FROM to_regnamespace(${codeName})) IS TRUE
+     AND NOT EXISTS (SELECT FROM pg_rewrite WHERE ev_class = to_regclass(_name));
+END $switchback$;
+
 -- Sets in each row only the columns that its bit string names, and tells whether it reached them all. Rows that differ in their
--- columns share a statement, so that a deferrable rule is checked after all of them. Only the planner's memory puts a limit to that.
-CREATE FUNCTION ${code}.update_columns(_table text, _same_row text, _assignments text[], _rows anyarray, _columns varbit[])
+-- columns share a statement, so that a deferrable rule is checked after all of them. Only the planner's memory and some triggers put a limit to that.
+CREATE FUNCTION ${code}.update_columns(_name text, _table text, _same_row text, _assignments text[], _rows anyarray, _columns varbit[])
 RETURNS boolean LANGUAGE plpgsql AS $switchback$
 DECLARE
-  _update CONSTANT text := 'UPDATE %s t SET %s FROM %s r WHERE %s';
   _statement text;
   _expected bigint;
   _written bigint;
   _reached boolean := true;
+  _together integer;
 BEGIN
   IF _columns[1] = ALL (_columns) THEN
     _statement := ${code}.set_list(_assignments, _columns[1]);
     IF _statement IS NULL THEN
       RETURN true;
     END IF;
-    EXECUTE format(_update, _table, _statement, 'unnest($1)', _same_row) USING _rows;
+    EXECUTE ${code}.update_of(_table, _statement, _same_row, 'unnest($1)') USING _rows;
     GET DIAGNOSTICS _written = ROW_COUNT;
     RETURN _written = cardinality(_rows);
   END IF;
+  _together := CASE WHEN ${code}.has_statement_triggers_on_columns(_name) THEN 1 ELSE 200 END;
   FOR _statement, _expected IN
-    SELECT format('WITH given AS MATERIALIZED (SELECT unnest($1) AS wanted, unnest($2) AS columns), %s SELECT count(*) FROM (%s) written',
-                  string_agg(format('part_%s AS (' || _update || ' RETURNING 1)', n, _table, list,
-                                    format('(SELECT (g.wanted).* FROM given g WHERE g.columns = %L)', columns), _same_row), ', '),
-                  string_agg('TABLE part_' || n, ' UNION ALL ')), sum(size)
-    FROM (SELECT columns, count(*) AS size, row_number() OVER () AS n, ${code}.set_list(_assignments, columns) AS list
-          FROM unnest(_columns) columns GROUP BY columns) part
-    WHERE list IS NOT NULL GROUP BY n / 200
+    SELECT 'WITH given AS MATERIALIZED (SELECT unnest($1) AS wanted, unnest($2) AS columns), ' || ${code}.as_one_statement(array_agg(
+             ${code}.update_of(_table, list, _same_row, format('(SELECT (g.wanted).* FROM given g WHERE g.columns = %L)', columns)))), sum(size)
+    FROM ${code}.column_sets(_assignments, _columns) WITH ORDINALITY GROUP BY ordinality / _together
   LOOP
     EXECUTE _statement INTO _written USING _rows, _columns;
     _reached := _reached AND _written = _expected;

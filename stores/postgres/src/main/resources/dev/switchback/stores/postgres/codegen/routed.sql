@@ -8,10 +8,12 @@ CREATE TYPE ${code}.operation AS (
 -- Refuses a write of which the tables kept less than was given. A plain column may differ, as it would after
 -- an INSERT: its type rounds, or a trigger of the user's changes it.
 CREATE FUNCTION ${code}.require_kept(_keys ${code}.key[], _given ${code}.record[], _read ${code}.record[])
-RETURNS void LANGUAGE plpgsql STABLE AS $switchback$
+RETURNS void LANGUAGE plpgsql AS $switchback$
+#variable_conflict use_column
 DECLARE
   _g ${code}.record;
   _r ${code}.record;
+  _knotted boolean := (SELECT NOT ${isPlain} AND ${code}.knotted() IS NOT NULL);
 BEGIN
   FOR _i IN 1 .. cardinality(_keys) LOOP
     _g := _given[_i];
@@ -21,6 +23,9 @@ BEGIN
     END IF;
     CONTINUE WHEN _g.${firstKeyField} IS NULL;
 ${keptChecks}
+    IF _knotted THEN
+${tiesKept}
+    END IF;
   END LOOP;
 END $switchback$;
 

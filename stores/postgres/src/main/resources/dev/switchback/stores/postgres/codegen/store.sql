@@ -13,6 +13,8 @@ DECLARE
   _ignored text;
   _difference record;
   _written bigint;
+  _reached boolean;
+  _knotted boolean[];
 ${declarations}
 BEGIN
 ${comparisons}
@@ -99,15 +101,22 @@ ${requireWritten}
       END IF;
 
 -- name: require_updated
-        -- A trigger may drop an update whose values an earlier trigger has put there.
+        -- A trigger may drop an update whose values an earlier trigger has put there, or has turned into those that are there.
         PERFORM ${code}.refuse_cancelled()
         FROM (SELECT unnest(_changed${n}) AS wanted, unnest(_columns${n}) AS columns) asked, LATERAL (SELECT (asked.wanted).*) w
-        WHERE (SELECT bit_count(asked.columns & ${differingColumns}) = 0 FROM (SELECT ${heldColumns} FROM ${table} t WHERE ${isWanted}) h) IS NOT TRUE;
+        WHERE (SELECT bit_count(asked.columns & ${differingColumns}) = 0 OR ${code}.skips_only_redundant_updates(${tableName})
+               FROM (SELECT ${heldColumns} FROM ${table} t WHERE ${isWanted}) h) IS NOT TRUE;
 
 -- name: update_changed
-    IF _columns${n}[1] IS NULL THEN
+    _reached := true;
+    IF ${triesOrders} AND cardinality(_changed${n}) > 1 AND ${code}.has_unique_rules(${tableName}) THEN
+      _reached := ${code}.update_in_some_order(${tableName}, ${tableText}, ${sameRowText}, ${assignmentTexts}, _changed${n}, _columns${n}, ${identityText});
+    ELSIF _columns${n}[1] IS NULL THEN
 ${ofAllColumns}
-    ELSIF NOT ${code}.update_columns(${tableText}, ${sameRowText}, ${assignmentTexts}, _changed${n}, _columns${n}) THEN
+    ELSE
+      _reached := ${code}.update_columns(${tableName}, ${tableText}, ${sameRowText}, ${assignmentTexts}, _changed${n}, _columns${n});
+    END IF;
+    IF NOT _reached THEN
 ${requireUpdated}
     END IF;
 
