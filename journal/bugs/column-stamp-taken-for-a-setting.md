@@ -1,5 +1,5 @@
 # The server's own column stamp was taken for a user's setting
-Status: fixed. Row: L1. Checks: `user-move-column-stamp` `user-amend-column-stamp`
+Status: fixed. Row: L1. Checks: `user-move-column-stamp` `user-amend-column-stamp` `operator-upgrade-false-schema-change`
 
 ## Who found it
 It came from real work with the product on Debian's current PostgreSQL.
@@ -23,4 +23,6 @@ stores, and now leaves out `pg_attver`, which no two stores share. It still comp
 None.
 
 ## What failed on the way
-Nothing.
+The fix caused a bug, which an independent tester (a model) of the operator's tools found. An upgrade hands the agreed facts on to the new functions.
+The stamp was among them, the new functions no longer read it, and so every running retype and move had `schema_changed`. The handover now leaves it out.
+`AmendTest.theServersColumnStampThatEarlierFunctionsNotedIsNoChange` was seen to fail without that.

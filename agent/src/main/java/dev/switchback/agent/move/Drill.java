@@ -56,17 +56,21 @@ record Drill(Ends ends, Epoch readmit, MigrationOrders.@Nullable RepairSource re
 
     private Map<List<String>, String> examine(List<List<String>> keys) {
         Map<List<String>, String> found = compare(keys);
-        List<List<String>> unfit = found.keySet().stream()
-                .filter(key -> Ranges.Comparison.UNFIT.equals(found.get(key)))
+        List<List<String>> unfit = found.entrySet().stream()
+                .filter(each -> each.getValue().equals(Ranges.Comparison.UNFIT))
+                .map(Map.Entry::getKey)
                 .toList();
-        if (repair != null && !found.isEmpty()) {
-            mend(found.keySet());
-        } else if (!unfit.isEmpty()) {
+        if (!unfit.isEmpty()) {
             // The copy does not read back what it stores. Sent again, these become misfits, which clear by themselves.
+            // That comes before a repair, which would take the altered copy for the right one.
             ends.old().ranges().resend(unfit);
-        } else {
+            ends.settle();
+            found = compare(found.keySet());
+        }
+        if (repair == null || found.isEmpty()) {
             return found;
         }
+        mend(found.keySet());
         ends.settle();
         return compare(found.keySet());
     }

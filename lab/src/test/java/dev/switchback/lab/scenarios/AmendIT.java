@@ -109,6 +109,21 @@ class AmendIT {
         }
 
         @Test
+        void columnsThatCameToTheShardsInDifferentOrdersAreRefusedUntilThatIsMended() {
+            startWithAuthority(Side.NEW);
+            sql.run("ALTER TABLE employees ADD added_second text");
+            cluster.shards().execute("ALTER TABLE employees ADD added_first text, ADD IF NOT EXISTS added_second text");
+
+            assertThat(refused("amend").get("shards_differ").message()).contains("different orders");
+
+            sql.run("ALTER TABLE employees DROP added_second");
+            run("amend");
+            records.put(ANN, "{\"name\": \"Ann\", \"added_second\": \"b\"}").expect(201);
+            run("rollback");
+            assertThat(field(records, ANN, "added_second")).isEqualTo("b");
+        }
+
+        @Test
         void columnsAndRulesReachTheOtherStoreBeforeAndAfterCutover() {
             sql.run(insert(ANN, history(1)));
             startLoad();

@@ -27,7 +27,10 @@ import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.cfg.JsonNodeFeature;
 
@@ -36,7 +39,7 @@ import tools.jackson.databind.cfg.JsonNodeFeature;
  * OpenSearch's data is not kept, so it comes back empty, and both layouts of the index are made again from the records.
  */
 class ReleasedFleetIT {
-    private static final Path STORED = Path.of("src/test/resources/released/bf7bdb2.zip");
+    private static final Path STORED = Path.of("src/test/resources/released");
     private static final List<String> DATASETS = List.of("employees", "leave_requests", "notes");
     private static final List<String> MIGRATIONS = List.of("split-pay-history", "extract-leave", "rebuild-index");
     private static final String REQUEST =
@@ -45,9 +48,12 @@ class ReleasedFleetIT {
     /** The stored log names the ports after this one. No other fleet takes any so low. */
     private static final int GUARD_PORT = 9300;
 
-    @Test
-    void aSplitAMoveAndARebuildGoOnFromTheirWindows() throws Exception {
-        try (FileSystem stored = FileSystems.newFileSystem(STORED);
+    /** One after the other, since they have the same ports. */
+    @ParameterizedTest
+    @CsvSource({"bf7bdb2, 2", "06b7e546, 3"})
+    @Execution(ExecutionMode.SAME_THREAD)
+    void aSplitAMoveAndARebuildGoOnFromTheirWindows(String release, int functions) throws Exception {
+        try (FileSystem stored = FileSystems.newFileSystem(STORED.resolve(release + ".zip"));
                 var _ = awaitThePorts();
                 Rig rig = Rig.withoutFleet(new Employees(1, 0), false)) {
             open(stored, rig);
@@ -57,7 +63,7 @@ class ReleasedFleetIT {
 
             Scenario.await(
                     "the functions of three datasets on two shards, and of one in the new store, are upgraded",
-                    () -> upgraded(rig) == 7);
+                    () -> upgraded(rig, functions) == 7);
             for (String migration : MIGRATIONS) {
                 Scenario.await(
                         migration + " is at rest",
@@ -188,13 +194,12 @@ class ReleasedFleetIT {
         }
     }
 
-    /** The release's functions have format 2. */
-    private static long upgraded(Rig rig) {
+    private static long upgraded(Rig rig, int releasedFormat) {
         return Stream.of("main", "leave")
-                .mapToLong(
-                        store -> Shards.of(rig.fleet(), store)
-                                .sum(
-                                        "SELECT count(*) FILTER (WHERE (obj_description(oid, 'pg_namespace')::json ->> 'format')::integer > 2) FROM pg_namespace WHERE nspname LIKE 'switchbackfn%'"))
+                .mapToLong(store -> Shards.of(rig.fleet(), store)
+                        .sum(
+                                "SELECT count(*) FILTER (WHERE (obj_description(oid, 'pg_namespace')::json ->> 'format')::integer > "
+                                        + releasedFormat + ") FROM pg_namespace WHERE nspname LIKE 'switchbackfn%'"))
                 .sum();
     }
 

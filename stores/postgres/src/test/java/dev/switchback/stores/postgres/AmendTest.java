@@ -352,6 +352,17 @@ class AmendTest {
         }
     }
 
+    @Test
+    void theServersColumnStampThatEarlierFunctionsNotedIsNoChange() throws SQLException {
+        try (Rig rig = replacingBoxes()) {
+            rig.database.alter(Names.of(Fixtures.DATASET).scope().fill("""
+                    INSERT INTO ${code}.agreed (holder, kind, name, definition, root)
+                    VALUES ('public.boxes', 'setting of', 'id: pg_attver', '(pg_attver = ''1'')', 'public.boxes');
+                    COMMENT ON SCHEMA ${code} IS '{"format": 3}'"""));
+            assertThat(rig.refit().verify().mirror().faults()).isEmpty();
+        }
+    }
+
     private static String staged() {
         return Sql.identifier(Staging.schemaOf(Fixtures.DATASET)) + ".boxes";
     }

@@ -42,6 +42,11 @@ public record CarriedRule(Rule rule, Transplant.@Nullable Index index, List<Step
                     .stream()
                     .findFirst();
         }
+
+        public boolean readsLike(Described other) {
+            return Objects.equals(definition, other.definition)
+                    && Objects.equals(indexDefinition, other.indexDefinition);
+        }
     }
 
     /** Empty if it is of a kind that cannot be added to a store while records arrive there. */

@@ -120,6 +120,9 @@ final class AlterationSurvey {
                 .filter(each -> fresh.stream().noneMatch(other -> isSamePlace(each, other)))
                 .forEach(columns::add);
         columns.addAll(fresh);
+        if (move != null) {
+            requireOneOrder();
+        }
         RedefinitionSurvey redefined = new RedefinitionSurvey(
                 request,
                 kept.keySet(),
@@ -130,13 +133,43 @@ final class AlterationSurvey {
         rules.removeIf(redefined::drops);
         rules.addAll(redefined.rebuilt());
         for (Rule rule : List.copyOf(rules)) {
-            take(rule, earlier.rules().contains(rule));
+            boolean known = earlier.rules().contains(rule);
+            take(rule, known);
+            if (move != null && !known && !redefined.rebuilt().contains(rule) && kept.containsKey(rule.relation())) {
+                refuseNamesake(rule, move);
+            }
         }
         refusals.throwIfAny();
         if (!redefinitions.equals(earlier.redefinitions())) {
             inspector.onEveryShard(request.store(), (session, _) -> tryRedefinitions(session, true));
             if (move != null) {
                 inspector.onEveryShard(move.store(), (session, _) -> tryRedefinitions(session, false));
+            }
+        }
+    }
+
+    /** A move carries a record's fields by their places, so each old shard must end with its columns in the same order. */
+    private void requireOneOrder() {
+        List<AddedColumn> inOld =
+                columns.stream().filter(AddedColumn::inOldStore).toList();
+        for (String table : inOld.stream().map(AddedColumn::table).distinct().toList()) {
+            List<String> added = inOld.stream()
+                    .filter(each -> each.table().equals(table))
+                    .map(each -> each.column().name())
+                    .toList();
+            List<List<String>> orders = inspector.onEveryShard(
+                    request.store(),
+                    (session, _) -> Stream.concat(
+                                    Table.names(Table.require(session, table).columns()).stream(), added.stream())
+                            .filter(added::contains)
+                            .distinct()
+                            .toList());
+            if (Set.copyOf(orders).size() > 1) {
+                refusals.add(
+                        "shards_differ",
+                        "the columns " + String.join(", ", added) + " came to " + table
+                                + " in different orders on the old shards",
+                        "where one came too early, add it again under another name, copy its values, drop it and rename the copy");
             }
         }
     }
@@ -269,6 +302,24 @@ final class AlterationSurvey {
             }
         } else if (request.move() != null) {
             carry(rule, table, request.move());
+        }
+    }
+
+    /** The new store may have rules of its own, and one that has this name would be taken for it. */
+    private void refuseNamesake(Rule rule, MoveOrders move) {
+        CarriedRule.Described wanted = inspector
+                .onShard(request.store(), 0, (session, _) -> CarriedRule.Described.of(session, rule))
+                .orElse(null);
+        if (wanted != null
+                && inspector
+                        .onEveryShard(move.store(), (session, _) -> CarriedRule.Described.of(session, rule))
+                        .stream()
+                        .flatMap(Optional::stream)
+                        .anyMatch(held -> !held.readsLike(wanted))) {
+            refusals.add(
+                    CODE,
+                    rule.label() + " cannot be carried, because the new store has another rule of that name",
+                    "rename or drop the new store's");
         }
     }
 

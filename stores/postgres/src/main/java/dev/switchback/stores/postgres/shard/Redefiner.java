@@ -13,6 +13,7 @@ import dev.switchback.stores.postgres.model.Installed;
 import dev.switchback.stores.postgres.model.Redefinition;
 import dev.switchback.stores.postgres.shard.Site.LockMode;
 import dev.switchback.stores.postgres.sql.Names;
+import dev.switchback.stores.postgres.sql.Scope;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
@@ -27,6 +28,8 @@ import org.jspecify.annotations.Nullable;
 /** Gives one shard its store's {@link Redefinition}s. What stands alone comes first, since an added column may use it. */
 public record Redefiner(Names names, List<Redefinition> wanted) {
     private static final List<String> NEED_NO_LOCK = List.of("rights for", "comment on");
+
+    private static final List<String> DEFINE_A_TYPE = List.of("type", "check", "default", "NOT NULL");
 
     /** An enum's value cannot be used in the transaction that adds it, which only a rehearsal tries. */
     private static final String NOT_YET_COMMITTED = "55P04";
@@ -111,7 +114,9 @@ public record Redefiner(Names names, List<Redefinition> wanted) {
                 new ArrayList<>(due.stream().filter(each -> each.make() == null).toList());
         for (Redefinition each : toMake) {
             if (each.isNew() && hasNamesake(session, each.key())) {
-                requireSameFunction(session, each);
+                if (!isSame(session, each)) {
+                    throw cannotCarry(each, "another " + each.key().kind() + " has its name here");
+                }
             } else {
                 make(session, each);
                 revokeDefaults(session, each);
@@ -165,19 +170,36 @@ public record Redefiner(Names names, List<Redefinition> wanted) {
         return true;
     }
 
-    /** The other store may use a function of that name for something else, which must not be written over. */
+    /** The other store may use a function or a type of that name for something else, which must be neither written over nor taken for ours. */
     private static boolean hasNamesake(Session session, FactKey key) {
-        return key.kind().equals("function") && session.isTrue("SELECT to_regprocedure(?) IS NOT NULL", key.holder());
+        return switch (key.kind()) {
+            case "function", "procedure" -> session.isTrue("SELECT to_regprocedure(?) IS NOT NULL", key.holder());
+            case "type" -> session.isTrue("SELECT to_regtype(?) IS NOT NULL", key.holder());
+            default -> false;
+        };
     }
 
-    private static void requireSameFunction(Session session, Redefinition each) {
-        String body = session.texts(
-                        "SELECT prosrc FROM pg_proc WHERE oid = ?::regprocedure",
-                        each.key().holder())
-                .getFirst();
-        if (!Objects.toString(each.definition()).contains("$" + body + "$")) {
-            throw cannotCarry(each, "another function has its name here");
+    private boolean isSame(Session session, Redefinition each) {
+        String holder = each.key().holder();
+        if (!each.key().kind().equals("type")) {
+            String body = session.texts("SELECT prosrc FROM pg_proc WHERE oid = ?::regprocedure", holder)
+                    .getFirst();
+            return Objects.toString(each.definition()).contains("$" + body + "$");
         }
+        session.execute("SAVEPOINT comparing; SET LOCAL search_path = pg_catalog, pg_temp");
+        Scope scope = names.scope();
+        List<String> held = session.texts(
+                scope.with("objects", scope.render("codegen/fact_kinds#objects"))
+                        .render("shard/namesakes#defining_a_type"),
+                holder);
+        session.execute("ROLLBACK TO comparing");
+        return Set.copyOf(held)
+                .equals(wanted.stream()
+                        .filter(fact -> fact.key().holder().equals(holder)
+                                && DEFINE_A_TYPE.contains(fact.key().kind()))
+                        .map(Redefinition::definition)
+                        .filter(Objects::nonNull)
+                        .collect(Collectors.toSet()));
     }
 
     private static void make(Session session, Redefinition each) {

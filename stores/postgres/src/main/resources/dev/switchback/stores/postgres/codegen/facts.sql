@@ -250,7 +250,9 @@ FROM marked WHERE purpose IN ('record', 'mapping', 'capture')
 DELETE FROM ${code}.agreed WHERE NOT (kind = 'blind spots' OR kind = 'column' OR kind IN (${ofAColumn})
   AND (holder, name) NOT IN (SELECT holder, name FROM ${oldCode}.agreed WHERE kind = 'column'));
 INSERT INTO ${code}.agreed SELECT * FROM ${oldCode}.agreed a
-WHERE kind NOT IN ('column', 'blind spots') AND NOT EXISTS (SELECT FROM ${code}.agreed WHERE (holder, kind, name) = (a.holder, a.kind, a.name));
+WHERE kind NOT IN ('column', 'blind spots') AND NOT EXISTS (SELECT FROM ${code}.agreed WHERE (holder, kind, name) = (a.holder, a.kind, a.name))
+  -- Functions of format 3 took this stamp of the server's for a setting.
+  AND NOT (kind = 'setting of' AND name LIKE '%: pg\_attver');
 INSERT INTO ${code}.carried TABLE ${oldCode}.carried;
 
 -- name: matters_alone

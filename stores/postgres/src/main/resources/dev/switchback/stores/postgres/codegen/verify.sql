@@ -59,7 +59,8 @@ BEGIN
   IF ${code}.diagnose(k) IS NOT NULL THEN
     INSERT INTO ${state}.repairs (label, rows) VALUES (${code}.label_of(k), jsonb_build_object(${everyRow}));
   END IF;
-  IF _from_new AND NOT EXISTS (SELECT FROM ${state}.misfits t WHERE ${versionMatches})
+  -- The copy does not read back what it stores, so it may have altered a record that is not yet known for a misfit.
+  IF _from_new AND NOT EXISTS (SELECT FROM ${state}.misfits t WHERE ${versionMatches}) AND (_cut_over OR ${code}.diagnose(k) IS DISTINCT FROM 'unfit')
      AND ((${code}.load_old(_keys))[1].${firstKeyField} IS NOT NULL OR (${code}.load_new(_keys))[1].${firstKeyField} IS NOT NULL) THEN
     PERFORM ${code}.mirror_back(_keys);
   ELSE
