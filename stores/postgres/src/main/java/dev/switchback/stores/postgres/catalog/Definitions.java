@@ -151,9 +151,11 @@ public final class Definitions {
     /** The tables and views that a trigger or a policy reaches. */
     public List<String> tablesReachedBy(Attachment attachment) {
         List<Definition> used = of(attachment.needs());
-        return Stream.concat(
-                        used.stream(),
-                        closure(used.stream().filter(each -> !each.holdsRows()).toList()).stream())
+        Set<Definition> reached =
+                closure(used.stream().filter(each -> !each.holdsRows()).toList());
+        List<String> bodies = reached.stream().flatMap(each -> Stream.ofNullable(each.body())).toList();
+        return Stream.of(used, reached, mentioned(SqlText.inArguments(attachment.sql(), bodies), null))
+                .flatMap(Collection::stream)
                 .filter(Definition::holdsRows)
                 .map(table -> Objects.requireNonNullElse(table.partitionOf(), table.identity()))
                 .distinct()

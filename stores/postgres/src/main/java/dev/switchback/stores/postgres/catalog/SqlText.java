@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -27,6 +28,9 @@ public final class SqlText {
             Pattern.DOTALL);
     private static final Pattern COMMENT_EDGE = Pattern.compile("/\\*|\\*/");
     private static final Pattern QUOTED = Pattern.compile("\"[^\"]*+\"|'[^']*+'");
+    private static final Pattern COMPUTED_STATEMENT =
+            Pattern.compile("(?i)\\bexecute\\s++(?!'(?:[^']++|'')*+'\\s*+(?:;|using\\b|into\\b|loop\\b))");
+    private static final Pattern TRIGGER_CALL = Pattern.compile("(?s) EXECUTE FUNCTION [^(]++\\((.*)\\)");
     private static final Pattern RUNS_TEXT = Pattern.compile("(?i)\\bEXECUTE\\b(?!\\s+(?:FUNCTION|PROCEDURE|ON)\\b)");
     private static final Pattern CREATION = Pattern.compile(
             "(?i)\\bCREATE\\s+(?:OR\\s+REPLACE\\s+)?(?:FUNCTION|PROCEDURE|TYPE|DOMAIN|SEQUENCE|COLLATION|TABLE|VIEW)\\s+"
@@ -62,6 +66,21 @@ public final class SqlText {
             }
         }
         return mentions;
+    }
+
+    /** Whether a function's body runs a statement that is more than one string. */
+    public static boolean computesStatements(String body) {
+        return COMPUTED_STATEMENT.matcher(body.replaceAll("--.*", "")).find();
+    }
+
+    /** The names in a trigger's arguments, if one of these bodies may put them into a statement. */
+    static Set<Mention> inArguments(String createTrigger, List<String> bodies) {
+        Matcher call = TRIGGER_CALL.matcher(createTrigger);
+        return bodies.stream().anyMatch(body -> body.toLowerCase(Locale.ROOT).contains("tg_argv"))
+                        && bodies.stream().anyMatch(SqlText::computesStatements)
+                        && call.find()
+                ? mentions(call.group(1).replace('\'', ' '))
+                : Set.of();
     }
 
     /** Where the first word of each statement is. */

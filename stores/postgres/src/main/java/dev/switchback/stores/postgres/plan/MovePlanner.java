@@ -11,6 +11,7 @@ import dev.switchback.protocol.spec.Slicing;
 import dev.switchback.protocol.spec.StoreSpec;
 import dev.switchback.stores.postgres.catalog.DatabaseTraits;
 import dev.switchback.stores.postgres.catalog.Inspector;
+import dev.switchback.stores.postgres.catalog.SqlText;
 import dev.switchback.stores.postgres.catalog.Table;
 import dev.switchback.stores.postgres.codegen.OwnZone;
 import dev.switchback.stores.postgres.codegen.RecordForm;
@@ -81,6 +82,8 @@ public record MovePlanner(Inspector inspector, Inspection.OfPlan request, StoreS
         Refusals refusals = new Refusals();
         compareDatabases(origins, databases, refusals, remarks);
         compareZones(remarks);
+        ReadSettings.by(origin.fingerprints().values()).requireAlike(inspector, store, target, refusals);
+        warnOfComputedNames(origin, remarks);
         List<SequenceBlock> blocks = IntStream.range(0, origin.sequences().size())
                 .mapToObj(i ->
                         origins.stream().map(each -> each.sequences().get(i)).toList())
@@ -165,6 +168,15 @@ public record MovePlanner(Inspector inspector, Inspection.OfPlan request, StoreS
                         shards,
                         null),
                 "the column " + column);
+    }
+
+    private static void warnOfComputedNames(Origin origin, Remarks remarks) {
+        origin.cargo().objects().stream()
+                .filter(each -> SqlText.computesStatements(Objects.toString(each.body(), "")))
+                .forEach(function -> remarks.warn(
+                        "crossing",
+                        "the " + function.label() + " is carried over, and puts a statement together at run time, so plan cannot tell which tables it uses",
+                        "see that they all move, or name them in its text"));
     }
 
     private void compareZones(Remarks remarks) {

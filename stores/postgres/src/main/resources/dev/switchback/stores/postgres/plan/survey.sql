@@ -27,16 +27,33 @@ SELECT s.seqincrement AS increment, s.seqmin AS min, s.seqmax AS max, s.seqcache
        pg_has_role(c.relowner, 'USAGE') AS ours
 FROM pg_sequence s JOIN pg_class c ON c.oid = s.seqrelid WHERE c.oid = ?::regclass
 
+-- name: settings
+-- What ALTER ROLE and ALTER DATABASE have set comes first, because this session may be older than that.
+SELECT name, coalesce((${givenToRole}), current_setting(name, true), '') AS value, quote_ident(current_database()) AS database
+FROM unnest(${names}) WITH ORDINALITY given(name, place) ORDER BY place
+
 -- name: draws
--- The columns that own a sequence or have a default that draws from one. 'holds' is the most that such a column can take,
--- and null unless it takes the sequence's values as they are.
+-- The columns that own a sequence, or that a default or a trigger fills from one. 'holds' is the most that such a column can take,
+-- and null unless it takes the sequence's values as they are. One of 'fixed_width' takes them as text with room for only so many digits.
 SELECT DISTINCT s.oid::regclass::text AS sequence, coalesce(pg_partition_root(a.attrelid), a.attrelid)::text AS table, a.attname AS column,
-       CASE WHEN uses.plain THEN ${holds} END AS holds
-FROM (SELECT objid, refobjid, refobjsubid, true FROM pg_depend WHERE classid = 'pg_class'::regclass AND refclassid = 'pg_class'::regclass AND refobjsubid > 0
+       CASE WHEN uses.plain THEN ${holds} END AS holds,
+       t.typcategory = 'S' AND (greatest(a.atttypmod, t.typtypmod) > 0
+                                OR uses.expression ~* '\m(lpad|rpad|to_char|left|right|substr|substring)"?\s*\([^;]*nextval') IS TRUE AS fixed_width
+FROM (SELECT objid, refobjid, refobjsubid, true, NULL FROM pg_depend WHERE classid = 'pg_class'::regclass AND refclassid = 'pg_class'::regclass AND refobjsubid > 0
       UNION ALL
-      SELECT d.refobjid, f.adrelid, f.adnum, CASE WHEN c.relkind = 'S' THEN pg_get_expr(f.adbin, 0) ~ '^\(?nextval\([^(]*\)(\)::[a-z ]+)?$' END
-      FROM pg_depend d JOIN pg_attrdef f ON (f.tableoid, f.oid) = (d.classid, d.objid) JOIN pg_class c ON (c.tableoid, c.oid) = (d.refclassid, d.refobjid)
-     ) uses(sequence, relation, attnum, plain)
+      SELECT d.refobjid, f.adrelid, f.adnum, expression ~ '^\(?nextval\([^(]*\)(\)::[a-z ]+)?$', expression
+      FROM pg_depend d JOIN pg_attrdef f ON (f.tableoid, f.oid) = (d.classid, d.objid) JOIN pg_class c ON (c.tableoid, c.oid) = (d.refclassid, d.refobjid),
+           LATERAL (SELECT CASE WHEN c.relkind = 'S' THEN pg_get_expr(f.adbin, 0) END) printed(expression)
+      UNION ALL
+      -- The server does not record what a body uses, so this goes by the statements that give a field of NEW a sequence's value.
+      SELECT c.oid, g.tgrelid, field.attnum, true, statement
+      FROM pg_trigger g JOIN pg_proc p ON p.oid = g.tgfoid AND NOT g.tgisinternal AND p.prosrc ~* 'nextval',
+           regexp_split_to_table(p.prosrc, '(?i);|\m(then|else|loop|begin)\M') statement,
+           regexp_match(statement, '(?i)\mnew\s*\.\s*("[^"]+"|[[:alpha:]_]\w*)\s*:?=|\minto\s+(?:strict\s+)?new\s*\.\s*("[^"]+"|[[:alpha:]_]\w*)') target,
+           regexp_matches(statement, '(?i)\mnextval\s*\(\s*''(?:(?:"[^"]+"|\w+)\.)?("[^"]+"|[[:alpha:]_]\w*)''', 'g') drawn,
+           pg_attribute field, pg_class c
+      WHERE (field.attrelid, field.attname) = (g.tgrelid, (parse_ident(coalesce(target[1], target[2])))[1]) AND c.relname = (parse_ident(drawn[1]))[1]
+     ) uses(sequence, relation, attnum, plain, expression)
 JOIN pg_class s ON s.oid = uses.sequence AND s.relkind = 'S'
 JOIN pg_attribute a ON (a.attrelid, a.attnum) = (uses.relation, uses.attnum)
 JOIN pg_type t ON t.oid = a.atttypid

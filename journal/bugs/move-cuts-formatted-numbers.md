@@ -1,0 +1,23 @@
+# Invoice numbers repeated, or overflowed, after a move's cutover
+Status: partly fixed. Row: R6. Checks: `user-move-numbers-repeat` `user-move-sequence-by-trigger`
+
+## Who found it
+It came from real work with the product and from public bug reports.
+
+## How it showed
+A default of `lpad(nextval(...)::text, 6, '0')` gave the same number for every insert after cutover. A `numeric(9)` column that a trigger fills took no insert at all. `plan` had said nothing.
+
+## Cause
+The new store's block starts about 10^9 above the old values, or lower if a column cannot hold that. Only columns whose default is a bare `nextval` were counted.
+
+## Fix
+A column that a trigger's statement fills from a sequence now counts like one with such a default. A text column that takes the number through `lpad`, `to_char` or the like, or has a length, is refused until the sequence has a `MAXVALUE` of its own, which the block then honours. Only the format's author knows how many digits fit.
+
+## Test
+`MovedBehaviourTest.aNumberOfFixedWidthNeedsASequenceThatKnowsIt` and `theBlockFitsAColumnThatATriggerFills`. All seven cases failed before.
+
+## Cost
+A new refusal, mended by one `ALTER SEQUENCE`.
+
+## What failed on the way
+Counting every column that the trigger names was considered and left: one `smallint` flag would have squeezed the old store into a few thousand ids. So a value that passes through a variable or another function is still missed, and is a known issue.

@@ -1,0 +1,108 @@
+package dev.switchback.stores.postgres;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.switchback.protocol.Blocker;
+import dev.switchback.protocol.Json;
+import java.sql.SQLException;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import tools.jackson.databind.node.ObjectNode;
+
+/** Defaults and triggers that could do something else in a move's new store, though they are copied exactly. */
+class MovedBehaviourTest {
+    private static final String TRIGGER = """
+            CREATE FUNCTION fill() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN %s; RETURN NEW; END $$;
+            CREATE TRIGGER fill BEFORE INSERT ON things FOR EACH ROW EXECUTE FUNCTION fill(%s)""";
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "ALTER TABLE things ALTER code SET DEFAULT 'A-' || lpad(nextval('counter')::text, 6, '0')",
+                "ALTER TABLE things ALTER code SET DEFAULT to_char(nextval('counter'), 'FM000000')",
+                "ALTER TABLE things ALTER code TYPE varchar(8), ALTER code SET DEFAULT 'A-' || nextval('counter')",
+                "NEW.code := right('000000' || nextval('public.counter'), 6)"
+            })
+    void aNumberOfFixedWidthNeedsASequenceThatKnowsIt(String numbering) throws SQLException {
+        try (PlanningRig rig = rig(numbering.startsWith("NEW") ? TRIGGER.formatted(numbering, "") : numbering)) {
+            assertThatThrownBy(rig::plan).hasMessageContainingAll("things.code", "MAXVALUE");
+
+            rig.old.getFirst().alter("ALTER SEQUENCE counter MAXVALUE 999999");
+            rig.expand();
+
+            assertThat(rig.next.getFirst().texts("SELECT nextval('counter') BETWEEN 1000 AND 500000"))
+                    .containsExactly("t");
+        }
+    }
+
+    @Test
+    void aNumberThatMayGrowIsNotRefused() throws SQLException {
+        try (PlanningRig rig = rig("ALTER TABLE things ALTER code SET DEFAULT 'A-' || nextval('counter')")) {
+            assertThat(rig.plan().warnings()).isEmpty();
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "NEW.number := nextval('counter')",
+                "IF NEW.number IS NULL THEN SELECT nextval('\"counter\"'::regclass) INTO new.\"number\"; END IF",
+                "NEW.number = coalesce(NEW.number, nextval('counter'))"
+            })
+    void theBlockFitsAColumnThatATriggerFills(String statement) throws SQLException {
+        try (PlanningRig rig = rig(TRIGGER.formatted(statement, ""))) {
+            rig.expand();
+            rig.next.getFirst().alter("INSERT INTO things (id) VALUES (1)");
+            assertThat(rig.next.getFirst().texts("SELECT number > 1000 FROM things")).containsExactly("t");
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            current_setting('shop.region', true)        | shop.region                | 'north'
+            to_tsvector('Wohnungen')::text              | default_text_search_config | 'pg_catalog.german'
+            """)
+    void aSettingThatTheTablesReadMustBeTheSame(String expression, String setting, String value) throws SQLException {
+        String giving = "DO $$ BEGIN EXECUTE format($sql$ALTER DATABASE %%I SET %s = %s$sql$, current_database()); END $$"
+                .formatted(setting, value);
+        try (PlanningRig rig = new PlanningRig(spec(TRIGGER.formatted("NEW.code := " + expression, "")).put("as_superuser", giving))) {
+            assertThatThrownBy(rig::plan).hasMessageContaining("SET " + setting + " = " + value);
+
+            rig.next.getFirst().alterAsSuperuser(giving);
+
+            assertThat(rig.plan().warnings()).isEmpty();
+        }
+    }
+
+    @Test
+    void aTableInATriggersArgumentsCountsAsOneInItsBody() throws SQLException {
+        try (PlanningRig rig = rig("CREATE TABLE changes (id integer);"
+                + TRIGGER.formatted("EXECUTE format('INSERT INTO %I VALUES ($1)', TG_ARGV[0]) USING NEW.id", "'changes'"))) {
+            assertThat(rig.plan().warnings())
+                    .extracting(Blocker::message)
+                    .singleElement()
+                    .asString()
+                    .contains("trigger fill on public.things uses public.changes");
+        }
+    }
+
+    @Test
+    void aNameThatIsPutTogetherIsNamed() throws SQLException {
+        try (PlanningRig rig = rig(TRIGGER.formatted("EXECUTE 'DELETE FROM ' || TG_TABLE_NAME || '_log'", ""))) {
+            assertThat(rig.plan().warnings()).extracting(Blocker::message).singleElement().asString().contains("public.fill()");
+        }
+    }
+
+    private static PlanningRig rig(String setup) throws SQLException {
+        return new PlanningRig(spec(setup));
+    }
+
+    private static ObjectNode spec(String setup) {
+        return ((ObjectNode) Json.MAPPER.readTree("{\"dataset\": {\"things\": [\"id\"]}, \"on_shard\": []}"))
+                .put("schema", "CREATE SEQUENCE counter; CREATE TABLE things (id integer PRIMARY KEY, code text, number numeric(9));")
+                .put("setup", setup + ";");
+    }
+}
