@@ -56,7 +56,8 @@ class MovedBehaviourTest {
         try (PlanningRig rig = rig(TRIGGER.formatted(statement, ""))) {
             rig.expand();
             rig.next.getFirst().alter("INSERT INTO things (id) VALUES (1)");
-            assertThat(rig.next.getFirst().texts("SELECT number > 1000 FROM things")).containsExactly("t");
+            assertThat(rig.next.getFirst().texts("SELECT number > 1000 FROM things"))
+                    .containsExactly("t");
         }
     }
 
@@ -66,9 +67,11 @@ class MovedBehaviourTest {
             to_tsvector('Wohnungen')::text              | default_text_search_config | 'pg_catalog.german'
             """)
     void aSettingThatTheTablesReadMustBeTheSame(String expression, String setting, String value) throws SQLException {
-        String giving = "DO $$ BEGIN EXECUTE format($sql$ALTER DATABASE %%I SET %s = %s$sql$, current_database()); END $$"
-                .formatted(setting, value);
-        try (PlanningRig rig = new PlanningRig(spec(TRIGGER.formatted("NEW.code := " + expression, "")).put("as_superuser", giving))) {
+        String giving =
+                "DO $$ BEGIN EXECUTE format($sql$ALTER DATABASE %%I SET %s = %s$sql$, current_database()); END $$"
+                        .formatted(setting, value);
+        try (PlanningRig rig = new PlanningRig(
+                spec(TRIGGER.formatted("NEW.code := " + expression, "")).put("as_superuser", giving))) {
             assertThatThrownBy(rig::plan).hasMessageContaining("SET " + setting + " = " + value);
 
             rig.next.getFirst().alterAsSuperuser(giving);
@@ -80,7 +83,8 @@ class MovedBehaviourTest {
     @Test
     void aTableInATriggersArgumentsCountsAsOneInItsBody() throws SQLException {
         try (PlanningRig rig = rig("CREATE TABLE changes (id integer);"
-                + TRIGGER.formatted("EXECUTE format('INSERT INTO %I VALUES ($1)', TG_ARGV[0]) USING NEW.id", "'changes'"))) {
+                + TRIGGER.formatted(
+                        "EXECUTE format('INSERT INTO %I VALUES ($1)', TG_ARGV[0]) USING NEW.id", "'changes'"))) {
             assertThat(rig.plan().warnings())
                     .extracting(Blocker::message)
                     .singleElement()
@@ -92,7 +96,11 @@ class MovedBehaviourTest {
     @Test
     void aNameThatIsPutTogetherIsNamed() throws SQLException {
         try (PlanningRig rig = rig(TRIGGER.formatted("EXECUTE 'DELETE FROM ' || TG_TABLE_NAME || '_log'", ""))) {
-            assertThat(rig.plan().warnings()).extracting(Blocker::message).singleElement().asString().contains("public.fill()");
+            assertThat(rig.plan().warnings())
+                    .extracting(Blocker::message)
+                    .singleElement()
+                    .asString()
+                    .contains("public.fill()");
         }
     }
 
@@ -102,7 +110,9 @@ class MovedBehaviourTest {
 
     private static ObjectNode spec(String setup) {
         return ((ObjectNode) Json.MAPPER.readTree("{\"dataset\": {\"things\": [\"id\"]}, \"on_shard\": []}"))
-                .put("schema", "CREATE SEQUENCE counter; CREATE TABLE things (id integer PRIMARY KEY, code text, number numeric(9));")
+                .put(
+                        "schema",
+                        "CREATE SEQUENCE counter; CREATE TABLE things (id integer PRIMARY KEY, code text, number numeric(9));")
                 .put("setup", setup + ";");
     }
 }

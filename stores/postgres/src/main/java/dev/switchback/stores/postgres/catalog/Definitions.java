@@ -153,7 +153,8 @@ public final class Definitions {
         List<Definition> used = of(attachment.needs());
         Set<Definition> reached =
                 closure(used.stream().filter(each -> !each.holdsRows()).toList());
-        List<String> bodies = reached.stream().flatMap(each -> Stream.ofNullable(each.body())).toList();
+        List<String> bodies =
+                reached.stream().flatMap(each -> Stream.ofNullable(each.body())).toList();
         return Stream.of(used, reached, mentioned(SqlText.inArguments(attachment.sql(), bodies), null))
                 .flatMap(Collection::stream)
                 .filter(Definition::holdsRows)

@@ -55,6 +55,7 @@ public final class Server implements AutoCloseable {
     private final Pool courier;
     private final Pool background;
     private final Pings pings;
+    private final SilentSessions silentSessions;
     private final WorkQueue looks;
     private final WorkQueue steps;
     private final Connections connections;
@@ -84,6 +85,7 @@ public final class Server implements AutoCloseable {
         courier = pool(url, COURIER_CONNECTIONS, Duration.ofSeconds(20), Duration.ofMinutes(10));
         background = pool(url, BACKGROUND_CONNECTIONS, Duration.ZERO, Duration.ofSeconds(30));
         pings = new Pings(pool(url, PING_CONNECTIONS, Duration.ofSeconds(10), Duration.ofMinutes(10)));
+        silentSessions = new SilentSessions(this::briefUnconfirmed);
     }
 
     private Server(Server whole, Standstill standstill, @Nullable Place place) {
@@ -94,6 +96,7 @@ public final class Server implements AutoCloseable {
         courier = whole.courier;
         background = whole.background;
         pings = whole.pings;
+        silentSessions = whole.silentSessions;
         looks = whole.looks;
         steps = whole.steps;
         connections = whole.connections;
@@ -172,7 +175,15 @@ public final class Server implements AutoCloseable {
 
     /** For a quick question, which must not wait hours for TCP to miss a dead host. */
     public Session brief() {
-        Session session = background();
+        return promptly(background());
+    }
+
+    /** It shows no record, so it need not wait for a standby. */
+    private Session briefUnconfirmed() {
+        return promptly(borrowUnconfirmed(background));
+    }
+
+    private static Session promptly(Session session) {
         session.awaitRepliesFor(Duration.ofSeconds(10));
         return session;
     }
@@ -248,6 +259,7 @@ public final class Server implements AutoCloseable {
             SessionSettings settings = SessionSettings.of(connection);
             Session session = new Session(connection, settings, standbys);
             connections.opened(connection, session);
+            silentSessions.watch();
             return place == null
                     ? session
                     : new Session(connection, confirm(place, connection, settings, inBackground), standbys);
@@ -370,6 +382,7 @@ public final class Server implements AutoCloseable {
 
     @Override
     public void close() {
+        silentSessions.close();
         foreground.close();
         courier.close();
         background.close();

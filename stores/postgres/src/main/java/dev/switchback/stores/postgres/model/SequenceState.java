@@ -38,7 +38,8 @@ public record SequenceState(String name, Options options, Span span, long taken,
             String sequence,
             String table,
             String column,
-            @Nullable Long holds, boolean fixedWidth) {
+            @Nullable Long holds,
+            boolean fixedWidth) {
         /** Needs an empty search path. */
         public static List<Draw> all(Session session) {
             return session.records(withHolds().render("plan/survey#draws"), Draw.class);
@@ -87,12 +88,15 @@ public record SequenceState(String name, Options options, Span span, long taken,
     /** The new store's values jump, and a format would cut them short. Only its author knows how many digits it shows. */
     private static void requireOwnLimit(String name, long max, List<Draw> draws) {
         for (Draw draw : draws) {
-            if (draw.sequence().equals(name) && draw.fixedWidth() && (max == Long.MAX_VALUE || max == Integer.MAX_VALUE)) {
+            if (draw.sequence().equals(name)
+                    && draw.fixedWidth()
+                    && (max == Long.MAX_VALUE || max == Integer.MAX_VALUE)) {
                 throw ProblemException.refused(
                         "unsupported_sequence",
                         draw.table() + "." + draw.column() + " has room for only so many digits of " + name
                                 + ", which has no MAXVALUE of its own, so the new store's numbers could repeat or fail",
-                        "on each old shard, run ALTER SEQUENCE " + name + " MAXVALUE with the highest number that fits");
+                        "on each old shard, run ALTER SEQUENCE " + name
+                                + " MAXVALUE with the highest number that fits");
             }
         }
     }

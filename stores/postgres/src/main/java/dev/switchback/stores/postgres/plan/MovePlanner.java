@@ -175,7 +175,8 @@ public record MovePlanner(Inspector inspector, Inspection.OfPlan request, StoreS
                 .filter(each -> SqlText.computesStatements(Objects.toString(each.body(), "")))
                 .forEach(function -> remarks.warn(
                         "crossing",
-                        "the " + function.label() + " is carried over, and puts a statement together at run time, so plan cannot tell which tables it uses",
+                        "the " + function.label()
+                                + " is carried over, and puts a statement together at run time, so plan cannot tell which tables it uses",
                         "see that they all move, or name them in its text"));
     }
 

@@ -15,9 +15,11 @@ import java.util.stream.Stream;
 
 /** The settings on which the results of a move's defaults, rules and functions depend. They belong to the database, and do not move. */
 record ReadSettings(List<String> names) {
-    private static final Pattern BY_NAME = Pattern.compile("(?i)current_setting\\s*\\(\\s*'(?!switchback\\.)(\\w+\\.[\\w.]+)'");
+    private static final Pattern BY_NAME =
+            Pattern.compile("(?i)current_setting\\s*\\(\\s*'(?!switchback\\.)(\\w+\\.[\\w.]+)'");
     private static final Map<String, Pattern> BUILT_IN = Map.of(
-            "default_text_search_config", Pattern.compile("(?i)(tsvector|tsquery|ts_headline)\\s*\\((?!\\s*'[\\w.]+'(::regconfig)?\\s*,)"),
+            "default_text_search_config",
+                    Pattern.compile("(?i)(tsvector|tsquery|ts_headline)\\s*\\((?!\\s*'[\\w.]+'(::regconfig)?\\s*,)"),
             "lc_monetary", Pattern.compile("(?i)\\bmoney\\b|\\bto_(char|number)\\s*\\([^;]*'[^']*L[^']*9"),
             "lc_numeric", Pattern.compile("(?i)\\bto_(char|number)\\s*\\([^;]*'[^']*[09][GD][09]"),
             "lc_time", Pattern.compile("(?i)\\bto_(char|date|timestamp)\\s*\\([^;]*'[^']*TM"));
@@ -45,10 +47,15 @@ record ReadSettings(List<String> names) {
         List<List<Value>> inNew = inspector.onEveryShard(next, (session, _) -> valuesIn(session));
         for (int i = 0; i < names.size(); i++) {
             int place = i;
-            List<String> wanted = inOld.stream().map(shard -> shard.get(place).value()).distinct().toList();
+            List<String> wanted = inOld.stream()
+                    .map(shard -> shard.get(place).value())
+                    .distinct()
+                    .toList();
             for (int shard = 0; shard < inNew.size(); shard++) {
                 Value held = inNew.get(shard).get(place);
-                if (wanted.size() == 1 ? !wanted.contains(held.value()) : held.value().isEmpty()) {
+                if (wanted.size() == 1
+                        ? !wanted.contains(held.value())
+                        : held.value().isEmpty()) {
                     refusals.add(
                             "unfit_server",
                             "the tables' defaults, rules or functions read " + held.name() + ", which is "
@@ -63,6 +70,12 @@ record ReadSettings(List<String> names) {
 
     private List<Value> valuesIn(Session session) {
         return session.records(
-                new Scope().with("givenToRole", new Scope().with("setting", "name").render("model/conversions#given_to_role")).with("names", Sql.textArray(names)).render("plan/survey#settings"), Value.class);
+                new Scope()
+                        .with(
+                                "givenToRole",
+                                new Scope().with("setting", "name").render("model/conversions#given_to_role"))
+                        .with("names", Sql.textArray(names))
+                        .render("plan/survey#settings"),
+                Value.class);
     }
 }

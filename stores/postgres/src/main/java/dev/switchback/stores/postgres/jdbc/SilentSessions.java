@@ -1,0 +1,73 @@
+package dev.switchback.stores.postgres.jdbc;
+
+import dev.switchback.stores.api.StoreException;
+import dev.switchback.stores.postgres.sql.Scope;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Ends the sessions that a paused or powerless agent has left in the middle of a statement, with the application's tables locked. */
+final class SilentSessions implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(SilentSessions.class);
+    private static final Duration INTERVAL = Duration.ofSeconds(1);
+
+    /** Counted in looks and not by a clock, since it may be this agent that was paused. */
+    private static final int SIGHTINGS = 5;
+
+    private static final Scope SCOPE = new Scope().with("waiting", new Scope().render("jdbc/silent#waiting"));
+
+    private final Supplier<Session> sessions;
+    private final AtomicBoolean started = new AtomicBoolean();
+    private final CountDownLatch closed = new CountDownLatch(1);
+
+    SilentSessions(Supplier<Session> sessions) {
+        this.sessions = sessions;
+    }
+
+    /** Once the server has been reached, so that a URL which is only tried leaves nothing running. */
+    void watch() {
+        if (!started.get() && started.compareAndSet(false, true)) {
+            Thread.ofVirtual().name("silent-sessions").start(this::run);
+        }
+    }
+
+    /** Ends when the server cannot be reached. Whoever next reaches it starts it again. */
+    private void run() {
+        try {
+            Map<String, Integer> sightings = Map.of();
+            while (!closed.await(INTERVAL.toMillis(), TimeUnit.MILLISECONDS)) {
+                sightings = look(sightings);
+            }
+        } catch (StoreException | InterruptedException e) {
+            LOG.debug("no longer watching for silent sessions", e);
+        } finally {
+            started.set(false);
+        }
+    }
+
+    private Map<String, Integer> look(Map<String, Integer> before) {
+        try (Session session = sessions.get()) {
+            Map<String, Integer> now = session.texts(SCOPE.render("jdbc/silent#list")).stream()
+                    .collect(Collectors.toMap(
+                            statement -> statement, statement -> before.getOrDefault(statement, 0) + 1));
+            now.forEach((statement, times) -> {
+                if (times >= SIGHTINGS) {
+                    LOG.warn("ending a session that a silent agent has left in the middle of a statement");
+                    session.texts(SCOPE.render("jdbc/silent#end"), statement);
+                }
+            });
+            return now;
+        }
+    }
+
+    @Override
+    public void close() {
+        closed.countDown();
+    }
+}
