@@ -26,7 +26,7 @@ All storing goes through `put`: landings, undoings, repairs and the removal of a
 - It watches each foreign key from another table, by the server's counts of rows written in this transaction, which need no rights on that table.
   A delete action stands only in the old store, outside a readmit, and in a step that changed no row's key. The new store says which did (move_steps.sql).
   Where it cannot, the action stands if nothing was inserted into the key's parent. A changed key is also refused where a trigger stays, which would take it for a delete.
-- `reason_to_refuse` takes any error that the user's function raised itself, and any lasting one from within it, and keeps the message out of the reason.
+- `reason_to_refuse` takes any error that the user's function raised itself, and any lasting one from within it, and keeps the message out of the reason. The copy asks it too.
 - A misfit whose rows another table needs keeps them. Its record is in the overflow table either way.
 - The new store refuses, before the commit, a transaction that changes both sides of a key from a table of its own. An undoing could not take that back,
   or, for an inserted parent that has gained children, could not run at all.

@@ -221,6 +221,16 @@ class LandingEffectsTest {
         assertStoresAgree();
     }
 
+    @Test
+    void whateverAFunctionOfTheNewStoreRaisesInTheCopyMakesAMisfit() throws SQLException {
+        rig = new MoveRig(SCHEMA, Json.MAPPER.readTree("{\"teams\": [\"id\"]}"));
+        rig.start().next.getFirst().alter("""
+                CREATE FUNCTION allowed(integer) RETURNS boolean LANGUAGE plpgsql AS 'BEGIN IF $1 = 2 THEN RAISE insufficient_privilege; END IF; RETURN true; END';
+                ALTER TABLE teams ADD CHECK (allowed(id))""");
+
+        assertThat(rig.fill().faultyKeys("misfits")).containsExactly("2");
+    }
+
     private void assertStoresAgree() throws SQLException {
         assertThat(rig.newRows(TABLES)).containsExactlyInAnyOrderElementsOf(rig.old.rowsOf(TABLES));
     }

@@ -85,6 +85,7 @@ DECLARE
   _versions ${code}.item[];
   _expected integer;
   _stored boolean := true;
+  _context text;
 BEGIN
   PERFORM ${code}.enter_as_mirror(_link, _parcel.stamps::bigint[]), set_config('synchronous_commit', 'off', true);
   UPDATE ${move}.ranges SET copied_to = _ends, copied = _ends = upto, copied_records = copied_records + _parcel.size
@@ -112,7 +113,11 @@ BEGIN
 ${inserts}
     PERFORM set_config('switchback.storing', '', true);
     SET CONSTRAINTS ALL IMMEDIATE;
-  EXCEPTION WHEN ${dataErrors} THEN
+  EXCEPTION WHEN OTHERS OR query_canceled OR assert_failure THEN
+    GET STACKED DIAGNOSTICS _context = PG_EXCEPTION_CONTEXT;
+    IF ${code}.reason_to_refuse(SQLSTATE, SQLERRM, _context) IS NULL THEN
+      RAISE;
+    END IF;
     _stored := false;
     _expected := cardinality(_held);
   END;
