@@ -44,6 +44,9 @@ now waits for an operator, where it used to go on unaided. With `track_counts` o
 has most writes refused. A key into a partitioned table, or between new shards, still has its action refused: a row that changes partitions would fire our delete trigger.
 
 ## What failed on the way
+A changed key was first refused if any table of the dataset had a trigger that stays. An independent tester (a model) showed that this refused renumbering a child row under an
+audited root (`move-renumbered-line-refused`). Now only deletes from a table with such a trigger count.
+
 The first form guessed at a changed key: a delete and an insert in one unit. That refused a plain `DELETE` followed by an `INSERT`, and, by reading, let
 `DELETE ... id = 2; UPDATE ... SET id = 2 WHERE id = 1` cascade from 1, since nothing is inserted in its sum.
 

@@ -105,6 +105,20 @@ class LandingEffectsTest {
         assertThat(rig.old.texts("TABLE badges")).hasSize(3);
     }
 
+    @Test
+    void butATriggerOnAnotherOfTheRecordsTablesIsNoObstacle() throws SQLException {
+        move("""
+                CREATE TABLE audit (entry text);
+                CREATE FUNCTION note() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN INSERT INTO audit VALUES (TG_OP); RETURN NULL; END';
+                CREATE TRIGGER note AFTER INSERT OR UPDATE OR DELETE ON teams FOR EACH ROW EXECUTE FUNCTION note();
+                """).cutOver();
+
+        Rig.served(rig.wrapped("UPDATE members SET id = 11, team = 2 WHERE id = 10"));
+
+        assertThat(rig.old.texts("TABLE audit")).isEmpty();
+        assertStoresAgree();
+    }
+
     @ParameterizedTest
     @CsvSource({"SET NULL, 2: 3:2", "SET DEFAULT, 2:3 3:2", "CASCADE, ''"})
     void anActionBetweenRecordsRunsAfterCutover(String action, String left) throws SQLException {

@@ -26,11 +26,21 @@ BEGIN
   ON CONFLICT (${keyNames}) DO UPDATE SET epoch = excluded.epoch, counter = excluded.counter;
 END $switchback$;
 
+-- The tables with a trigger of the user's that stays in the old store, and so fires for a landing.
+CREATE FUNCTION ${code}.triggered_tables() RETURNS SETOF oid LANGUAGE sql STABLE AS $switchback$
+  SELECT DISTINCT tgrelid FROM pg_trigger WHERE ${isOld} AND tgrelid = ANY (${tables}) AND NOT tgisinternal AND tgname NOT LIKE 'switchback\_%'
+                       AND strpos(pg_get_triggerdef(oid), ${landing}) = 0
+$switchback$;
+
 -- Whether deleting records and storing them again loses no column and fires no trigger. Whether it sets off an action, put finds out.
 CREATE FUNCTION ${code}.may_replace() RETURNS boolean LANGUAGE sql STABLE AS $switchback$
-  SELECT (SELECT shape FROM ${state}.state) = ${code}.shape()
-     AND NOT EXISTS (SELECT FROM pg_trigger WHERE ${isOld} AND tgrelid = ANY (${tables}) AND NOT tgisinternal AND tgname NOT LIKE 'switchback\_%'
-                       AND strpos(pg_get_triggerdef(oid), ${landing}) = 0)
+  SELECT (SELECT shape FROM ${state}.state) = ${code}.shape() AND NOT EXISTS (SELECT FROM ${code}.triggered_tables())
+$switchback$;
+
+-- How many rows have been deleted where a trigger hears of it, or where a column that the move lacks may go with them.
+CREATE FUNCTION ${code}.noticed_deletes() RETURNS numeric LANGUAGE sql AS $switchback$
+  SELECT sum((${code}.counts_of(relation)).deleted) FROM unnest(${tables}::oid[]) relation
+  WHERE relation IN (SELECT ${code}.triggered_tables()) OR (SELECT shape FROM ${state}.state) <> ${code}.shape()
 $switchback$;
 
 -- The records that put is storing, if it is. Any role can make that setting, so it counts only in a session that could drop our triggers.
@@ -65,17 +75,18 @@ RETURNS void LANGUAGE plpgsql AS $switchback$
 DECLARE
   _step record;
   _rekeyed boolean := EXISTS (SELECT FROM unnest(_steps) WHERE rekeyed);
+  _deletes numeric := CASE WHEN _rekeyed THEN ${code}.noticed_deletes() END;
   _ignored text := set_config(${keysBeingPut}, _keys::text, true);
 BEGIN
-  IF _rekeyed AND NOT ${code}.may_replace() THEN
-    RAISE restrict_violation USING MESSAGE = 'it changes a row''s key, which a trigger that stays, or a column that the move lacks, would take for a delete';
-  END IF;
   SET CONSTRAINTS ALL DEFERRED;
   FOR _step IN SELECT array_agg(key) AS keys, array_agg(record::${code}.record) AS records, bool_or(rekeyed) AS rekeyed
                FROM unnest(_steps) WHERE ended GROUP BY xid, step ORDER BY xid, step LOOP
     PERFORM ${code}.store_watched(_step.keys, _step.records, _replace, CASE WHEN _step.rekeyed OR _cascades = 'never' THEN 'never' ELSE 'always' END);
   END LOOP;
   PERFORM ${code}.store_watched(_keys, _records, _replace, CASE WHEN _rekeyed THEN 'never' ELSE _cascades END);
+  IF (CASE WHEN _rekeyed THEN ${code}.noticed_deletes() END) <> _deletes THEN
+    RAISE restrict_violation USING MESSAGE = 'it changes a row''s key, which a trigger that stays, or a column that the move lacks, would take for a delete';
+  END IF;
   SET CONSTRAINTS ALL IMMEDIATE;
   _ignored := set_config(${keysBeingPut}, '', true);
   PERFORM ${code}.require_same(_keys, _records, ${code}.load_old(_keys));
