@@ -44,6 +44,9 @@ now waits for an operator, where it used to go on unaided. With `track_counts` o
 has most writes refused. A key into a partitioned table, or between new shards, still has its action refused: a row that changes partitions would fire our delete trigger.
 
 ## What failed on the way
+No readmit could cascade at first, so a delete in flight when both servers crashed stopped the link (`move-crash-in-cascading-delete-stops-link`, by the tester named next). One that
+is still in the outbox of a restarted new store now lands as it would have. If the old disk was restored at that very moment too, it cascades into that disk's rows.
+
 A changed key was first refused if any table of the dataset had a trigger that stays. An independent tester (a model) showed that this refused renumbering a child row under an
 audited root (`move-renumbered-line-refused`). Now only deletes from a table with such a trigger count.
 

@@ -1,5 +1,5 @@
 # A write could not be undone, because a later one had taken its unique value
-Status: fixed. Row: none, found in this round. Checks: `core-undo-meets-other-link`
+Status: partly fixed: `move-freed-value-taken-above-read-committed` still fails, as Cost says. Row: none, found in this round. Checks: `core-undo-meets-other-link`
 
 ## Who found it
 An independent tester (a model) of the core. The case within one link came from reading the fix for L10.

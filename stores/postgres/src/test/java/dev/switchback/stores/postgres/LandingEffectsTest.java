@@ -5,6 +5,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.switchback.protocol.Json;
 import dev.switchback.protocol.data.Operation.Kind;
+import dev.switchback.protocol.data.SqlTicket;
+import dev.switchback.stores.postgres.sql.Names;
+import dev.switchback.stores.postgres.sql.Scope;
 import java.sql.SQLException;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
@@ -139,6 +142,22 @@ class LandingEffectsTest {
                         .getFirst()
                         .texts("SELECT tgname FROM pg_trigger WHERE tgname ~ 'action'"))
                 .isEmpty();
+    }
+
+    @Test
+    void aCascadingDeleteThatIsInFlightWhenBothServersRestartLands() throws SQLException {
+        Database next = move(PAYSLIPS).cutOver().next.getFirst();
+        Scope names = Names.of(Fixtures.DATASET).scope();
+        rig.forgetTheOldRun();
+        next.write("BEGIN; " + SqlTicket.beginStatement(Fixtures.DATASET).replace("?", "NULL")
+                + "; DELETE FROM teams WHERE id = 1; COMMIT");
+        // What a restart of the new server leaves for its readmit.
+        next.alter(names.fill("UPDATE ${move}.links SET doubt = true"));
+
+        rig.readmit().awaitRoutes();
+
+        assertThat(rig.old.texts("TABLE payslips")).containsExactly("20", "30");
+        assertStoresAgree();
     }
 
     @Test

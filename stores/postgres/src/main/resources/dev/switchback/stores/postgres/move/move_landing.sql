@@ -98,8 +98,9 @@ CREATE FUNCTION ${code}.is_clash(_state text, _constraint text) RETURNS boolean 
       OR _constraint = 'switchback_misfit' AND EXISTS (SELECT FROM pg_attribute WHERE attrelid = ANY (${tables}) AND attidentity = 'a')
 $switchback$;
 
--- How to land a parcel. The impatient count a lock as a fault.
-CREATE TYPE ${code}.manner AS (steps ${code}.step[], impatient boolean);
+-- How to land a parcel. The impatient count a lock as a fault. It is in flight if it comes from the outbox of a store that has
+-- restarted too: nothing may undo it then, so it lands as it would have with no restart.
+CREATE TYPE ${code}.manner AS (steps ${code}.step[], impatient boolean, in_flight boolean);
 
 -- Stores the items in one subtransaction. When that fails, halving finds the units at fault. A lock is no fault of a unit that
 -- has written other tables too, which would be undone only in part.
@@ -131,7 +132,7 @@ BEGIN
   END IF;
   -- A restored disk may have rows that were pointed elsewhere before the delete. The new store's own tables know nothing of the old one's.
   -- A record that travels apart had a routed write, which changes no key.
-  PERFORM ${code}.put(_keys, _records, _replace, CASE WHEN doubt OR NOT ${isOld} THEN 'never' WHEN _routed THEN 'always' ELSE 'alone' END,
+  PERFORM ${code}.put(_keys, _records, _replace, CASE WHEN doubt AND _manner.in_flight IS NOT TRUE OR NOT ${isOld} THEN 'never' WHEN _routed THEN 'always' ELSE 'alone' END,
                       ${code}.steps_to(_items, _manner.steps))
   FROM ${move}.links WHERE link = _link;
   PERFORM ${code}.set_versions(_items);
@@ -294,7 +295,7 @@ LANGUAGE plpgsql ${pinned} SET lock_timeout = '2s' AS $switchback$
 DECLARE
   _refused ${code}.key[];
   _began timestamptz := clock_timestamp();
-  _manner ${code}.manner := ROW(_steps::${code}.step[], false);
+  _manner ${code}.manner := ROW(_steps::${code}.step[], false, _parcel.units IS NOT NULL AND _parcel.settled IS NULL);
   _ignored text := ${code}.enter_as_mirror(_link, _parcel.stamps::bigint[]);
 BEGIN
   -- A row that is locked in the new store is most likely a chunk's, which needs the link's lock to commit. Leaving the block frees that.
