@@ -100,6 +100,13 @@ final class Database implements AutoCloseable {
 
     /** This too ends every session, since a database can be copied only while it has none. */
     Backup backUp() throws SQLException {
+        // Recovery would empty it, since it is unlogged.
+        return backUpWhole().writtenAtOnce(Names.of(Fixtures.DATASET).scope().fill("""
+                DO 'BEGIN DELETE FROM ${state}.boot; EXCEPTION WHEN undefined_table THEN NULL; END'"""));
+    }
+
+    /** Like a dump, it keeps every row, and no restart comes with its restore. */
+    Backup backUpWhole() throws SQLException {
         String copy = "backup_" + COUNT.incrementAndGet();
         whileClosed("CREATE DATABASE " + copy + " TEMPLATE " + name);
         return firstSql -> {
@@ -107,9 +114,6 @@ final class Database implements AutoCloseable {
             asSuperuser(server, "CREATE DATABASE " + restored + " TEMPLATE " + copy + " OWNER " + server.owner());
             try (Connection connection = connect(server, restored, server.owner(), server.ownerPassword())) {
                 execute(connection, hosting.setDefaults(restored));
-                // Recovery would empty it, since it is unlogged.
-                execute(connection, Names.of(Fixtures.DATASET).scope().fill("""
-                        DO 'BEGIN DELETE FROM ${state}.boot; EXCEPTION WHEN undefined_table THEN NULL; END'"""));
                 execute(connection, firstSql);
             }
             whileClosed("ALTER DATABASE %s RENAME TO lost_%d; ALTER DATABASE %s RENAME TO %1$s"

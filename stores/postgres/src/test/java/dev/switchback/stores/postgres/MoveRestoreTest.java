@@ -233,6 +233,30 @@ class MoveRestoreTest {
         assertThat(next.texts("SELECT count(*) FROM jobs")).containsExactly("45000");
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aStoreThatIsRestoredWhileItsServerRunsIsReadmitted(boolean isOld) throws SQLException {
+        rig.start().fill().cutOver();
+        Database.Backup dump = (isOld ? rig.old : next).backUpWhole();
+        rig.verify();
+        Rig.served(rig.send(Kind.PATCH, "1", "{\"tries\": 1}"));
+
+        rig.restore(dump);
+
+        assertBoth("(1,1)", "(2,0)", "(3,0)", "(4,0)");
+    }
+
+    @Test
+    void aNewStoreFromBeforeTheEndOfItsCopyStaysClosedAfterContract() throws SQLException {
+        Database.Backup halfCopied = rig.start().backUp(next);
+        rig.fill().cutOver().contract();
+
+        halfCopied.restore();
+
+        rig.readmitAlone().awaitWaiting("before the end of its copy");
+        assertThat(next.texts(NAMES.fill("SELECT admitted FROM ${state}.boot"))).containsExactly("f");
+    }
+
     private void assertBoth(String... rows) throws SQLException {
         assertThat(rig.old.texts(ROWS)).as("the old store").containsExactly(rows);
         assertThat(rig.verify().faults()).isEmpty();

@@ -383,6 +383,19 @@ final class MoveRig implements AutoCloseable {
         return raise().awaitRoutes();
     }
 
+    /** For a store that is an ordinary shard again, as far as the controllers know. */
+    MoveRig readmitAlone() {
+        awaitFacts(facts -> !facts.admitted());
+        boots = reports.stream().map(report -> report.facts().boot()).toList();
+        return raise();
+    }
+
+    /** As controllers do that are restored from before it. */
+    MoveRig forgetAmendment() {
+        amendment = null;
+        return raise();
+    }
+
     /** As of the last step. */
     List<Blocker> faults() {
         return reports.stream()

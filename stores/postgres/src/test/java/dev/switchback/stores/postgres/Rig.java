@@ -17,6 +17,7 @@ import dev.switchback.protocol.orders.DatasetOrders.Stage;
 import dev.switchback.protocol.orders.Inspection;
 import dev.switchback.protocol.orders.MigrationOrders;
 import dev.switchback.protocol.orders.MirrorFacts;
+import dev.switchback.protocol.orders.ShardFacts;
 import dev.switchback.protocol.orders.ShardOrders;
 import dev.switchback.protocol.orders.Throttle;
 import dev.switchback.protocol.spec.Amendment;
@@ -49,6 +50,7 @@ final class Rig implements AutoCloseable {
 
     final Database database;
     private final PostgresDriver driver = new PostgresDriver();
+    private String boot;
     private final StoreSpec store;
     private final DatasetSpec dataset;
     private Slicing slicing;
@@ -220,6 +222,20 @@ final class Rig implements AutoCloseable {
         return order(Stage.RELEASING, null, layout);
     }
 
+    /** What the controllers and an agent do about a shard that has restarted. */
+    Rig readmit() {
+        ShardFacts facts = lookUnder(orders);
+        assertThat(facts.admitted()).isFalse();
+        boot = facts.boot();
+        return order(Stage.ACTIVE, null, layout);
+    }
+
+    /** As controllers do that are restored from before it. */
+    Rig forgetAmendment() {
+        amendment = null;
+        return order(Stage.ACTIVE, MigrationOrders.Stage.MIRRORING, next);
+    }
+
     /** What an agent does when a look says that the tables have changed. */
     void follow() {
         assertThat(shard.look(orders).orElseThrow().outdated()).isTrue();
@@ -234,8 +250,12 @@ final class Rig implements AutoCloseable {
         return ((PostgresShard) shard).site();
     }
 
+    ShardFacts lookUnder(DatasetOrders held) {
+        return shard.look(held).orElseThrow().facts();
+    }
+
     MirrorFacts mirror() {
-        return shard.look(orders).orElseThrow().facts().mirror();
+        return lookUnder(orders).mirror();
     }
 
     List<String> faultyKeys(String code) {
@@ -310,7 +330,7 @@ final class Rig implements AutoCloseable {
                 slicing,
                 layout,
                 migrationStage == null ? null : migration(migrationStage, null),
-                List.of(new ShardOrders(null, epoch, routes, null, false)),
+                List.of(new ShardOrders(null, epoch, routes, boot, false)),
                 Epoch.NONE,
                 null);
         shard = driver.open(orders, 0);

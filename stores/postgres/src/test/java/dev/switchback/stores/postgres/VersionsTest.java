@@ -1,6 +1,7 @@
 package dev.switchback.stores.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.switchback.protocol.Version;
 import dev.switchback.protocol.data.DataReply;
@@ -8,6 +9,8 @@ import dev.switchback.protocol.data.Operation;
 import java.sql.SQLException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A key's version is never used twice, and never goes back. */
 class VersionsTest {
@@ -27,6 +30,45 @@ class VersionsTest {
                     .contract();
             assertThat(rig.get("1").version()).isEqualTo(again);
             assertThat(Rig.served(deleteIfAt(rig, again)).getFirst().version()).isGreaterThan(again);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void plainSqlOnARestoredDiskTakesNoLostWritesVersion(boolean whileTheServerRuns) throws SQLException {
+        try (Rig rig = Rig.ofCase(SPLIT).adopt()) {
+            String write =
+                    "UPDATE " + rig.orders().layout().tables().getFirst().name() + " SET name = 'by SQL' WHERE id = 1";
+            Database.Backup backup = whileTheServerRuns ? rig.database.backUpWhole() : rig.database.backUp();
+            Version lost = rig.patch("1", "{\"name\": \"lost\"}").version();
+
+            backup.restore(write);
+
+            assertThat(rig.readmit().get("1").version()).isGreaterThan(lost);
+            assertThat(deleteIfAt(rig, lost)).isInstanceOf(DataReply.Failed.class);
+        }
+    }
+
+    @Test
+    void aDumpThatIsRestoredInPlaceServesNothingUntilItIsReadmitted() throws SQLException {
+        try (Rig rig = Rig.ofCase(SPLIT).adopt()) {
+            Version before = rig.patch("1", "{\"name\": \"dumped\"}").version();
+            rig.database.alter("VACUUM FULL switchback_things.boot");
+            assertThat(rig.get("1").version()).isEqualTo(before);
+
+            // What pg_restore --clean does to it, but for the functions.
+            rig.database.alter("""
+                    ALTER TABLE switchback_things.boot RENAME TO dumped;
+                    CREATE UNLOGGED TABLE switchback_things.boot (LIKE switchback_things.dumped INCLUDING ALL);
+                    INSERT INTO switchback_things.boot TABLE switchback_things.dumped""");
+
+            assertThatThrownBy(() -> rig.get("1")).hasMessageContaining("readmit");
+            assertThatThrownBy(() -> rig.patch("1", "{\"name\": \"early\"}")).hasMessageContaining("readmit");
+            assertThat(rig.readmit()
+                            .patch("1", "{\"name\": \"later\"}")
+                            .version()
+                            .epoch())
+                    .isGreaterThan(before.epoch());
         }
     }
 

@@ -2,9 +2,11 @@ package dev.switchback.stores.postgres.codegen;
 
 import dev.switchback.protocol.Blocker;
 import dev.switchback.protocol.Remedies;
+import dev.switchback.protocol.spec.Amendment;
 import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.model.Alteration;
 import dev.switchback.stores.postgres.model.FactKey;
+import dev.switchback.stores.postgres.model.Stamp;
 import dev.switchback.stores.postgres.sql.Names;
 import java.util.List;
 import java.util.Optional;
@@ -87,8 +89,16 @@ public record Changes(Session session, Names names) {
 
     /** What stands against the verdict, if anything does. */
     public Optional<Blocker> fault(
-            boolean amending, boolean shapeChanged, List<String> disabled, Optional<Blocker> voided) {
-        if (amending) {
+            Stamp stamp,
+            @Nullable Amendment wanted,
+            boolean shapeChanged,
+            List<String> disabled,
+            Optional<Blocker> voided) {
+        Optional<Blocker> ahead = stamp.aheadOf(wanted);
+        if (ahead.isPresent()) {
+            return ahead;
+        }
+        if (stamp.hasYetToFinish(wanted)) {
             return Optional.of(Blocker.of(
                     "schema_changed",
                     "the amendment has not yet been carried out",

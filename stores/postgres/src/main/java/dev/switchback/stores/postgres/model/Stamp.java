@@ -1,11 +1,14 @@
 package dev.switchback.stores.postgres.model;
 
+import dev.switchback.protocol.Blocker;
 import dev.switchback.protocol.Json;
 import dev.switchback.protocol.spec.Amendment;
+import dev.switchback.stores.api.StoreException;
 import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.sql.Names;
 import dev.switchback.stores.postgres.sql.Scope;
 import dev.switchback.stores.postgres.sql.Sql;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,6 +49,11 @@ public record Stamp(int format, int amendment, boolean rulesOwed, boolean values
                 false);
     }
 
+    /** Contract's functions keep the number, for controllers that are restored to before the amendment. */
+    public Stamp atContract() {
+        return new Stamp(FORMAT, amendment, false, false);
+    }
+
     public Stamp owingValues(boolean owed) {
         return new Stamp(format, amendment, rulesOwed, owed);
     }
@@ -60,6 +68,23 @@ public record Stamp(int format, int amendment, boolean rulesOwed, boolean values
 
     public boolean lacks(@Nullable Amendment wanted) {
         return amendment < numberOf(wanted);
+    }
+
+    /** Present if the controllers have lost an amendment that the functions take in. Their layouts would then leave out its columns. */
+    public Optional<Blocker> aheadOf(@Nullable Amendment known) {
+        return amendment <= numberOf(known)
+                ? Optional.empty()
+                : Optional.of(Blocker.of(
+                        Blocker.LOG_BEHIND,
+                        "the store has been through an amend that the controllers know nothing of",
+                        "restore a backup of the controllers from after it; see docs/controller-recovery.md"));
+    }
+
+    /** For a step that would make functions from the layouts as the controllers know them. */
+    public void requireNotAheadOf(@Nullable Amendment known) {
+        aheadOf(known).ifPresent(fault -> {
+            throw new StoreException(StoreException.Kind.FAILED, fault.code(), fault.toString(), null);
+        });
     }
 
     public boolean hasYetToFinish(@Nullable Amendment wanted) {

@@ -85,6 +85,10 @@ record MoveLooker(Site site, Move move, int link) {
             Seen seen = session.records(query(scope, start.present().facts(), stored.keepsDisplaced()), Seen.class)
                     .getFirst();
             Stamp stamp = Stamp.parse(seen.stamp(), site.names());
+            if (!move.isOld() && seen.standing().alone()) {
+                // Facts would have recovered controllers finish the contract.
+                stamp.requireNotAheadOf(move.amendment());
+            }
             Fingerprint own = new Fingerprint(
                     seen.fingerprint(),
                     seen.lastChange() == null
@@ -110,7 +114,8 @@ record MoveLooker(Site site, Move move, int link) {
                                             seen.differences(),
                                             new Changes(session, site.names())
                                                     .fault(
-                                                            stamp.hasYetToFinish(move.amendment()),
+                                                            stamp,
+                                                            move.amendment(),
                                                             seen.shapeChanged(),
                                                             seen.disabledTriggers(),
                                                             voided(

@@ -151,6 +151,9 @@ public final class Installer {
         if (!found.layout().equals(dataset.layout().id())) {
             throw restoredFromBefore(found, dataset.layout());
         }
+        if (!moving.isOld()) {
+            MoveEnding.requireWholeCopy(site);
+        }
         raiseFences(found, "");
         Installed installed = site.installed().orElseThrow();
         if (installed.generation() == found.generation()) {
@@ -285,6 +288,11 @@ public final class Installer {
         }
         List<String> locked = Handover.toLock(site, installed.tables(), expansion);
         site.stepFrom(installed, locked, LockMode.EVERYONE, session -> {
+            Stamp stamp = Stamp.read(session, site.names());
+            if (dataset.migration() != null) {
+                stamp.requireNotAheadOf(dataset.migration().amendment());
+            }
+            String amended = stamp.atContract().statements(site.names());
             String requireVerdict = scope.with("layout", next.id())
                     .with("strays", expansion.strays())
                     .render("shard/shard#require_verdict");
@@ -299,6 +307,7 @@ public final class Installer {
                 code.prepare(session, blueprint);
                 // The orders are not yet carried out: the next rung validates the foreign keys.
                 session.commit(code.activate(blueprint)
+                        + amended
                         + code.dropOld()
                         + forgetMirror(next)
                         + tellIndexes
@@ -311,6 +320,7 @@ public final class Installer {
             session.commit(site.lock(installed.tables(), LockMode.EVERYONE, attempt)
                     + requireVerdict
                     + code.activate(blueprint)
+                    + amended
                     + code.dropOld()
                     + forgetMirror(next)
                     + tellIndexes

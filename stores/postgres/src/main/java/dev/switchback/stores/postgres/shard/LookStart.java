@@ -26,11 +26,12 @@ public record LookStart(long number, Present present, OwnZone zone) {
     private static final Duration REPLY_LIMIT = Duration.ofSeconds(10);
 
     /** As of just before the number was drawn. */
-    public record Present(boolean state, boolean facts, boolean move, boolean feed) {}
+    public record Present(boolean state, boolean facts, boolean move, boolean feed, boolean home) {}
 
-    private record Due(long format, boolean neighbours, boolean partitions, boolean shelf, OwnZone zone) {}
+    private record Due(
+            long format, boolean neighbours, boolean partitions, boolean shelf, boolean restored, OwnZone zone) {}
 
-    /** Notices a restart, follows the catalog, and draws the look's number. Empty if the server holds nothing of ours. */
+    /** Notices a restart or a restore, follows the catalog, and draws the look's number. Empty if the server holds nothing of ours. */
     public static Optional<LookStart> of(Session session, Names names) {
         session.awaitRepliesFor(REPLY_LIMIT);
         Present present = session.records(
@@ -39,13 +40,14 @@ public record LookStart(long number, Present present, OwnZone zone) {
                         names.state(),
                         names.code() + ".agreed",
                         names.move(),
-                        names.feed())
+                        names.feed(),
+                        names.code() + ".notice_restore")
                 .getFirst();
         if (!present.state()) {
             return Optional.empty();
         }
         Scope scope = names.scope().with("looks", Sql.literal(names.state() + ".looks"));
-        Due due = due(session, names);
+        Due due = due(session, names, present.home());
         Installed.requireFormat("the schema " + names.state(), due.format(), Installed.FORMAT, Installed.FORMAT);
         if (due.neighbours()) {
             new Neighbours(session, names).follow();
@@ -57,24 +59,28 @@ public record LookStart(long number, Present present, OwnZone zone) {
             Partitions.follow(session, names);
         }
         String noting = present.facts() ? scope.fill(" FROM ${code}.note_facts()") : "";
-        return Optional.of(
-                new LookStart(session.number(scope.render("shard/shard#begin_look") + noting), present, due.zone()));
+        long number = session.number(scope.render("shard/shard#begin_look") + noting);
+        if (due.restored()) {
+            session.execute(scope.fill("SELECT ${code}.notice_restore()"));
+        }
+        return Optional.of(new LookStart(number, present, due.zone()));
     }
 
     /** Whether the next look would have something to do, because a lock was in the way or because it needs no change to become due. */
     static boolean hasWorkLeft(Session session, Names names) {
-        Due due = due(session, names);
+        Due due = due(session, names, false);
         return due.neighbours()
                 || due.shelf()
                 || (due.partitions() && Partitions.areBehind(session, names))
                 || new Skips(names).areAhead(session);
     }
 
-    private static Due due(Session session, Names names) {
+    private static Due due(Session session, Names names, boolean asksForRestore) {
         Scope scope = names.scope()
                 .with("neighbours", new Neighbours(session, names).behind())
                 .with("partitions", names.scope().render("codegen/partitions#any"))
                 .with("zone", OwnZone.query(names))
+                .with("restored", asksForRestore ? names.scope().render("shard/looks#restored") : "false")
                 .with("shelf", Shelf.due());
         return session.records(scope.render("shard/looks#due"), Due.class).getFirst();
     }

@@ -80,6 +80,11 @@ public record Looker(Site site) {
             MigrationOrders migration = orders.migration();
             Stamp stamp = Stamp.parse(seen.stamp(), site.names());
             Amendment amendment = migration == null ? null : migration.amendment();
+            if (migration != null
+                    && installed.layout().equals(migration.layout().id())) {
+                // Facts would have recovered controllers finish the contract.
+                stamp.requireNotAheadOf(amendment);
+            }
             MirrorFacts mirror = installed.mirror() == null
                     ? null
                     : new MirrorFacts(
@@ -93,7 +98,8 @@ public record Looker(Site site) {
                                             seen.differences(),
                                             new Changes(session, site.names())
                                                     .fault(
-                                                            stamp.hasYetToFinish(amendment),
+                                                            stamp,
+                                                            amendment,
                                                             seen.shapeChanged(),
                                                             seen.disabledTriggers(),
                                                             voided(session, seen)))

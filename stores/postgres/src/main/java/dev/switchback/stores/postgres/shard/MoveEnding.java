@@ -2,6 +2,7 @@ package dev.switchback.stores.postgres.shard;
 
 import dev.switchback.protocol.spec.Layout;
 import dev.switchback.stores.api.LockAttempt;
+import dev.switchback.stores.api.StoreException;
 import dev.switchback.stores.postgres.catalog.Shelf;
 import dev.switchback.stores.postgres.codegen.Blueprint;
 import dev.switchback.stores.postgres.codegen.CodeSwap;
@@ -27,6 +28,19 @@ public final class MoveEnding {
     private static final String TO_ITS_END = " (?:[^;'\"]++|'[^']*+'|\"[^\"]*+\")*+;";
 
     private MoveEnding() {}
+
+    /** The old store is gone by now, so nothing else can tell that a new store's disk is from before the end of its copy. */
+    static void requireWholeCopy(Site site) {
+        try (Session session = site.server().brief()) {
+            if (!session.isTrue(site.names().scope().render("move/move_fences#is_whole"))) {
+                throw new StoreException(
+                        StoreException.Kind.FAILED,
+                        "old_disk",
+                        "the shard no longer holds every record, so it was restored from before the end of its copy",
+                        null);
+            }
+        }
+    }
 
     /** Makes it an ordinary shard of that layout, unless its state has changed since it was read. */
     public static void leave(Site site, Installed installed, Moving moving, Layout layout, LockAttempt attempt) {

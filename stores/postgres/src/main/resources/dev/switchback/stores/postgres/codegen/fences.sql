@@ -6,6 +6,31 @@ CREATE VIEW ${code}.triggers AS
   FROM ${state}.state s, unnest(s.tables) t(name), pg_trigger g
   WHERE g.tgrelid = to_regclass(t.name) AND g.tgname LIKE '%switchback\_%';
 
+-- A dump, or a copy of the database, carries the row of boot, and may be restored while the server runs. So is_at_home says in which
+-- table and database that row counts. It is a function, because a dump restores those before any row, and no snapshot hides one.
+-- An older snapshot may still show the row that came with the dump, which is why _left is named.
+CREATE FUNCTION ${code}.make_home(_left text) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $switchback$
+DECLARE
+  _boot oid := (${stateName} || '.boot')::regclass;
+BEGIN
+  EXECUTE format('CREATE OR REPLACE FUNCTION %s.is_at_home(token pg_catalog.text) RETURNS boolean LANGUAGE sql STABLE AS %L', ${stateName}, format(
+    'SELECT %L::pg_catalog.regclass::pg_catalog.oid OPERATOR(pg_catalog.=) %s::pg_catalog.oid AND token OPERATOR(pg_catalog.<>) %L'
+    ' AND pg_catalog.starts_with(pg_catalog.pg_relation_filepath(%1$L), %4$L)',
+    ${stateName} || '.boot', _boot, _left, rtrim(pg_relation_filepath(_boot), '0123456789')));
+END $switchback$;
+SELECT ${code}.make_home('') WHERE to_regproc(${stateName} || '.is_at_home') IS NULL;
+
+-- From here on it is as after a restart. Of several agents, only the one that changes the row goes on.
+CREATE FUNCTION ${code}.notice_restore() RETURNS void LANGUAGE plpgsql AS $switchback$
+DECLARE
+  _left text := (SELECT token FROM ${state}.boot WHERE NOT ${state}.is_at_home(token));
+BEGIN
+  UPDATE ${state}.boot SET token = DEFAULT, admitted = false WHERE token = _left;
+  IF FOUND THEN
+    PERFORM ${code}.make_home(_left);
+  END IF;
+END $switchback$;
+
 -- The one function that applications call, so it has a schema that lasts and that any role may use.
 CREATE SCHEMA IF NOT EXISTS ${sql};
 GRANT USAGE ON SCHEMA ${sql} TO PUBLIC;
@@ -49,7 +74,7 @@ BEGIN
     RAISE SQLSTATE 'SB421' USING MESSAGE = 'switchback: the layouts have just changed', HINT = 'Retry the transaction.';
   END IF;
   -- Its disk may be from before a move began, and then nothing on it tells of the other store.
-  IF NOT EXISTS (SELECT FROM ${state}.boot WHERE admitted AND started_at = pg_postmaster_start_time()) THEN
+  IF NOT EXISTS (SELECT FROM ${state}.boot WHERE admitted AND started_at = pg_postmaster_start_time() AND ${state}.is_at_home(token)) THEN
     RAISE SQLSTATE 'SB421' USING MESSAGE = 'switchback: the server has restarted, and waits for the controllers to readmit it';
   END IF;
   IF to_regproc(${feedName} || '.ticket') IS NOT NULL THEN
@@ -94,6 +119,7 @@ BEGIN
   UPDATE ${state}.boot SET admitted = true
   WHERE token = _boot AND started_at = pg_postmaster_start_time() AND NOT admitted;
   IF FOUND THEN
+    PERFORM ${code}.restamp(parts) FROM ${state}.unfenced;
     DELETE FROM ${state}.unfenced;
   END IF;
 END $switchback$;
@@ -125,7 +151,7 @@ BEGIN
   -- A call that waited for a lock while the functions were replaced is still running the old ones.
   SELECT ARRAY(SELECT epoch FROM ${state}.fences ORDER BY slice) INTO _epochs
   FROM ${state}.boot, ${state}.state
-  WHERE admitted AND started_at = pg_postmaster_start_time() AND generation = ${generation};
+  WHERE admitted AND started_at = pg_postmaster_start_time() AND ${state}.is_at_home(token) AND generation = ${generation};
   IF NOT FOUND THEN
     IF (SELECT generation FROM ${state}.state) <> ${generation} THEN
       RAISE SQLSTATE 'SB410' USING MESSAGE = 'the functions have just been replaced';

@@ -160,7 +160,7 @@ END $switchback$;
 -- No row for a call that epochs() turns away.
 SELECT f.epoch, NULL::bigint AS mark, f.authority
 FROM ${state}.fences f, ${state}.boot, ${state}.state
-WHERE f.slice = ${sliceOfK} AND admitted AND started_at = pg_postmaster_start_time() AND generation = ${generation}
+WHERE f.slice = ${sliceOfK} AND admitted AND started_at = pg_postmaster_start_time() AND ${state}.is_at_home(token) AND generation = ${generation}
 
 -- name: before_write_in_move
   _ignored := concat(set_config(${wrapped}, 'all', true), CASE WHEN NOT ${isOld} AND _answer.mark IS NOT NULL THEN ${code}.begin_undoable('routed') END);

@@ -12,6 +12,16 @@ DO $switchback$ BEGIN
   END IF;
 END $switchback$;
 
+-- A noted write took the next version under the disk's own epoch, which a write that the disk has lost may have had too. So it gets
+-- the epoch that admits the shard before its note goes. The counter moves too, since that is what sends a record to an index.
+CREATE FUNCTION ${code}.restamp(_parts text[]) RETURNS void LANGUAGE plpgsql ${pinned} AS $switchback$
+#variable_conflict use_column
+BEGIN
+  UPDATE ${state}.versions t SET epoch = f.epoch, counter = t.counter + 1
+  FROM unnest(${code}.keys_of(_parts)) k, ${fences} f
+  WHERE ${versionMatches} AND f.slice = ${sliceOfK} AND t.epoch < f.epoch;
+END $switchback$;
+
 -- name: suspect_unnoted
 -- For the step that replaces an earlier release's triggers, once it has locked the tables. All that they leave of a write since the
 -- restart is a version at the fence's epoch, as of any write just before the backup. So each such record is suspect.
@@ -47,7 +57,7 @@ BEGIN
 END $switchback$;
 
 -- name: unadmitted
-NOT EXISTS (SELECT FROM ${state}.boot WHERE only_row AND admitted AND started_at OPERATOR(pg_catalog.=) pg_catalog.pg_postmaster_start_time())
+NOT EXISTS (SELECT FROM ${state}.boot WHERE only_row AND admitted AND started_at OPERATOR(pg_catalog.=) pg_catalog.pg_postmaster_start_time() AND ${state}.is_at_home(token))
 
 -- name: in_a_move
 -- The rows of repairs that hold a write which had to give way. They block cutover and contract until they are deleted.
@@ -144,5 +154,6 @@ END $switchback$;
 -- For a link that goes on alone, with this disk's writes as they are.
 CREATE FUNCTION ${code}.forget_unfenced(_link integer) RETURNS void LANGUAGE plpgsql AS $switchback$
 BEGIN
+  PERFORM ${code}.restamp(parts) FROM ${code}.list_unfenced(_link, NULL) parts;
   DELETE FROM ${state}.unfenced WHERE parts IN (SELECT ${code}.list_unfenced(_link, NULL));
 END $switchback$;

@@ -2,7 +2,7 @@
 
 -- name: functions
 -- Empty after a restart, until an agent has looked.
-CREATE VIEW ${code}.running AS SELECT token FROM ${state}.boot WHERE started_at = pg_postmaster_start_time();
+CREATE VIEW ${code}.running AS SELECT token FROM ${state}.boot WHERE started_at = pg_postmaster_start_time() AND ${state}.is_at_home(token);
 
 CREATE VIEW ${code}.valid_fences AS SELECT * FROM ${move}.fences WHERE ${fenceIsValid};
 
@@ -160,6 +160,7 @@ BEGIN
   UPDATE ${move}.fences
   SET epoch = _epochs[1], authority = true, alone = true, boot = coalesce((SELECT token FROM ${code}.running WHERE token = _boot), boot)
   WHERE epoch < _epochs[1];
+  PERFORM ${code}.forget_unfenced(link) FROM ${move}.links WHERE (SELECT admitted FROM ${state}.boot WHERE token = _boot);
 END $switchback$;
 
 -- The slices that SQL may use now. Above READ COMMITTED a writer locks them, which fails it if its snapshot is old.
@@ -245,6 +246,9 @@ SELECT l.readmit, l.reconciling,
        (SELECT json_agg(f ORDER BY bucket) FROM (SELECT bucket, epoch, authority, alone, declined FROM ${move}.fences WHERE link = l.link) f) AS fences,
        ${code}.sequences()::text AS sequences, coalesce(l.peer_sequences, '{}')::text AS peer_sequences
 FROM ${move}.links l WHERE l.link = ${link}
+
+-- name: is_whole
+SELECT bool_and(${code}.holds_every_record(link)) IS TRUE FROM ${move}.links
 
 -- name: mirror_epochs
 SELECT ARRAY(SELECT CASE WHEN authority THEN 0 ELSE epoch END FROM ${code}.valid_fences WHERE link = ? ORDER BY bucket)

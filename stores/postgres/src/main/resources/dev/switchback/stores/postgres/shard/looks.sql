@@ -1,7 +1,8 @@
 -- The questions that a look sends together.
 
 -- name: present
-SELECT to_regnamespace(?) IS NOT NULL AS state, to_regclass(?) IS NOT NULL AS facts, to_regnamespace(?) IS NOT NULL AS move, to_regnamespace(?) IS NOT NULL AS feed
+SELECT to_regnamespace(?) IS NOT NULL AS state, to_regclass(?) IS NOT NULL AS facts, to_regnamespace(?) IS NOT NULL AS move, to_regnamespace(?) IS NOT NULL AS feed,
+       to_regproc(?) IS NOT NULL AS home
 
 -- name: due
 SELECT format, (
@@ -10,7 +11,11 @@ ${neighbours}
 ${partitions}
 ) AS partitions, (SELECT to_json(z) FROM (
 ${zone}
-) z) AS zone, ${shelf} AS shelf FROM ${state}.state
+) z) AS zone, ${shelf} AS shelf, ${restored} AS restored FROM ${state}.state
+
+-- name: restored
+-- No run has this name, so it asks only about the place.
+NOT ${state}.is_at_home('none')
 
 -- name: with_stamp_and_triggers
 SELECT look.*, (

@@ -1,0 +1,26 @@
+# Plain SQL on a restored shard took a lost write's version
+Status: fixed. Row: L11. Checks: `core-version-used-twice`
+
+## Who found it
+An independent tester (a model), of the core.
+
+## How it showed
+A shard went back by one write, and an application wrote the same record before the readmit. The lost write's ETag then named the
+new value: `If-None-Match` got 304, and a stale `If-Match` won.
+
+## Cause
+Plain SQL goes on through a restart, and takes the next counter under the disk's own epoch. The readmit's epoch applied only to later
+writes. The keys were noted in `unfenced`, for a move's sake, and admission deleted the notes unread.
+
+## Fix
+Wherever the notes go without a comparison with another store, each record first gets the admitting epoch (`restamp`): at an ordinary admission, at a
+detach, and as a move ends. Nothing routed is served before that, so no client has seen the version in between. The counter moves too, so an index is sent the record.
+
+## Test
+`VersionsTest.plainSqlOnARestoredDiskTakesNoLostWritesVersion`. It covers the ordinary admission; the other two have no test of their own.
+
+## Cost
+Admission updates one row for each record that plain SQL wrote since the restart, while it holds writers up. Not measured.
+
+## What failed on the way
+Nothing.
