@@ -89,7 +89,7 @@ final class ControllerLink implements AutoCloseable {
     }
 
     private synchronized AgentCall call() {
-        return new AgentCall(config.name(), config.listen().toString(), near, revision);
+        return new AgentCall(config.name(), config.listen().toString(), near, revision, AgentCall.RELEASE);
     }
 
     private synchronized void accept(Orders orders) {

@@ -36,13 +36,13 @@ final class Quorum {
         this.membership = membership;
     }
 
-    /** Whether, under its present Raft id, this controller has held a state that was then the latest. */
+    /** Whether, under its present Raft id, this controller has held a state that was then the latest, and can still apply more. */
     boolean caughtUp() {
-        return seat.caughtUp();
+        return seat.keepsUp();
     }
 
     boolean followsLeader() {
-        return seat.caughtUp() && seat.leaderId() != null;
+        return seat.keepsUp() && seat.leaderId() != null;
     }
 
     @Nullable

@@ -32,6 +32,7 @@ import org.apache.ratis.protocol.TransferLeadershipRequest;
 import org.apache.ratis.server.DivisionInfo;
 import org.apache.ratis.server.RaftConfiguration;
 import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.apache.ratis.util.NetUtils;
@@ -50,6 +51,7 @@ final class RaftMember implements AutoCloseable {
     private final DivisionInfo info;
     private final LogApplier applier;
     private final StallWatch watch;
+    private final DiskWatch disk;
     private final ClientId client = ClientId.randomId();
     private final AtomicLong calls = new AtomicLong();
     private volatile boolean closing;
@@ -61,6 +63,8 @@ final class RaftMember implements AutoCloseable {
         this.info = division.getInfo();
         this.applier = applier;
         this.watch = new StallWatch(division);
+        RaftLog log = division.getRaftLog();
+        this.disk = new DiskWatch(() -> log.getNextIndex() - 1, log::getFlushIndex, System::nanoTime);
     }
 
     /** One that is no founder starts with no peers. It neither votes nor stands until a leader has admitted it. */
@@ -190,9 +194,17 @@ final class RaftMember implements AutoCloseable {
         return await(() -> server.submitClientRequestAsync(request));
     }
 
+    boolean diskHangs() {
+        return disk.hangs();
+    }
+
     void stepDownIfStalled() {
-        if (watch.isStalled()) {
-            LOG.warn("{} has no sender for one of its voters, so it steps down", server.getId());
+        boolean hangs = diskHangs() && info.isLeader();
+        if (hangs || watch.isStalled()) {
+            LOG.warn(
+                    "{} {}, so it steps down",
+                    server.getId(),
+                    hangs ? "cannot write its log" : "has no sender for one of its voters");
             await(() -> server.transferLeadershipAsync(new TransferLeadershipRequest(
                     client, server.getId(), group, calls.incrementAndGet(), null, COMMIT_WAIT.toMillis())));
         }

@@ -143,6 +143,12 @@ final class Seat implements AutoCloseable {
         return run.id().equals(caughtUpAs);
     }
 
+    /** Whether it has caught up, and its disk lets it go on following the log. */
+    boolean keepsUp() {
+        RaftMember raft = run.raft();
+        return caughtUp() && (raft == null || !raft.diskHangs());
+    }
+
     synchronized void awaitNewId() throws InterruptedException {
         while (caughtUp()) {
             wait();
@@ -152,7 +158,7 @@ final class Seat implements AutoCloseable {
     /** Whether it has caught up and is a full voter, so that the cluster can bear the loss of another. */
     boolean ready() {
         RaftMember raft = run.raft();
-        return raft != null && caughtUp() && raft.leaderId() != null && raft.admitted();
+        return raft != null && keepsUp() && raft.leaderId() != null && raft.admitted();
     }
 
     /** Whether it believes that it leads. Only a commit proves it. */

@@ -75,7 +75,7 @@ final class ObedientAgent implements AutoCloseable {
         repeat(() -> {
             Orders next = any.post(
                     AgentCall.WATCH,
-                    new AgentCall(name, url(), List.of(), orders.revision()),
+                    new AgentCall(name, url(), List.of(), orders.revision(), AgentCall.RELEASE),
                     Orders.class,
                     Trio.PATIENCE);
             orders = next.revision() > orders.revision() ? next : orders;

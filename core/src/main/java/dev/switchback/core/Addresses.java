@@ -54,6 +54,9 @@ public final class Addresses {
                             "give the address of " + shard.name() + "'s own server");
                 });
         draft.emit(new Event.Readdressed(store));
+        draft.state().datasets().values().stream()
+                .filter(dataset -> dataset.store().equals(store) && !dataset.moving())
+                .forEach(dataset -> Recovery.forgetAddress(draft, dataset, shard.shard()));
         return Commands.changed(shard.name() + " is now at " + command.url(), Epoch.NONE);
     }
 

@@ -6,6 +6,7 @@ import dev.switchback.core.state.Event;
 import dev.switchback.core.state.Shard;
 import dev.switchback.core.state.State;
 import dev.switchback.protocol.Epoch;
+import dev.switchback.protocol.orders.AgentCall;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -26,7 +27,8 @@ final class Agents {
                 enrol.url(),
                 enrol.near(),
                 known == null || known.live(),
-                known == null ? List.of() : known.cutOff());
+                known == null ? List.of() : known.cutOff(),
+                enrol.release());
         if (!agent.equals(known)) {
             draft.emit(new Event.AgentSet(agent));
             draft.auditRoutine(agent.name(), "agent_enrolled", agent.name(), Epoch.NONE, agent.url());
@@ -37,8 +39,8 @@ final class Agents {
         for (Agent agent : draft.state().agents().values()) {
             boolean live = liveness.getOrDefault(agent.name(), agent.live());
             if (live != agent.live()) {
-                draft.emit(
-                        new Event.AgentSet(new Agent(agent.name(), agent.url(), agent.near(), live, agent.cutOff())));
+                draft.emit(new Event.AgentSet(
+                        new Agent(agent.name(), agent.url(), agent.near(), live, agent.cutOff(), agent.release())));
                 draft.auditRoutine(
                         Draft.CONTROLLER,
                         live ? "agent_live" : "agent_silent",
@@ -53,8 +55,8 @@ final class Agents {
         for (Agent agent : draft.state().agents().values()) {
             List<String> shards = cutOff.getOrDefault(agent.name(), agent.cutOff());
             if (!shards.equals(agent.cutOff())) {
-                draft.emit(
-                        new Event.AgentSet(new Agent(agent.name(), agent.url(), agent.near(), agent.live(), shards)));
+                draft.emit(new Event.AgentSet(
+                        new Agent(agent.name(), agent.url(), agent.near(), agent.live(), shards, agent.release())));
                 draft.auditRoutine(
                         Draft.CONTROLLER,
                         shards.isEmpty() ? "agent_in_reach" : "agent_cut_off",
@@ -66,7 +68,20 @@ final class Agents {
     }
 
     /**
-     * Live agents first, among those the ones that are not cut off, and among those the near ones. The rest of the order is a rotation over all agents, live or
+     * Whether all the work is with agents of an earlier release. They may not know of suspensions, and take a store that a
+     * later one has upgraded for one that is down.
+     */
+    static boolean awaitUpgrade(State state) {
+        List<Agent> live = state.agents().values().stream().filter(Agent::live).toList();
+        return !live.isEmpty() && live.stream().noneMatch(Agents::isUpgraded);
+    }
+
+    private static boolean isUpgraded(Agent agent) {
+        return agent.release() >= AgentCall.RELEASE;
+    }
+
+    /**
+     * Live agents first, then among those the ones that are not cut off, the upgraded ones, and the near ones. The rest of the order is a rotation over all agents, live or
      * not, so that one agent's silence moves only its own shards. A link ranks them as its old shard does.
      */
     static List<Agent> ranked(State state, Dataset dataset, Shard shard) {
@@ -77,8 +92,9 @@ final class Agents {
         Collections.rotate(agents, -home);
         Map<Integer, List<Agent>> byRank = agents.stream()
                 .collect(Collectors.groupingBy(
-                        agent -> (agent.live() ? 0 : 4)
-                                + (agent.cutOff().contains(name) ? 2 : 0)
+                        agent -> (agent.live() ? 0 : 8)
+                                + (agent.cutOff().contains(name) ? 4 : 0)
+                                + (isUpgraded(agent) ? 0 : 2)
                                 + (agent.near().contains(shardName) ? 0 : 1),
                         TreeMap::new,
                         Collectors.toList()));

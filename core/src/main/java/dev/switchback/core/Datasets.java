@@ -101,6 +101,7 @@ final class Datasets {
         }
         Indexes.refuseIfIndexed(draft.state(), dataset, "which needs its versions");
         Gates.require(Services.againstRelease(draft.state(), dataset));
+        Recovery.endForRelease(draft, draft.state().dataset(name));
         draft.emit(new Event.StageEntered(name, DatasetOrders.Stage.RELEASING));
         return Commands.changed("releasing " + name, draft.raiseAll(name));
     }

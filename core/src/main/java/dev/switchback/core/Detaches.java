@@ -33,6 +33,9 @@ public final class Detaches {
 
     /** The detaches that plans ask for now, by the agents' latest word. */
     public static List<Input> due(State state, Progress progress) {
+        if (Agents.awaitUpgrade(state)) {
+            return List.of();
+        }
         return state.datasets().values().stream()
                 .filter(dataset -> policy(dataset)
                         .filter(limit -> new Work(dataset, progress).newStoreLostFor(limit))
@@ -81,6 +84,7 @@ public final class Detaches {
                 : command.detach() ? Migration.Detach.Then.ABANDON : Migration.Detach.Then.CLEAR;
         Migration.Detach earlier = flagged.detach();
         if (earlier == null) {
+            Recovery.endForDetach(draft, dataset);
             begin(draft, dataset, flagged.withDrainFirst(!command.detach()), then);
         } else {
             Migration next = (dataset.everyShardReported() ? flagged.withoutCancelling() : flagged)

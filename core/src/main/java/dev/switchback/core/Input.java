@@ -5,6 +5,7 @@ import dev.switchback.core.state.Announced;
 import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.LayoutId;
 import dev.switchback.protocol.operator.CommandRequest;
+import dev.switchback.protocol.orders.AgentCall;
 import dev.switchback.protocol.orders.ShardReport;
 import dev.switchback.protocol.search.IndexPlan;
 import dev.switchback.protocol.search.IndexReport;
@@ -54,7 +55,11 @@ public sealed interface Input {
     /** The webhook's receiver has acknowledged this much. */
     record Announce(Announced announced) implements Input {}
 
-    record EnrolAgent(String name, String url, List<String> near) implements Input {}
+    record EnrolAgent(String name, String url, List<String> near, int release) implements Input {
+        public EnrolAgent(String name, String url, List<String> near) {
+            this(name, url, near, AgentCall.RELEASE);
+        }
+    }
 
     record Join(String router, String url) implements Input {}
 

@@ -17,12 +17,15 @@ import dev.switchback.protocol.orders.DatasetOrders;
 import dev.switchback.protocol.orders.MigrationOrders.Stage;
 import dev.switchback.protocol.orders.MirrorFacts;
 import dev.switchback.protocol.orders.ShardFacts;
+import dev.switchback.protocol.orders.ShardReport;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -49,7 +52,9 @@ public final class Recovery {
             dataset.shards()
                     .forEach(shard -> unseen.put(
                             shard.number(),
-                            Sighting.awaited(shard.seen().routes(), shard.seen().servers())));
+                            Sighting.awaited(
+                                    shard.seen().routes(),
+                                    dataset.moving() ? shard.servers().withOldEpoch(null) : null)));
             draft.emit(new Event.ShardsSeen(dataset.name(), unseen));
         }
         for (Index index : saved.search().indexes().values()) {
@@ -108,6 +113,84 @@ public final class Recovery {
                             dataset.name() + " gets no epoch until the recovered controllers have seen this store",
                             "bring its servers and an agent up"));
         });
+    }
+
+    /** Keeps the highest epoch that any look has found on a link's old server. */
+    static Sighting withOldEpoch(Shard link, Sighting next, ShardReport report) {
+        return next.with(Objects.requireNonNull(next.servers())
+                .withOldEpoch(Stream.of(link.servers().oldEpoch(), report.oldEpoch())
+                        .filter(Objects::nonNull)
+                        .reduce(Epoch::max)
+                        .orElse(null)));
+    }
+
+    /**
+     * A detach needs only the old store. A lost step that took a write away from that would have raised its fence, so it
+     * will do that each old server is in its trusted run, and holds no epoch that the state lacks.
+     */
+    static void endForDetach(Draft draft, Dataset dataset) {
+        Predicate<Shard> asKnown = link -> {
+            Epoch alone = link.servers().oldEpoch();
+            return !link.aheadOfLog()
+                    && !Detaches.isHeld(dataset, link)
+                    && (alone == null
+                            ? link.seen().facts() != null
+                            : !alone.isAfter(link.intent().epoch()));
+        };
+        if (awaits(draft.state(), dataset.name())
+                && dataset.isIn(Stage.MIRRORING)
+                && dataset.shards().stream().allMatch(asKnown)) {
+            leap(draft, dataset, "the old store is as the controllers knew it, and goes on alone");
+        }
+    }
+
+    /** A release keeps only a shard's own layout, so that must be the one that serves, and the only one that takes SQL. */
+    static void endForRelease(Draft draft, Dataset dataset) {
+        Predicate<Shard> losesNothing = shard -> {
+            ShardFacts facts = shard.seen().facts();
+            return facts != null
+                    && facts.move() == null
+                    && (facts.mirror() == null || !facts.mirror().open())
+                    && Shard.count(facts.routes(), facts.layout())
+                            == facts.routes().size();
+        };
+        if (dataset.logIsBehind() && dataset.shards().stream().allMatch(losesNothing)) {
+            leap(draft, dataset, "it is released as its stores hold it");
+        }
+    }
+
+    /**
+     * The epoch that halted a dataset may have been another system's, at a wrong address. The readmit names no run, and only
+     * has late looks at that address count for nothing.
+     */
+    static void forgetAddress(Draft draft, Dataset dataset, int number) {
+        Shard shard = dataset.shards().get(number);
+        if (shard.aheadOfLog()
+                && !awaits(draft.state(), dataset.name())
+                && dataset.shards().stream().filter(Shard::aheadOfLog).count() == 1) {
+            Epoch epoch = leap(draft, dataset, dataset.nameOf(shard) + " has another address");
+            draft.emit(new Event.IntentsSet(
+                    dataset.name(), epoch, Map.of(number, shard.intent().admitting("", epoch))));
+            draft.emit(new Event.ShardsSeen(
+                    dataset.name(), Map.of(number, Sighting.awaited(shard.seen().routes(), null))));
+        }
+    }
+
+    /** Ends a halt without following the stores, by raising every intent past all lost epochs. */
+    private static Epoch leap(Draft draft, Dataset dataset, String why) {
+        Epoch highest = dataset.shards().stream()
+                .map(shard -> shard.seen().facts())
+                .filter(Objects::nonNull)
+                .map(ShardFacts::epoch)
+                .reduce(dataset.epoch(), Epoch::max);
+        Epoch epoch = new Epoch(highest.value() + STRIDE);
+        Map<Integer, Intent> intents = new TreeMap<>();
+        dataset.shards()
+                .forEach(shard -> intents.put(shard.number(), shard.intent().raised(epoch)));
+        draft.emit(new Event.Reconciled(dataset.name()));
+        draft.emit(new Event.IntentsSet(dataset.name(), epoch, intents));
+        draft.audit(Draft.CONTROLLER, "reconciled", dataset.name(), epoch, why);
+        return epoch;
     }
 
     /** A shard with nothing of ours reports nothing during an adoption, and no step but the adoption can follow. */

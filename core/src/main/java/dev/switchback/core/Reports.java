@@ -6,6 +6,7 @@ import dev.switchback.core.state.Intent;
 import dev.switchback.core.state.Migration;
 import dev.switchback.core.state.Shard;
 import dev.switchback.core.state.Sighting;
+import dev.switchback.core.state.State;
 import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.Route;
 import dev.switchback.protocol.orders.MigrationOrders;
@@ -28,11 +29,12 @@ final class Reports {
         Map<String, List<ShardReport>> byDataset =
                 reports.stream().collect(Collectors.groupingBy(ShardReport::dataset));
         for (Dataset before : draft.state().datasets().values()) {
-            Map<Integer, Sighting> changed = sightings(before, byDataset.getOrDefault(before.name(), List.of()));
+            boolean recovering = Recovery.awaits(draft.state(), before.name());
+            Map<Integer, Sighting> changed =
+                    sightings(before, byDataset.getOrDefault(before.name(), List.of()), recovering);
             if (!changed.isEmpty()) {
                 draft.emit(new Event.ShardsSeen(before.name(), changed));
             }
-            boolean recovering = Recovery.awaits(draft.state(), before.name());
             if (recovering ? !Recovery.reconcile(draft, before.name()) : changed.isEmpty()) {
                 continue;
             }
@@ -47,7 +49,7 @@ final class Reports {
         Moves.advance(draft);
     }
 
-    private static Map<Integer, Sighting> sightings(Dataset dataset, List<ShardReport> reports) {
+    private static Map<Integer, Sighting> sightings(Dataset dataset, List<ShardReport> reports, boolean recovering) {
         Map<Integer, Sighting> changed = new TreeMap<>();
         for (ShardReport report : reports) {
             if (report.shard() < 0
@@ -57,7 +59,9 @@ final class Reports {
             }
             Shard known = dataset.shards().get(report.shard());
             Shard shard = new Shard(known.number(), known.intent(), changed.getOrDefault(known.number(), known.seen()));
-            changed.put(shard.number(), Looks.after(dataset, shard, report));
+            Sighting next = Looks.after(dataset, shard, report);
+            changed.put(
+                    shard.number(), recovering && dataset.moving() ? Recovery.withOldEpoch(shard, next, report) : next);
         }
         changed.entrySet()
                 .removeIf(entry -> entry.getValue()
@@ -100,7 +104,8 @@ final class Reports {
     }
 
     private static void readmit(Draft draft, Dataset dataset) {
-        Predicate<Shard> needy = shard -> needsReadmit(shard) && (!dataset.moving() || mayBeReadmitted(dataset, shard));
+        Predicate<Shard> needy =
+                shard -> needsReadmit(shard) && (!dataset.moving() || mayBeReadmitted(draft.state(), dataset, shard));
         List<String> names = dataset.namesOf(needy);
         if (!names.isEmpty()) {
             boolean attaching = dataset.isIn(MigrationOrders.Stage.MIRRORING)
@@ -125,8 +130,8 @@ final class Reports {
     }
 
     /** Until a link has reported a detach, only the other server can tell whether the old one's disk is old. */
-    private static boolean mayBeReadmitted(Dataset dataset, Shard link) {
-        if (Suspensions.readmitsWhileOpen(dataset, link) || Detaches.isUnvouched(dataset, link)) {
+    private static boolean mayBeReadmitted(State state, Dataset dataset, Shard link) {
+        if (Suspensions.readmitsWhileOpen(state, dataset, link) || Detaches.isUnvouched(dataset, link)) {
             return false;
         }
         return dataset.isIn(MigrationOrders.Stage.DETACHED)

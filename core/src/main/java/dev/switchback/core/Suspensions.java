@@ -37,6 +37,9 @@ public final class Suspensions {
 
     /** The suspensions that the agents' latest word calls for. */
     public static List<Input> due(State state, Progress progress) {
+        if (Agents.awaitUpgrade(state)) {
+            return List.of();
+        }
         return state.datasets().values().stream()
                 .<Input>mapMulti((dataset, inputs) -> {
                     List<Integer> links = dataset.shards().stream()
@@ -93,7 +96,7 @@ public final class Suspensions {
         Dataset dataset = draft.state().dataset(name);
         Function<Shard, String> seenRuns =
                 link -> Objects.requireNonNull(link.seen().facts()).boot();
-        Predicate<Shard> back = link -> readmitsWhileOpen(dataset, link) && isBack(link);
+        Predicate<Shard> back = link -> readmitsWhileOpen(draft.state(), dataset, link) && isBack(link);
         order(draft, dataset, back.and(link -> !isSuspended(link)), seenRuns, "suspend", "the new store has restarted");
         order(draft, dataset, back.and(Suspensions::isSuspended), seenRuns, "catch_up", "the new store is back");
         attach(draft, draft.state().dataset(name));
@@ -114,10 +117,11 @@ public final class Suspensions {
     }
 
     /** Whether it is a catch-up that answers what this link last reported, rather than a readmit, which would close it. */
-    static boolean readmitsWhileOpen(Dataset dataset, Shard link) {
+    static boolean readmitsWhileOpen(State state, Dataset dataset, Shard link) {
         ShardFacts facts = link.seen().facts();
         return facts != null
                 && isEligible(dataset, link)
+                && (isSuspended(link) || !Agents.awaitUpgrade(state))
                 && ShardFacts.oldBootOf(facts.boot()).equals(link.servers().trustedBoot())
                 // The first readmit only attaches the empty mirror.
                 && link.intent().epoch().isAfter(dataset.reportsCountFrom());

@@ -13,6 +13,7 @@ import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.operator.Command;
 import dev.switchback.protocol.operator.MigrationStatus.Phase;
 import dev.switchback.protocol.orders.DatasetOrders;
+import dev.switchback.protocol.orders.ShardReport;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -142,5 +143,57 @@ class RecoveryTest {
 
         assertThat(move.report().rules.refusal(new Command.Amend(MoveScenario.MOVE, null)))
                 .containsExactly("log_behind");
+    }
+
+    @Test
+    void aMoveIsDetachedWithoutItsNewStoreUnlessTheOldOneIsAheadOfTheBackup() {
+        MoveScenario move = MoveScenario.verified();
+        State beforeCutover = move.rules.state;
+        State latest = move.run(MoveScenario.CUTOVER).settle().rules.state;
+        move.kill(move.leave.getFirst());
+
+        restore(move.rules, beforeCutover);
+        assertThat(move.report().rules.refusal(MoveScenario.DETACH)).contains("recovering");
+
+        assertThat(restore(move.rules, latest).refusal(MoveScenario.DETACH)).contains("recovering");
+        assertThat(move.report().rules.reply(MoveScenario.DETACH).epoch().value())
+                .isGreaterThan(Recovery.STRIDE);
+        assertThat(move.settle().status().phase()).isEqualTo(Phase.DETACHED);
+    }
+
+    @Test
+    void aDatasetWithAnUnknownSplitThatIsNotCutOverCanBeReleased() {
+        Scenario scenario = Scenario.adopted();
+        State backup = scenario.state;
+        scenario.run(Scenario.START).settle();
+
+        restore(scenario, backup)
+                .settle()
+                .run(new Command.Release(Scenario.DATASET))
+                .settle();
+
+        assertThat(scenario.state.datasets()).isEmpty();
+    }
+
+    @Test
+    void theEpochOfAnotherSystemIsForgottenWithItsAddress() {
+        ShardReport foreign = Scenario.approved().look(0);
+        Scenario scenario = Scenario.adopted();
+        ShardReport wrong = new ShardReport(
+                foreign.dataset(),
+                0,
+                foreign.look(),
+                scenario.orders().shards().getFirst().epoch(),
+                foreign.facts(),
+                false,
+                foreign.progress(),
+                null);
+        assertThat(scenario.deliver(wrong).refusal(Scenario.START)).containsExactly("log_behind");
+
+        scenario.run(new Command.Readdress("main-0", "postgresql://right/db"))
+                .deliver(wrong)
+                .settle();
+
+        assertThat(scenario.run(Scenario.START).settle().status().phase()).isEqualTo(Phase.VERIFIED);
     }
 }

@@ -122,7 +122,7 @@ final class StandIns implements AutoCloseable {
         for (URI controller : controllers) {
             repeat(client -> {
                 AgentCall call = new AgentCall(
-                        name, url(), near, Objects.requireNonNull(held.get()).revision());
+                        name, url(), near, Objects.requireNonNull(held.get()).revision(), AgentCall.RELEASE);
                 Orders orders = post(client, controller.resolve(AgentCall.WATCH), call, Orders.class);
                 Orders before = held.getAndUpdate(old -> orders.revision() > old.revision() ? orders : old);
                 if (orders.revision() > before.revision()) {

@@ -67,7 +67,8 @@ final class StandIns implements AutoCloseable {
         List<ApiClient> clients =
                 controllers.stream().map(url -> agent.client(List.of(url))).toList();
         repeat(Duration.ZERO, () -> {
-            AgentCall call = new AgentCall(agent.name(), agent.listen().toString(), List.of(), orders.revision());
+            AgentCall call = new AgentCall(
+                    agent.name(), agent.listen().toString(), List.of(), orders.revision(), AgentCall.RELEASE);
             Orders next = clients.getFirst().post(AgentCall.WATCH, call, Orders.class, Scenario.PATIENCE);
             // A view that is no later comes empty.
             if (next.revision() > orders.revision()) {
