@@ -199,6 +199,9 @@ final class Rig implements AutoCloseable {
 
     /** Leaves the values that were there before for later. */
     Rig swapFunctions() {
+        MigrationOrders amended = migration(orders.migration().stage(), null);
+        orders = new DatasetOrders(
+                orders.name(), orders.stage(), store, slicing, layout, amended, orders.shards(), Epoch.NONE, null);
         new Refit(site(), layout, next, null, amendment).run(PATIENT);
         return this;
     }
