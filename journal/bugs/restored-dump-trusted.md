@@ -15,7 +15,7 @@ carries the row, and the postmaster had not restarted.
 ## Fix
 The row also has to be where it was made. `is_at_home`, a function in our schema, has the table's OID and the database's folder as constants.
 A restore gives the table another OID, and `CREATE DATABASE ... TEMPLATE` another folder. Every fence check asks it, so no write gets in ahead of a look.
-A look that finds it false names a new run and makes the function anew, and the ordinary readmit follows, for splits and indexes too.
+A look that finds it false deletes the row and makes the function anew, and the ordinary readmit follows, for splits and indexes too.
 
 ## Test
 `VersionsTest.aDumpThatIsRestoredInPlaceServesNothingUntilItIsReadmitted`, the live case of `plainSqlOnARestoredDiskTakesNoLostWritesVersion`, and
@@ -28,6 +28,7 @@ One inlined call of `pg_relation_filepath` in each fence check. Not measured. Mo
 These were weighed and not built. A column in `boot` needs an exclusive lock on a table that every writer reads, in the middle of the
 upgrade's swap. A table of its own is invisible to an older snapshot, and empty for a part of a restore. The file's whole path changes with `VACUUM FULL`.
 
-The first version was never at home: in `format`, a plain `%L` after `%1$L` takes the second argument, and not the next unused one.
+The first version was never at home: in `format`, a plain `%L` after `%1$L` takes the second argument, and not the next unused one. The second
+named two runs where a restore came with a restart, which the simulator's twin stores caught.
 
 A restore of only the data, into the same tables, is not seen. Nor is a dump from before this release. The manual says to restart after those.

@@ -17,7 +17,7 @@ An agent's watch names its release. Upgraded agents rank first, after live and n
 move begins, a restart gets an ordinary readmit, and `detach_after` does not act. A suspension that is under way is finished.
 
 ## Test
-`AgentUpgradeTest`.
+`AgentUpgradeTest`. The second check passed. The first was cut short in its set-up on a loaded machine, and has yet to be run.
 
 ## Cost
 The first upgraded agent has every shard until the next one is up.

@@ -49,7 +49,7 @@ final class Rig implements AutoCloseable {
     private static final Duration ROW_WAIT = Duration.ofSeconds(20);
 
     final Database database;
-    private final PostgresDriver driver = new PostgresDriver();
+    private PostgresDriver driver = new PostgresDriver();
     private String boot;
     private final StoreSpec store;
     private final DatasetSpec dataset;
@@ -223,6 +223,14 @@ final class Rig implements AutoCloseable {
 
     Rig release() {
         return order(Stage.RELEASING, null, layout);
+    }
+
+    /** After a backup or a restore, which end every session. */
+    Rig reconnect() {
+        driver.close();
+        driver = new PostgresDriver();
+        shard = driver.open(orders, 0);
+        return this;
     }
 
     /** What the controllers and an agent do about a shard that has restarted. */

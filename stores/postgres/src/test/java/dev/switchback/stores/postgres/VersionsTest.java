@@ -40,11 +40,11 @@ class VersionsTest {
             String write =
                     "UPDATE " + rig.orders().layout().tables().getFirst().name() + " SET name = 'by SQL' WHERE id = 1";
             Database.Backup backup = whileTheServerRuns ? rig.database.backUpWhole() : rig.database.backUp();
-            Version lost = rig.patch("1", "{\"name\": \"lost\"}").version();
+            Version lost = rig.reconnect().patch("1", "{\"name\": \"lost\"}").version();
 
             backup.restore(write);
 
-            assertThat(rig.readmit().get("1").version()).isGreaterThan(lost);
+            assertThat(rig.reconnect().readmit().get("1").version()).isGreaterThan(lost);
             assertThat(deleteIfAt(rig, lost)).isInstanceOf(DataReply.Failed.class);
         }
     }

@@ -49,6 +49,9 @@ public record LookStart(long number, Present present, OwnZone zone) {
         Scope scope = names.scope().with("looks", Sql.literal(names.state() + ".looks"));
         Due due = due(session, names, present.home());
         Installed.requireFormat("the schema " + names.state(), due.format(), Installed.FORMAT, Installed.FORMAT);
+        if (due.restored()) {
+            session.execute(scope.fill("SELECT ${code}.notice_restore()"));
+        }
         if (due.neighbours()) {
             new Neighbours(session, names).follow();
         }
@@ -60,9 +63,6 @@ public record LookStart(long number, Present present, OwnZone zone) {
         }
         String noting = present.facts() ? scope.fill(" FROM ${code}.note_facts()") : "";
         long number = session.number(scope.render("shard/shard#begin_look") + noting);
-        if (due.restored()) {
-            session.execute(scope.fill("SELECT ${code}.notice_restore()"));
-        }
         return Optional.of(new LookStart(number, present, due.zone()));
     }
 

@@ -20,14 +20,15 @@ BEGIN
 END $switchback$;
 SELECT ${code}.make_home('') WHERE to_regproc(${stateName} || '.is_at_home') IS NULL;
 
--- From here on it is as after a restart. Of several agents, only the one that changes the row goes on.
+-- From here on it is as after a crash. Several agents may call it at once, and take turns.
 CREATE FUNCTION ${code}.notice_restore() RETURNS void LANGUAGE plpgsql AS $switchback$
 DECLARE
-  _left text := (SELECT token FROM ${state}.boot WHERE NOT ${state}.is_at_home(token));
+  _left text;
 BEGIN
-  UPDATE ${state}.boot SET token = DEFAULT, admitted = false WHERE token = _left;
-  IF FOUND THEN
-    PERFORM ${code}.make_home(_left);
+  PERFORM FROM ${state}.state FOR NO KEY UPDATE;
+  DELETE FROM ${state}.boot WHERE NOT ${state}.is_at_home(token) RETURNING token INTO _left;
+  IF NOT ${state}.is_at_home('none') THEN
+    PERFORM ${code}.make_home(coalesce(_left, ''));
   END IF;
 END $switchback$;
 
