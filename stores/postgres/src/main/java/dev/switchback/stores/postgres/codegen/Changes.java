@@ -105,6 +105,14 @@ public record Changes(Session session, Names names) {
                     "wait for it, or correct it and run amend again"));
         }
         if (shapeChanged) {
+            // Functions of format 3 take this stamp for a setting, and are not replaced while they see a change.
+            Facts.agree(
+                    session,
+                    names,
+                    definitions().stream()
+                            .map(Redefined::key)
+                            .filter(key -> key.name().endsWith(": pg_attver"))
+                            .toList());
             List<String> changes = inWords();
             return new HiddenDependencies(session, names)
                     .ofTheNewLayout()
