@@ -7,6 +7,7 @@
 #   need_browser, need_prometheus           the same for Chromium and its driver, and for Prometheus and promtool
 #   need_openssl, need_tutorial_tools       the same for OpenSSL, and for jq and curl
 #   try_newest_postgres                     finds or installs the newest release that we test; sets NEWEST_PG_BIN, or fails
+#   need_python                             the same for Python and Pyflakes; sets PYFLAKES
 #   need_spin                               the same for Spin and a C compiler; sets SPIN and C_COMPILER
 #   need_build                              builds if the sources changed, and sets BUILD
 #   exec_cli ARGS...                        becomes the switchback command
@@ -127,6 +128,15 @@ install_curl() { install_debian curl; }
 need_tutorial_tools() {
   provide jq "jq was not found; install it"
   provide curl "curl was not found; install it"
+}
+
+find_python() { python3 -c 'import sys; sys.exit(sys.version_info < (3, 10))' 2>/dev/null; }
+install_python() { install_debian python3; }
+find_pyflakes() { PYFLAKES=$(export PATH=$PATH:$CACHE/pyflakes/bin && { command -v pyflakes3 || command -v pyflakes; }); }
+install_pyflakes() { install_debian pyflakes3 || install_conda pyflakes pyflakes; }
+need_python() {
+  provide python "Python 3.10 or later was not found; install it, and put python3 on the PATH"
+  provide pyflakes "Pyflakes was not found; install it, and put pyflakes on the PATH"
 }
 
 find_browser() { command -v chromium >/dev/null && command -v chromedriver >/dev/null; }

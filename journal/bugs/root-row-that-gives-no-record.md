@@ -1,6 +1,6 @@
 # A root row that gives no record was reset by a PATCH, and ended a listing
 
-Status: fixed. Checks: `core-patch-wipes-hidden-root` `core-list-ends-early`
+Status: fixed. Checks: `core-patch-wipes-hidden-root` `core-list-ends-early` `client-list-ends-early`
 
 ## Who found it
 

@@ -1,5 +1,5 @@
 # Privileged code trusted the writer's session
-Status: fixed, but for the limit below. Row: S1. Checks: `guard-setting-turns-triggers-off` `guard-temporary-type-in-definer` `guard-writable-schema-on-path`
+Status: fixed, but for the limit below. Row: S1. Checks: `guard-setting-turns-triggers-off` `guard-temporary-type-in-definer` `guard-writable-schema-on-path` `core-landing-skips-other-trigger`
 
 ## Who found it
 An independent tester (a model) of rights and guards.
