@@ -39,5 +39,8 @@ A hot record takes one write for each round trip to the old store. A rejected wr
 more, to measure them, and reads `pg_locks`. Each of its statements also reads and keeps its records, so a parcel is up to twice as large. None of this is measured. The three refusals are new.
 
 ## What failed on the way
+At first each table's statement trigger ended a step, so the old store got half of a `WITH` statement, and refused it. An independent tester (a model) found that
+(`move-one-statement-lands-in-steps`). Triggers that see the same count of written rows now share a step: `LandingEffectsTest.aStatementThatWritesTwoTablesLandsAsOne`.
+
 Steps have a bound of 2 MB, because 1,000 inserts into one record would otherwise keep it 1,000 times. Past that, and for SQL on a mapped layout, a trigger that stays sees the
 sum of the transaction's remaining statements.

@@ -28,3 +28,6 @@ can still slip through. `rollback --detach` then ends the move, with every ackno
 
 ## What failed on the way
 Having each write wait for the other links' entries needs no values, but one old shard's outage would then stop them all.
+
+For a writer above READ COMMITTED no small cure was found, and none was built. A row that each freeing write updates would fail such a writer in time, but makes all of a link's writes
+queue on it. Refusing every such write that takes a unique value would stop ordinary inserts from cutover until contract.

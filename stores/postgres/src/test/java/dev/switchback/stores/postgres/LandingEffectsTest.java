@@ -95,6 +95,16 @@ class LandingEffectsTest {
     }
 
     @Test
+    void aStatementThatWritesTwoTablesLandsAsOne() throws SQLException {
+        move("ALTER TABLE members ADD lent_to integer REFERENCES teams").cutOver();
+
+        Rig.served(rig.wrapped(
+                "WITH t AS (INSERT INTO teams VALUES (4, 'north')) INSERT INTO members VALUES (11, 1, 'north', 4)"));
+
+        assertStoresAgree();
+    }
+
+    @Test
     void aChangedKeySetsOffNoDeleteTrigger() throws SQLException {
         move("""
                 CREATE TABLE badges AS SELECT id AS member FROM members;

@@ -36,8 +36,16 @@ BEGIN
   RETURN _bytes + 1000;
 END $switchback$;
 
+-- Tells one statement from the next, by the rows written so far. A server that does not count them can tell only a cursor's batches.
+CREATE FUNCTION ${code}.this_statement(_batches refcursor) RETURNS text LANGUAGE plpgsql AS $switchback$
+BEGIN
+  RETURN CASE WHEN current_setting('track_counts')::boolean
+    THEN (SELECT sum(c.inserted + c.updated + c.deleted)::text FROM unnest(${tables}::oid[]) t(relation), ${code}.counts_of(t.relation) c)
+    ELSE _batches::text END;
+END $switchback$;
+
 -- Adds records to the step under way. _ends is false for what a trigger or an action wrote, which is a part of its statement's step.
--- A large statement comes in batches, which have the same _statement.
+-- A statement comes in parts, one for each table, event and batch, which have the same _statement.
 CREATE FUNCTION ${code}.note_step(_keys ${code}.key[], _rekeyed boolean, _ends boolean, _statement text) RETURNS void LANGUAGE plpgsql AS $switchback$
 #variable_conflict use_column
 DECLARE
