@@ -121,6 +121,19 @@ class RoutedEffectsTest {
     }
 
     @Test
+    void aBatchThatIsValidOnlyInAnotherOrderIsRefusedWhole() throws SQLException {
+        try (Rig rig = orders("ALTER TABLE orders ADD UNIQUE (note)")) {
+            var before = rig.records();
+            assertThatThrownBy(() -> Rig.served(rig.batch(
+                            write(rig, PUT, 3, "{}"),
+                            write(rig, PATCH, 1, "{\"note\": \"b\"}"),
+                            write(rig, PATCH, 2, "{\"note\": \"c\"}"))))
+                    .hasMessageContaining("orders_note_key");
+            assertThat(rig.records()).isEqualTo(before);
+        }
+    }
+
+    @Test
     void aBatchAppliesInOrder() throws SQLException {
         try (Rig rig = orders("ALTER TABLE orders ADD UNIQUE (note)")) {
             Rig.served(rig.batch(write(rig, PATCH, 2, "{\"note\": \"c\"}"), write(rig, PATCH, 1, "{\"note\": \"b\"}")));
