@@ -1,6 +1,7 @@
 package dev.switchback.stores.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.switchback.protocol.Json;
 import dev.switchback.protocol.Version;
@@ -8,6 +9,7 @@ import dev.switchback.protocol.data.Operation.Kind;
 import dev.switchback.stores.api.Answers;
 import dev.switchback.stores.api.Outbox;
 import dev.switchback.stores.api.OwnParcel;
+import dev.switchback.stores.api.StoreException;
 import dev.switchback.stores.postgres.sql.Names;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -44,6 +46,12 @@ class OwnParcelTest {
         OwnParcel overtaken = write(Kind.PATCH, "1", "{\"price\": 1.1}");
         if (cutOver) {
             // The new store takes no write on top of an entry.
+            List<String> before = contents(authority());
+            assertThatThrownBy(() -> write(Kind.PATCH, "1", "{\"price\": 2}"))
+                    .isInstanceOfSatisfying(
+                            StoreException.class, e -> assertThat(e.kind()).isEqualTo(StoreException.Kind.CONTENDED));
+            assertThat(contents(authority())).isEqualTo(before);
+            assertThat(sender().take(List.of()).parcel().size()).isOne();
             authority().alter(sql("DELETE FROM ${move}.outbox"));
         }
         List<OwnParcel> parcels = List.of(
