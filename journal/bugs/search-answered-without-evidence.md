@@ -27,8 +27,9 @@ the routers can tell.
 In `SearchesTest`: `whatHasCommittedIsSentBeforeTheRefreshThatASearchCountsOn`, `whileAShardIsSilentOnlyAnEventualSearchIsAnswered` and
 `aLayoutAnswersByNameOnlyOnceItIsCopied`. All failed without the fix.
 
-`SearchRaceIT.aLateCopyLeavesADeletedDocumentDeletedAndAChangedOneChanged` searched a layout whose copy it was holding up. It now refreshes and makes an
-eventual search there, and makes its last two searches once the copy has been verified.
+`SearchRaceIT.aLateCopyLeavesADeletedDocumentDeletedAndAChangedOneChanged` searched a layout whose copy it was holding up. It now asks OpenSearch itself,
+before the held bulk lands and just after, and a router once the copy has been verified. A first rewrite asked only after the verification, and a
+review found that weaker: a catch-up could have mended the document by then.
 
 ## Cost
 Searches stop while any shard is down, where only the first one stopped them, and during a backlog of over 7 s. Each refresh, at most 20 a second,

@@ -54,21 +54,27 @@ class SearchRaceIT extends SearchScenario {
             records.delete(ANN).expect(204);
             records.put(BOB, named("Bob")).expect(200);
             openSearch.call("POST", "/" + rebuilt + "/_flush", "");
-            openSearch.call("POST", "/" + rebuilt + "/_refresh", "");
-            String halfBuilt = "?consistency=eventual&layout=" + migration;
-            assertThat(Searches.names(
-                            searches.begin(halfBuilt, Searches.byId(ANN)).join().expect(200)))
-                    .isEmpty();
+            assertThat(nameHeldBy(rebuilt, ANN)).isEmpty();
             if (acrossARestart) {
                 cluster.kill(SERVER);
                 cluster.restartWhatIsDown();
                 openSearch.call("GET", "/_cluster/health?wait_for_status=green&timeout=2m", "");
             }
         }
+        assertThat(nameHeldBy(rebuilt, ANN)).isEmpty();
+        assertThat(nameHeldBy(rebuilt, BOB)).containsExactly("Bob");
         awaitRestAt(Phase.VERIFIED);
         assertThat(nameIn(migration, ANN)).isEmpty();
         assertThat(nameIn(migration, BOB)).containsExactly("Bob");
         expectRecordsIn(first, migration);
+    }
+
+    /** Past the routers, which wait for a layout's copy, and for any catching up that would mend it. */
+    private List<String> nameHeldBy(String index, long id) {
+        openSearch.call("POST", "/" + index + "/_refresh", "");
+        return openSearch
+                .call("POST", "/" + index + "/_search", Searches.byId(id))
+                .findValuesAsString("name");
     }
 
     @Test
