@@ -1,5 +1,5 @@
 # Rows that came with an attached partition had one copy, and were erased
-Status: fixed. Rows: L7, L8. Checks: `write-attached-partition` `dba-rollback-loses-attached-partition` `move-next-partition`
+Status: fixed. Rows: L7, L8. Checks: `write-attached-partition` `dba-rollback-loses-attached-partition` `move-next-partition` `write-enabled-triggers-erase-load`
 
 ## Who found it
 Independent testers (models) of writes, of moves and of a DBA's work.
@@ -38,3 +38,7 @@ every partition's trigger. In a move, a new partition costs a verification and a
 ## What failed on the way
 A first design took "has no triggers of ours yet" for "has yet to be carried". But a busy partition may go without them for long, and would have been carried again
 at every look. So `arrivals` also notes which row trigger it has seen.
+
+The fix caused a silent loss, which its tester (a model) found. A loader's `ENABLE TRIGGER ALL` turns the row trigger on in partitions that had long been covered. They were
+taken for arrivals, and their stale rows were written over the authority's. A partition now counts as new only while its table's roll of partitions differs from the one that was last
+covered. `ArrivedRowsTest.aPartitionWhoseTriggersAreTurnedOnAgainHasNotArrived` failed before that.

@@ -48,6 +48,22 @@ class ArrivedRowsTest {
     }
 
     @Test
+    void aPartitionWhoseTriggersAreTurnedOnAgainHasNotArrived() throws SQLException {
+        try (Rig rig = new Rig(METERS, DATASET).adopt().migrate(TO_SAMPLES)) {
+            rig.database.alter("""
+                    ALTER TABLE samples DISABLE TRIGGER USER; ALTER TABLE readings_1 DISABLE TRIGGER USER;
+                    UPDATE samples SET value = 11 WHERE meter = 1;
+                    ALTER TABLE samples ENABLE TRIGGER USER; ALTER TABLE readings_1 ENABLE TRIGGER USER""");
+
+            rig.mirror();
+            rig.refit().verify().refit();
+
+            assertThat(rig.database.texts(sumOf("samples"))).containsExactly("4501");
+            assertThat(rig.faultyKeys("differences")).containsExactly("1");
+        }
+    }
+
+    @Test
     void rowsOfANewTablesPartitionAreGuardedAndCarried() throws SQLException {
         try (Rig rig = new Rig(METERS, DATASET).adopt().migrate(TO_SAMPLES)) {
             rig.database.alter(emptyPartition("readings") + loadedPartition("samples"));

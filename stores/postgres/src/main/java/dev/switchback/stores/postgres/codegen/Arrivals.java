@@ -103,7 +103,9 @@ public record Arrivals(Blueprint blueprint) {
     }
 
     private static String isUnseen(Scope names, String partition) {
-        return names.with("partition", partition).render("codegen/arrivals#is_unseen");
+        return names.with("partition", partition)
+                .with("rollOfC", Partitions.rollOf(names, "pg_partition_root(c.oid)"))
+                .render("codegen/arrivals#is_unseen");
     }
 
     private List<MappedTable> guarded() {

@@ -21,6 +21,11 @@ public final class Partitions {
         this.scope = rolls.with("repairs", rolls.render("codegen/partitions#repairs"));
     }
 
+    /** The query of a table's partitions, as they are and as they were when last covered. */
+    static String rollOf(Scope names, String regclass) {
+        return new Partitions(names, "ARRAY[" + regclass + "::text]").scope.get("rolls");
+    }
+
     /** Of the tables that the shard's state lists when the SQL runs. */
     public static Partitions installed(Scope names) {
         return new Partitions(names, names.fill("(SELECT tables FROM ${state}.state)"));

@@ -18,7 +18,9 @@ CREATE FUNCTION ${code}.key_path() RETURNS text LANGUAGE sql STABLE SET search_p
 -- name: is_unseen
 -- A condition on the partition with the oid ${partition}. A move's has come once, and was carried when both stores agreed on it.
 EXISTS (SELECT FROM pg_trigger g JOIN pg_class c ON c.oid = g.tgrelid AND c.relkind = 'r' AND pg_has_role(c.relowner, 'USAGE')
-        WHERE g.tgrelid = ${partition} AND g.tgname = 'switchback_row' AND g.tgenabled <> 'D'
+        WHERE g.tgrelid = ${partition} AND g.tgname = 'switchback_row'
+          -- ENABLE TRIGGER ALL turns it on too, in a partition whose rows may be the stale ones.
+          AND CASE WHEN g.tgenabled <> 'D' THEN EXISTS (SELECT FROM (${rollOfC}) roll WHERE noted IS DISTINCT FROM present) ELSE false END
           AND NOT EXISTS (SELECT FROM ${state}.arrivals a WHERE (a.partition, a.seen_with) = (c.oid, concat_ws(' ', g.oid, g.xmin)))
           AND NOT CASE WHEN to_regnamespace(${moveName}) IS NULL THEN false ELSE EXISTS (
             SELECT FROM ${code}.agreed WHERE kind = 'partition' AND name = (pg_identify_object(c.tableoid, c.oid, 0)).identity) END)
