@@ -18,10 +18,14 @@ The command is refused before anything is committed. The leader waits up to 2 s 
 The server then comes back to an ordinary readmit. The statement passes this gate, and still covers only the run last seen.
 
 ## Test
-`DetachIT.aRemovalWaitsForAnOldServerThatIsDownSoThatItsBackupLosesNothing`, on a real fleet.
+`DetachIT.aRemovalWaitsForAnOldServerThatIsDownSoThatItsBackupLosesNothing`, on a real fleet. The simulator's operator accepts this refusal
+only for a detach with no statement, and only if an old server was down, cut off or lost the reply to a look in the last 5 s.
+
+These fixes dealt the simulator's seeds anew, and the first 200 no longer restored an old store during a suspension. For a while the test ran more
+seeds until one did, which a review by another model found to be an eased limit. Seed 292 is now pinned for that branch.
 
 ## Cost
-A detach takes two looks longer, and up to 2 s in the first moments of an outage. A plain `rollback` never waits.
+A detach takes two looks longer, and up to 2 s in the first moments of an outage. A plain `rollback` never waits. One lost reply to a look can refuse a detach, until the next look.
 
 ## What failed on the way
 A readmit after the detach would close the gap, but it is the model's mutant `readmits-detached`, which gives a stale write.

@@ -19,7 +19,7 @@ the operator's statement. This only withholds a step, so the model in spec/ stan
 
 ## Test
 `DetachesTest`: `anEmptyNewStoreDoesNotVouchForARestartedOldServer`, and `anEmptyNewStoreIsReadmittedBesideATrustedOldServer` for the
-ordinary case. Torture still deals a restart beside an empty disk, and its operator now makes the statement, which is true there.
+ordinary case. Torture still deals a restart beside an empty disk, and its operator now makes the statement, which is true there. It fails the run if no old server has restarted since the last verification.
 
 ## Cost
 An old server that merely restarts while the new store is replaced by an empty one now waits for an operator, since its disk cannot be told from an old one.

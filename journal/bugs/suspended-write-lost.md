@@ -33,7 +33,7 @@ and `status` say which applies.
 `SuspensionsTest`: `aMoveWhosePlanDoesNotSayWaits`, `aMoveKeepsWhatItWasStartedWithAndAPlanThatDoesNotSayStillFitsIt` and
 `aStoredMoveThatDoesNotSayIsSuspendedAsBefore`. On a real fleet, `StoreOutageIT` now leaves the choice out where it used to ask for `wait`.
 
-`SuspensionIT`, `RestartDuringSuspensionIT` and one case of `WrongShardIT` ask for `suspend`, and are otherwise as they were. Torture
+`SuspensionIT`, `RestartDuringSuspensionIT`, `DetachIT`, `RestoreIT`, the move of `Bookings` and one case of `WrongShardIT` ask for `suspend`, and are otherwise as they were. Torture
 names its choice for every seed, so each seed deals what it did.
 
 ## Cost

@@ -1,6 +1,7 @@
 package dev.switchback.simulator;
 
 import dev.switchback.simulator.stores.Server;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -16,6 +17,7 @@ final class Machine {
     private final Run run;
     private final Map<String, Long> cutUntilNanos = new HashMap<>();
     private long downUntilNanos;
+    private long lookLostNanos;
 
     Machine(Run run, String name, Server server, boolean isOld) {
         this.run = run;
@@ -30,6 +32,17 @@ final class Machine {
 
     void cutUntil(String caller, long nanos) {
         cutUntilNanos.put(caller, nanos);
+    }
+
+    /** To an agent, a look that gets no reply is an outage until its next one. */
+    void loseLook() {
+        lookLostNanos = run.nanosAfter(Duration.ZERO);
+    }
+
+    /** Whether it is down or cut off from anyone, or was lately enough for the controllers' latest report to say so. */
+    boolean wasJustOutOfReach() {
+        long until = cutUntilNanos.values().stream().reduce(Math.max(downUntilNanos, lookLostNanos), Math::max);
+        return stopped || (until > 0 && until > run.nanosAfter(Duration.ofSeconds(-5)));
     }
 
     boolean isReachableBy(String caller) {

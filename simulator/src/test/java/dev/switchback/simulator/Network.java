@@ -153,20 +153,20 @@ final class Network {
                 run.sleep(1, 8_000);
                 deliverLate(agent, machine, target, method, arguments);
             });
-            throw lost();
+            throw lost(machine, step);
         }
         try {
             return deliver(agent, machine, target, method, arguments);
         } finally {
             travel(step);
-            loseReplyByChance();
+            loseReplyByChance(machine, step);
         }
     }
 
-    private void loseReplyByChance() {
+    private void loseReplyByChance(Machine machine, String step) {
         if (!run.calm && run.chance(lossRate)) {
             run.reached.add("lost reply");
-            throw lost();
+            throw lost(machine, step);
         }
     }
 
@@ -232,7 +232,10 @@ final class Network {
         run.scheduler.sleep(slow ? run.millis(10, 5_000) : run.millis(0.1, 2));
     }
 
-    private static StoreException lost() {
+    private static StoreException lost(Machine machine, String step) {
+        if (step.equals("look")) {
+            machine.loseLook();
+        }
         return new StoreException(StoreException.Kind.LOST, "outcome_unknown", "the connection broke", null);
     }
 }

@@ -168,16 +168,19 @@ final class Operator {
         } else if (outcome instanceof Outcome.Refused(Problem problem)) {
             problem.blockers().forEach(blocker -> run.reached.add("refused " + blocker.code()));
             Violation.unless(
-                    !(command instanceof Command.Rollback)
-                            || List.of(
-                                            "contracted",
-                                            "no_such_migration",
-                                            "old_store_restarted",
-                                            "old_store_unreachable")
-                                    .contains(problem.code()),
+                    !(command instanceof Command.Rollback rollback) || mayBeRefused(rollback, problem.code()),
                     "the gate of rollback",
                     "it was refused: " + problem.detail());
         }
+    }
+
+    private boolean mayBeRefused(Command.Rollback rollback, String code) {
+        return code.equals("old_store_unreachable")
+                ? (rollback.all() || rollback.detach())
+                        && !rollback.oldStoreLostNothing()
+                        && world.machines.stream().anyMatch(machine -> machine.isOld && machine.wasJustOutOfReach())
+                : List.of("contracted", "no_such_migration", "old_store_restarted")
+                        .contains(code);
     }
 
     private Findings inspect(Outcome.Question question) {

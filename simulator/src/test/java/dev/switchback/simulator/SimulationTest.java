@@ -13,6 +13,12 @@ import org.junit.jupiter.api.Test;
 
 class SimulationTest {
     private static final int QUICK_SET = 400;
+
+    /** The first of them must take the rare branches by themselves, but for one that has a seed of its own. */
+    private static final int COVERING_SET = 200;
+
+    private static final int OLD_STORE_RESTORED_WHILE_SUSPENDED = 292;
+
     private static final int SEQUENCES = 60;
     private static final List<String> IN_A_SEQUENCE = List.of(
             "collect",
@@ -72,11 +78,12 @@ class SimulationTest {
     @Test
     void theQuickSetKeepsEveryPromiseAndTakesTheRareBranches() {
         Set<String> reached = new TreeSet<>();
-        // Any change to the product deals the seeds anew, so further ones run for as long as a branch is missing.
-        LongStream.rangeClosed(1, 4 * QUICK_SET)
-                .takeWhile(seed -> seed <= QUICK_SET || !reached.containsAll(RARE_BRANCHES))
-                .forEach(seed -> reached.addAll(
-                        passing(Simulation.of(seed, new MemoryStores())).reached()));
+        for (long seed = 1; seed <= QUICK_SET; seed++) {
+            Set<String> taken = passing(Simulation.of(seed, new MemoryStores())).reached();
+            if (seed <= COVERING_SET || seed == OLD_STORE_RESTORED_WHILE_SUSPENDED) {
+                reached.addAll(taken);
+            }
+        }
 
         assertThat(reached).containsAll(RARE_BRANCHES);
     }

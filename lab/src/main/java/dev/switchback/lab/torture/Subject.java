@@ -236,6 +236,12 @@ sealed interface Subject {
             return load.acknowledgedWrites();
         }
 
+        /** It changes whenever a server of the old store restarts. */
+        long oldRuns(int round) {
+            return Shards.of(fleet, oldStore(round))
+                    .sum("SELECT (extract(epoch FROM pg_postmaster_start_time()) * 1000)::bigint");
+        }
+
         String oldStore(int round) {
             return round % 2 == 0 ? firstStore : secondStore;
         }

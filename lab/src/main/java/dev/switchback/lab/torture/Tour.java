@@ -17,6 +17,7 @@ import dev.switchback.protocol.operator.MigrationStatus.Phase;
 import dev.switchback.protocol.orders.Throttle;
 import java.time.Duration;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
@@ -52,6 +53,9 @@ final class Tour {
     private final Suspensions suspensions;
     private final Detours detours;
 
+    /** A move's old servers as they were before its last verification, or else at its start. Empty if one was down. */
+    private OptionalLong trustedRuns = OptionalLong.empty();
+
     Tour(
             Subject subject,
             int round,
@@ -72,6 +76,7 @@ final class Tour {
 
     void run() {
         try {
+            trustedRuns = oldRuns();
             migrate();
         } finally {
             accepted("start").forEach(start -> subject.started(name, start.epoch()));
@@ -185,7 +190,17 @@ final class Tour {
     }
 
     void verifyBy(Command command) {
+        OptionalLong before = oldRuns();
         step(command, Pilot::isVerified, Layouts.BOTH);
+        trustedRuns = before;
+    }
+
+    private OptionalLong oldRuns() {
+        try {
+            return subject instanceof Subject.Move move ? OptionalLong.of(move.oldRuns(round)) : OptionalLong.empty();
+        } catch (IllegalStateException down) {
+            return OptionalLong.empty();
+        }
     }
 
     /** An empty new store cannot vouch for an old server that another fault has restarted, so the operator must. */
@@ -195,6 +210,18 @@ final class Tour {
                 status -> Pilot.isVerified(status)
                         || status.blockers().stream()
                                 .anyMatch(blocker -> blocker.code().equals("old_store_restarted"))))) {
+            setting.patience().until("the old store of " + name + " answers", () -> {
+                OptionalLong now = oldRuns();
+                if (now.isPresent() && now.equals(trustedRuns)) {
+                    throw new IllegalStateException(
+                            name + " shows old_store_restarted, and no old server has restarted");
+                }
+                return Patience.unless(now.isPresent(), "a server does not");
+            });
+            setting.tally().count("vouch");
+            setting.patience()
+                    .diary()
+                    .note(name + ": an old server restarted beside the empty new store, so the operator vouches");
             startAfresh(false, true);
         }
     }

@@ -49,7 +49,7 @@ final class Bookings implements AutoCloseable {
 
     /** Returns once the move is verified. */
     void startMove(String migration) {
-        String plan = MoveScenario.unchanged(migration, DATASET);
+        String plan = MoveScenario.unchanged(migration, DATASET) + MoveScenario.SUSPENDING;
         scenario.operator.run("start", scenario.cluster.file("move-bookings.yaml", plan), "--wait");
     }
 

@@ -21,7 +21,7 @@ class DetachIT extends MoveScenario {
 
     @Override
     String plan() {
-        return super.plan() + policy;
+        return super.plan() + SUSPENDING + policy;
     }
 
     @Test

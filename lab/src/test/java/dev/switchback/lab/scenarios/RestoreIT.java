@@ -26,6 +26,11 @@ class RestoreIT extends MoveScenario {
 
     private final String bookingsMove = migration + "-bookings";
 
+    @Override
+    String plan() {
+        return super.plan() + SUSPENDING;
+    }
+
     @ParameterizedTest
     @CsvSource({
         "OLD, OLD, RECENT", "OLD, NEW, RECENT", "NEW, OLD, RECENT", "NEW, NEW, RECENT",
