@@ -23,4 +23,8 @@ detach, and as a move ends. Nothing routed is served before that, so no client h
 Admission updates one row for each record that plain SQL wrote since the restart, while it holds writers up. Not measured.
 
 ## What failed on the way
-Nothing.
+At first an ordinary admission restamped every note. An upgrade from format 2 that comes before the readmit notes each record of the latest epoch, since
+those triggers noted nothing. So records that nobody had written got new versions, and `ReleasedFleetIT` failed: 8.1 was listed as 10.2. Now only a note
+that a trigger has made or renewed counts there (`VersionsTest.aRecordThatAnUpgradeOnlySuspectsKeepsItsVersion`, which failed before).
+
+The bug therefore remains for plain SQL on a restored disk that still has format 2's triggers, until an agent has replaced them.

@@ -49,6 +49,23 @@ class VersionsTest {
         }
     }
 
+    /** An upgrade from format 2 before the readmit notes each recent record, with no sign of a write. */
+    @Test
+    void aRecordThatAnUpgradeOnlySuspectsKeepsItsVersion() throws SQLException {
+        try (Rig rig = Rig.ofCase(SPLIT).adopt()) {
+            Version untouched = rig.patch("1", "{\"name\": \"kept\"}").version();
+            Version overwritten = rig.patch("2", "{\"name\": \"early\"}").version();
+            String table = rig.orders().layout().tables().getFirst().name();
+
+            rig.database.backUp().restore("""
+                    INSERT INTO switchback_things.unfenced (parts, epoch, counter) VALUES ('{1}', 1, 0), ('{2}', 1, 0);
+                    UPDATE %s SET name = 'by SQL' WHERE id = 2""".formatted(table));
+
+            assertThat(rig.readmit().get("1").version()).isEqualTo(untouched);
+            assertThat(rig.get("2").version().epoch()).isGreaterThan(overwritten.epoch());
+        }
+    }
+
     @Test
     void aDumpThatIsRestoredInPlaceServesNothingUntilItIsReadmitted() throws SQLException {
         try (Rig rig = Rig.ofCase(SPLIT).adopt()) {

@@ -120,7 +120,8 @@ BEGIN
   UPDATE ${state}.boot SET admitted = true
   WHERE token = _boot AND started_at = pg_postmaster_start_time() AND NOT admitted;
   IF FOUND THEN
-    PERFORM ${code}.restamp(parts) FROM ${state}.unfenced;
+    -- A note with no run is only an upgrade's suspicion, and an upgrade must leave the versions that clients hold.
+    PERFORM ${code}.restamp(parts) FROM ${state}.unfenced WHERE run IS NOT NULL;
     DELETE FROM ${state}.unfenced;
   END IF;
 END $switchback$;
