@@ -26,3 +26,6 @@ Each statement on a further table locks its roots, and so waits for whoever has 
 ## What failed on the way
 Considered, and not built: raising versions only at commit would end all of these deadlocks while there is one layout. But a routed write takes the version row before the
 record's further rows, so it would then deadlock with any open transaction that has written one of them. And a mirror needs the row at once.
+
+The first form always locked the root `FOR NO KEY UPDATE`. An independent tester (a model) showed that two transactions which each hold it `FOR SHARE` and insert a line then
+deadlock (`write-shared-root-lock-deadlocks`). A root that is only shared is now shared once more, with no wait. `RacesTest.aWriterOfALineDoesNotWaitForThoseWhoShareItsOrder` failed before that.

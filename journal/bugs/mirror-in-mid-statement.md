@@ -61,3 +61,11 @@ These were dropped at the design, before any was built.
 - Notes found through an index on the transaction would give SERIALIZABLE writers predicate locks on one page. They are chained by `ctid` instead.
 - Raising the versions only with the mirror would have raised a routed write's further records outside any trigger. A search index takes such a version for the write's own.
 - Trying the waiting records again after each statement is quadratic in a transaction that loads children first.
+
+An independent tester (a model) found two faults in the fix, and both are mended.
+- `write-trigger-reads-stale-layout`: a trigger that wrote one layout and then read the other did not see its own write, and committed a total of 1 for 11. A nested write to
+  one side is now also mirrored at once, and its note stays, so a clash with the rest of the statement is still refused. That mirrors such records twice. `WholeStatementTest` has it.
+  The other layout is still stale inside the statement after a write to shared columns or by a foreign key's action, for a half-written record, where the other layout's triggers
+  would write in answer, and in a trigger that the mirror itself sets off.
+- `write-subscription-stops-at-deferred-trigger`: from PostgreSQL 16 on, a subscription's worker may not defer a trigger, and stopped at its first note. It now queues none
+  and postpones nothing. Only that check shows it; the project has no test of its own for it.

@@ -34,3 +34,6 @@ An application that used `switchbacknew_<dataset>` needs a grant. Each look read
 
 ## What failed on the way
 Closing the waiting table's schema was not enough for the role with no `USAGE`: it then read the same rows in `misfits`, as a backup role.
+
+Our tables at first stayed with a dataset's former owner, as an independent tester (a model) found (`guard-former-owner-keeps-our-tables`). They now follow at the agent's next
+look, which `BackupTest` checks. Our role must stay a member of the former owner until then.

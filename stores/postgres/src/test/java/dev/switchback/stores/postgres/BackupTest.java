@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.switchback.fleet.LoneDump;
 import dev.switchback.protocol.Json;
+import dev.switchback.stores.postgres.catalog.Neighbours;
 import dev.switchback.stores.postgres.jdbc.Server;
 import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.sql.Sql;
@@ -59,6 +60,18 @@ class BackupTest {
                 assertRestores(rig.database, "keeper", "hidden");
                 rig.verify().contract();
                 assertThat(rig.patch("1", "{\"n\": 2}").record()).contains("2");
+
+                String us = rig.database.texts("SELECT current_user").getFirst();
+                rig.database.alter("ALTER TABLE accounts OWNER TO CURRENT_USER");
+                try (Session session = rig.site().server().background()) {
+                    Neighbours neighbours = new Neighbours(session, rig.site().names());
+                    for (int look = 0; look < 20 && session.isTrue("SELECT " + neighbours.behind()); look++) {
+                        neighbours.follow();
+                    }
+                }
+                assertThat(rig.database.texts(
+                                "SELECT DISTINCT tableowner FROM pg_tables WHERE schemaname ~ '^switchback'"))
+                        .containsExactly(us);
             }
         });
     }

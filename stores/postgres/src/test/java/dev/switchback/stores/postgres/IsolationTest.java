@@ -21,6 +21,7 @@ import tools.jackson.databind.JsonNode;
 
 /** An application behind PgBouncer picks its own isolation level, and keeps writing through every step. */
 class IsolationTest {
+    private static final int MOST_YIELDS = 20;
     private static final String SCHEMA = """
             CREATE TABLE accounts (id int PRIMARY KEY, balance bigint NOT NULL);
             INSERT INTO accounts SELECT i, 0 FROM generate_series(0, 39) i""";
@@ -67,12 +68,12 @@ class IsolationTest {
 
     /** A chunk yields to a writer that holds one of its records, and the agent then goes on from there. */
     private static void copyUntilDone(Rig rig) {
-        while (true) {
+        for (int yields = 1; ; yields++) {
             try {
                 rig.copy();
                 return;
             } catch (StoreException e) {
-                if (e.kind() != StoreException.Kind.CONTENDED) {
+                if (e.kind() != StoreException.Kind.CONTENDED || yields == MOST_YIELDS) {
                     throw e;
                 }
             }

@@ -96,6 +96,20 @@ class RacesTest {
         }
     }
 
+    @Test
+    void aWriterOfALineDoesNotWaitForThoseWhoShareItsOrder() throws Exception {
+        String schema = """
+                CREATE TABLE orders (id integer PRIMARY KEY); INSERT INTO orders VALUES (1);
+                CREATE TABLE lines (id integer REFERENCES orders, n integer, PRIMARY KEY (id, n))""";
+        try (Migrating run = Way.SPLIT.adopt(schema, "{dataset: {orders: [id], lines: [id]}, to: {}}");
+                Connection sharer = begin(run, "SELECT FROM orders FOR SHARE")) {
+            run.write("SET LOCAL lock_timeout = '10s'; SELECT FROM orders FOR SHARE; INSERT INTO lines VALUES (1, 1)");
+            Database.execute(sharer, "INSERT INTO lines VALUES (1, 2)");
+            sharer.commit();
+            assertThat(run.old().texts("SELECT count(*) FROM lines")).containsExactly("2");
+        }
+    }
+
     @ParameterizedTest
     @EnumSource
     void aMiddleChunkThatFailsLeavesNoHole(Way way) throws Exception {

@@ -122,7 +122,10 @@ class ReplacementTest {
         try (Rig rig = plain("")) {
             rig.adopt()
                     .migrate(rig.draft("ALTER TABLE orders ALTER total TYPE numeric(9, 2) USING total::numeric(9, 2)"));
-            assertThatThrownBy(() -> rig.database.alter("UPDATE switchbacknew_things.orders SET total = 1.5"))
+            String fraction = "UPDATE switchbacknew_things.orders SET total = 1.5";
+            assertThatThrownBy(() -> rig.database.write(fraction)).hasMessageContaining("permission denied");
+            rig.database.alter("GRANT USAGE ON SCHEMA switchbacknew_things TO application");
+            assertThatThrownBy(() -> rig.database.write(fraction))
                     .hasMessageContaining("does not fit the layout original");
             rig.verify().contract();
             assertThat(rig.patch("1", "{\"total\": 1.5}").record()).contains("1.50");

@@ -79,6 +79,24 @@ class WholeStatementTest {
     }
 
     @Test
+    void aTriggerReadsInOneLayoutWhatItWroteInTheOther() throws SQLException {
+        cutOver("json-to-table").alter("""
+                CREATE FUNCTION write_and_read() RETURNS trigger LANGUAGE plpgsql AS $$
+                BEGIN
+                  INSERT INTO slips VALUES (NEW.id, '12', 0);
+                  ASSERT (SELECT pay @> '[{"month": "12"}]' FROM staff WHERE id = NEW.id), 'the old layout is stale';
+                  UPDATE staff SET pay = '[]' WHERE id = -NEW.id;
+                  ASSERT NOT EXISTS (SELECT FROM slips WHERE staff_id = -NEW.id), 'the new layout is stale';
+                  RETURN NULL;
+                END $$;
+                CREATE TRIGGER write_and_read AFTER UPDATE ON staff FOR EACH ROW WHEN (OLD.name <> NEW.name) EXECUTE FUNCTION write_and_read()""");
+        rig.database.write("UPDATE staff SET name = 'other' WHERE id = 1");
+        rig.patch("2", "{\"name\": \"other\"}");
+        assertMonths(1, "01 02 12");
+        assertMonths(2, "01 02 12");
+    }
+
+    @Test
     void aValueThatOneRowGivesIsNotTakenForAFilledOne() throws SQLException {
         cutOver("kept-child-and-fill");
         String insert =

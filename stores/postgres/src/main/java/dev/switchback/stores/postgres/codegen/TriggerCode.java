@@ -39,9 +39,12 @@ public final class TriggerCode {
                 trust.functions(blueprint),
                 scope.render("catalog/subscriptions#functions"),
                 scope.render("codegen/written#next_batch")));
-        parts.add(
-                scope.with("rootKeyNames", Sql.textArray(blueprint.old().root().key()))
-                        .render("codegen/written#lock_roots_first"));
+        parts.add(scope.with(
+                        "rootKeyNames", Sql.textArray(blueprint.old().root().key()))
+                .with(
+                        "matches",
+                        blueprint.keys().matches("t.", blueprint.old().root().key()))
+                .render("codegen/written#lock_roots_first"));
         if (blueprint.move() == null) {
             parts.add(scope.render("codegen/unfenced#table"));
             parts.add(scope.with("unadmitted", scope.render("codegen/unfenced#unadmitted"))

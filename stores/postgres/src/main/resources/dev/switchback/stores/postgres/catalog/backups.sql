@@ -62,15 +62,19 @@ CASE x.grantee WHEN 0 THEN 'PUBLIC' ELSE x.grantee::regrole::text END
 
 -- name: row_security
 -- A member of pg_read_all_data needs no grant. So while the dataset hides rows, our tables that hold keys or values hide all of theirs.
--- pg_dump fails on a table that hides rows from it, so these then belong to the dataset's owner.
+-- pg_dump fails on a table that hides rows from it, so these then belong to whoever owns the dataset now.
 SELECT concat(format('ALTER TABLE %s %s ROW LEVEL SECURITY;', o.oid::regclass, CASE WHEN hides THEN 'ENABLE' ELSE 'DISABLE' END),
-              CASE WHEN hides AND NOT pg_has_role(owner, c.relowner, 'USAGE') THEN
-                format('GRANT ALL ON SCHEMA %s TO %s; ALTER TABLE %s OWNER TO %2$s; REVOKE CREATE ON SCHEMA %1$s FROM %2$s;',
-                       o.schema::regnamespace, owner::regrole, o.oid::regclass) END) AS statement,
+              CASE WHEN keeper = c.relowner THEN NULL
+                   WHEN keeper = nspowner THEN format('ALTER TABLE %s OWNER TO %s;', o.oid::regclass, keeper::regrole)
+                   ELSE format('GRANT ALL ON SCHEMA %s TO %s; ALTER TABLE %s OWNER TO %2$s; REVOKE CREATE ON SCHEMA %1$s FROM %2$s;',
+                               o.schema::regnamespace, keeper::regrole, o.oid::regclass) END) AS statement,
        age(c.xmin) <= 0 AS is_new, false AS published
 FROM (SELECT bool_or(relrowsecurity), min(relowner) FILTER (WHERE relrowsecurity) FROM unnest(${tables}) name JOIN pg_class c ON c.oid = to_regclass(name)) dataset(hides, owner),
-     (${ourRelations}) o, LATERAL (SELECT relowner, xmin FROM pg_class WHERE oid = o.oid AND relkind = 'r' AND relrowsecurity <> hides OFFSET 0) c
-WHERE EXISTS (SELECT FROM pg_attribute WHERE attrelid = o.oid AND attname IN ('k1', 'keys', 'label', 'parts', 'upto'))
+     (${ourRelations}) o, LATERAL (SELECT relowner, relrowsecurity, xmin FROM pg_class WHERE oid = o.oid AND relkind = 'r' AND (hides OR relrowsecurity) OFFSET 0) c,
+     LATERAL (SELECT nspowner, CASE WHEN hides AND NOT pg_has_role(owner, nspowner, 'USAGE') THEN owner ELSE nspowner END AS keeper
+              FROM pg_namespace WHERE oid = o.schema) n
+WHERE (c.relrowsecurity <> hides OR c.relowner <> keeper) AND pg_has_role(c.relowner, 'USAGE') AND pg_has_role(keeper, 'USAGE')
+  AND EXISTS (SELECT FROM pg_attribute WHERE attrelid = o.oid AND attname IN ('k1', 'keys', 'label', 'parts', 'upto'))
 
 -- name: grants_on_new_tables
 -- Of those that this transaction has made.

@@ -42,7 +42,7 @@ BEGIN
     WHERE ctid = ANY (ARRAY(SELECT (SELECT t.ctid FROM ${state}.misfits t WHERE ${versionMatches}) FROM unnest(_keys) k));
   END IF;
 EXCEPTION WHEN ${dataErrors} THEN
-  IF _may_postpone AND SQLSTATE LIKE '23%' AND ${code}.deferrable_rules(${oldTables}) IS NOT NULL THEN
+  IF _may_postpone AND current_query() IS NOT NULL AND SQLSTATE LIKE '23%' AND ${code}.deferrable_rules(${oldTables}) IS NOT NULL THEN
     PERFORM ${code}.postpone(_keys);
   ELSIF _half > 0 THEN
     PERFORM ${code}.mirror_forward(_keys[:_half], _records[:_half], _may_postpone);

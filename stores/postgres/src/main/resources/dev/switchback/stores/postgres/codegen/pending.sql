@@ -96,6 +96,33 @@ BEGIN
     SELECT place FROM chain WHERE place::text <> concat(_earlier));
 END $switchback$;
 
+-- A trigger or function may go on to read the other layout, so what it has written is mirrored at once too. That is safe because
+-- the note stays: if it overwrites the other side's part of the statement, the statement is refused. A half-written record is left for later.
+CREATE FUNCTION ${code}.mirror_ahead(_keys ${code}.key[], _side text) RETURNS void LANGUAGE plpgsql AS $switchback$
+DECLARE
+  _entries text := concat(current_setting(${underWay}, true));
+  _storings integer := cardinality(string_to_array(_entries, '(storing')) - 1;
+  _earlier text := current_setting(${lastNote}, true);
+BEGIN
+  -- Not within the mirror's own storing. A routed write's has two entries, and is outside any trigger.
+  IF _entries = '' OR _storings > 0 AND (_storings, current_setting('switchback.storing', true)) IS DISTINCT FROM (2, '0') THEN
+    RETURN;
+  END IF;
+  BEGIN
+    IF _side = 'new' THEN
+      PERFORM ${code}.new_layout_written(_keys, _claim => false);
+    ELSE
+      PERFORM ${code}.old_layout_written(_keys, _claim => false);
+    END IF;
+    -- What the other layout's triggers write in answer would be taken for the statement's own.
+    IF EXISTS (SELECT FROM unnest(${code}.notes_since(_earlier)) place WHERE (SELECT side FROM ${code}.notes WHERE ctid = place) NOT IN (_side, 'shared')) THEN
+      RAISE check_violation;
+    END IF;
+  EXCEPTION WHEN ${dataErrors} THEN
+    NULL;
+  END;
+END $switchback$;
+
 -- Mirroring may set off the user's triggers, whose writes are noted for the next round. The keys are those whose old side a routed
 -- write has changed.
 CREATE FUNCTION ${code}.mirror_noted(_may_postpone boolean, _old_side ${code}.key[] DEFAULT '{}')
@@ -238,5 +265,7 @@ END $switchback$;
 ${atCommit}
 
 -- name: at_commit
-CREATE CONSTRAINT TRIGGER mirror_at_commit AFTER INSERT ON ${code}.${table} INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION ${code}.mirror_at_commit();
+-- A subscription's worker runs no query, and may not defer a trigger. It mirrors all after each row, and postpones nothing.
+CREATE CONSTRAINT TRIGGER mirror_at_commit AFTER INSERT ON ${code}.${table} INITIALLY DEFERRED FOR EACH ROW
+WHEN (current_query() IS NOT NULL) EXECUTE FUNCTION ${code}.mirror_at_commit();
 ALTER TABLE ${code}.${table} ENABLE ALWAYS TRIGGER mirror_at_commit;

@@ -17,10 +17,20 @@ END $switchback$;
 -- name: lock_roots_first
 -- A writer of the root holds that row before its trigger takes the version row. A writer of a further table must take the two in the
 -- same order, or it would deadlock when it went on to the root. A root that was renamed must not fail its write.
+-- Nor does it wait for those who only share the root: two of them would each wait for the other.
 CREATE FUNCTION ${code}.lock_roots_first(_keys ${code}.key[]) RETURNS void LANGUAGE plpgsql ${pinned} AS $switchback$
+#variable_conflict use_column
+DECLARE
+  k ${code}.key;
 BEGIN
   IF ${rootKeyNames} <@ ARRAY(SELECT attname::text FROM pg_attribute WHERE attrelid = to_regclass(${rootName})) THEN
-    PERFORM ${code}.lock_roots(_keys);
+    FOREACH k IN ARRAY _keys LOOP
+      PERFORM FROM ${root} t WHERE ${matches} FOR NO KEY UPDATE SKIP LOCKED;
+      CONTINUE WHEN FOUND;
+      PERFORM FROM ${root} t WHERE ${matches} FOR SHARE SKIP LOCKED;
+      CONTINUE WHEN FOUND;
+      PERFORM FROM ${root} t WHERE ${matches} FOR NO KEY UPDATE;
+    END LOOP;
   END IF;
 END $switchback$;
 
@@ -92,6 +102,9 @@ ${statements}
     END IF;
     IF NOT _alone THEN
       _ignored := ${code}.note(_keys, _side);
+      IF _named AND _side IN ('old', 'new') THEN
+        _ignored := ${code}.mirror_ahead(_keys, _side);
+      END IF;
     END IF;
 
 -- name: one_row
