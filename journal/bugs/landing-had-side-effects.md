@@ -55,3 +55,5 @@ The first form guessed at a changed key: a delete and an insert in one unit. Tha
 
 Refusing the move at `start`, when another dataset's key cascades into it, was the plan for `core-two-moves-cascade-wedges`. That check starts just such a move in
 its set-up, and the move is valid, so the other dataset's fence became one more reason to refuse a single write.
+Whatever a trigger raised was at first the record's fault, a full disk and a deadlock too. A passing failure then made misfits, or undid valid writes. `StoreOutageIT`, `SuspensionIT` and
+`RacesTest` showed that, unchanged. Classes 40 and 53 are now tried again, whoever raises them.

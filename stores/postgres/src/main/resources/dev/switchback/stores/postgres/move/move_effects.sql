@@ -4,10 +4,12 @@
 -- Why a record is refused, in words that are free of its values. Null if the error is no fault of the record's, and may pass.
 -- SB421 is the fence of another dataset, which a key or trigger has written.
 CREATE FUNCTION ${code}.reason_to_refuse(sqlstate text, sqlerrm text, context text) RETURNS text LANGUAGE sql STABLE AS $switchback$
-  SELECT CASE WHEN raised THEN 'a trigger or function raised SQLSTATE ' || SQLSTATE
+  -- A conflict or a lack of resources says "try later", whoever raises it.
+  SELECT CASE WHEN class IN ('40', '53') THEN NULL
+              WHEN raised THEN 'a trigger or function raised SQLSTATE ' || SQLSTATE
               WHEN SQLSTATE = 'SB421' THEN 'a foreign key or trigger would write another dataset, which this store may not write now'
               WHEN class <> ALL (${systemClasses} || '08'::text) THEN ${reasonOfError}
-              WHEN users AND class NOT IN ('08', '25', '40', '53', '57', '58', 'XX', 'SB') AND SQLSTATE <> '55P03'
+              WHEN users AND class NOT IN ('08', '25', '57', '58', 'XX', 'SB') AND SQLSTATE <> '55P03'
                 THEN 'a trigger or function failed with SQLSTATE ' || SQLSTATE END
   FROM left(SQLSTATE, 2) class, substring(context FROM '(?n)^(?:PL/\w+|SQL) function (.*)') innermost,
        LATERAL (SELECT innermost !~ '^"?switchback(fn|old|new|ix|sql)_' AS users) u,
