@@ -14,12 +14,15 @@ import org.postgresql.copy.CopyIn;
 /** A session that waits for the rest of a request is active, so no timeout of the server's ends it. */
 class SilentSessionsTest {
     @Test
-    void anAgentEndsAnotherAgentsAndNoOneElses() throws SQLException {
-        try (Database database = new Database("CREATE TABLE ours (id integer); CREATE TABLE theirs (id integer)");
+    void anAgentEndsOneOfOursThatHoldsSomebodyUpAndNoOther() throws SQLException {
+        try (Database database = new Database(
+                        "CREATE TABLE ours (id integer); CREATE TABLE theirs (id integer); CREATE TABLE far (id integer)");
                 Connection application = connect(database, "payroll");
                 Connection silentAgent = connect(database, "switchback");
+                Connection slowAgent = connect(database, "switchback");
                 Server server = new Server(database.url())) {
             CopyIn load = halfSend(application, "theirs");
+            CopyIn harmless = halfSend(slowAgent, "far");
             halfSend(silentAgent, "ours");
 
             try (Session step = server.background()) {
@@ -27,7 +30,8 @@ class SilentSessionsTest {
             }
 
             assertThat(load.endCopy()).isZero();
-            assertThat(database.tables()).containsExactly("public.theirs");
+            assertThat(harmless.endCopy()).isZero();
+            assertThat(database.tables()).containsExactly("public.far", "public.theirs");
         }
     }
 

@@ -20,6 +20,9 @@ final class SilentSessions implements AutoCloseable {
     /** Counted in looks and not by a clock, since it may be this agent that was paused. */
     private static final int SIGHTINGS = 5;
 
+    /** A large statement on a slow link looks the same. But a step waits for a lock too briefly to be sure to be seen. */
+    private static final int SIGHTINGS_IF_NOBODY_WAITS = 60;
+
     private static final Scope SCOPE = new Scope().with("waiting", new Scope().render("jdbc/silent#waiting"));
 
     private final Supplier<Session> sessions;
@@ -57,9 +60,11 @@ final class SilentSessions implements AutoCloseable {
                     .collect(Collectors.toMap(
                             statement -> statement, statement -> before.getOrDefault(statement, 0) + 1));
             now.forEach((statement, times) -> {
-                if (times >= SIGHTINGS) {
-                    LOG.warn("ending a session that a silent agent has left in the middle of a statement");
-                    session.texts(SCOPE.render("jdbc/silent#end"), statement);
+                String end = SCOPE.render("jdbc/silent#end");
+                if (times >= SIGHTINGS
+                        && !session.texts(end, statement, times >= SIGHTINGS_IF_NOBODY_WAITS)
+                                .isEmpty()) {
+                    LOG.warn("ended a session that a silent agent had left in the middle of a statement");
                 }
             });
             return now;

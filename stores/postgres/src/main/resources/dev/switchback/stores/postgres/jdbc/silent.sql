@@ -11,3 +11,4 @@ SELECT concat(pid, ' ', extract(epoch FROM query_start)) ${waiting}
 
 -- name: end
 SELECT pg_terminate_backend(pid) ${waiting} AND concat(pid, ' ', extract(epoch FROM query_start)) = ?
+  AND (?::boolean OR pid IN (SELECT unnest(pg_blocking_pids(waiter.pid)) FROM pg_locks waiter WHERE NOT granted))
