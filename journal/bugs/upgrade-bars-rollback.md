@@ -13,14 +13,17 @@ The controllers did not know an agent's release. An upgraded agent replaced the 
 that link's earlier agent then called the store unavailable. And the controllers ordered a suspension that the second release's agents cannot carry out.
 
 ## Fix
-An agent's watch names its release. Upgraded agents rank first, after live and not cut off. While every live agent is an earlier one, no suspension of a
-move begins, a restart gets an ordinary readmit, and `detach_after` does not act. A suspension that is under way is finished.
+An agent's watch names its release. Upgraded agents rank first, after live and not cut off. While every live agent is an earlier one, `detach_after` does not act.
+While all are of the second release, no suspension of a move begins, and a restart gets an ordinary readmit. A suspension that is under way is finished.
 
 ## Test
-`AgentUpgradeTest`. The second check passed. The first was cut short in its set-up on a loaded machine, and has yet to be run.
+`AgentUpgradeTest`. Both checks passed, the first without its `detach` argument.
 
 ## Cost
 The first upgraded agent has every shard until the next one is up.
 
 ## What failed on the way
+The first version took every agent that names no release for one of the second. An independent tester (a model) found that this stopped the third
+release's suspensions in the middle of an upgrade (`operator-upgrade-ends-suspending`). Its agents are now known by their reports, which hold only what has changed.
+
 Not tried: an index can still be suspended while controllers of the second release run, which stops them, as docs/upgrading.md says.

@@ -37,7 +37,7 @@ public final class Suspensions {
 
     /** The suspensions that the agents' latest word calls for. */
     public static List<Input> due(State state, Progress progress) {
-        if (Agents.awaitUpgrade(state)) {
+        if (Agents.cannotSuspend(state)) {
             return List.of();
         }
         return state.datasets().values().stream()
@@ -121,7 +121,7 @@ public final class Suspensions {
         ShardFacts facts = link.seen().facts();
         return facts != null
                 && isEligible(dataset, link)
-                && (isSuspended(link) || !Agents.awaitUpgrade(state))
+                && (isSuspended(link) || !Agents.cannotSuspend(state))
                 && ShardFacts.oldBootOf(facts.boot()).equals(link.servers().trustedBoot())
                 // The first readmit only attaches the empty mirror.
                 && link.intent().epoch().isAfter(dataset.reportsCountFrom());

@@ -41,4 +41,13 @@ class AgentUpgradeTest {
         assertThat(move.kill(move.leave.getFirst()).hear(LIMIT).tick().rules.actions())
                 .contains("detach");
     }
+
+    @Test
+    void anAgentOfTheThirdReleaseGoesOnSuspending() {
+        enrol("a", AgentCall.THIRD_RELEASE);
+
+        assertThat(move.kill(move.leave.getFirst()).hear(LIMIT).tick().rules.actions())
+                .contains("suspend")
+                .doesNotContain("detach");
+    }
 }

@@ -14,6 +14,9 @@ public record AgentCall(String name, String url, List<String> near, long revisio
     /** Raise it with each release that changes what an agent stores on a shard, since earlier agents cannot work there then. */
     public static final int RELEASE = 4;
 
+    /** The first that carries out suspensions. It does not name itself, but is the first whose reports hold only what has changed. */
+    public static final int THIRD_RELEASE = 3;
+
     /**
      * Enrols the agent if need be, then answers with {@link Orders} once there is a later revision, or after
      * {@link #WATCH_WAIT} with one that is empty but for that controller's revision.
