@@ -1,5 +1,5 @@
 # Rows that came with an attached partition had one copy, and were erased
-Status: fixed. Rows: L7, L8. Checks: `write-attached-partition` `dba-rollback-loses-attached-partition` `move-next-partition` `write-enabled-triggers-erase-load`
+Status: fixed. Rows: L7, L8. Checks: `write-attached-partition` `dba-rollback-loses-attached-partition` `move-next-partition` `write-enabled-triggers-erase-load` `write-load-with-new-partition-erased`
 
 ## Who found it
 Independent testers (models) of writes, of moves and of a DBA's work.
@@ -42,3 +42,4 @@ at every look. So `arrivals` also notes which row trigger it has seen.
 The fix caused a silent loss, which its tester (a model) found. A loader's `ENABLE TRIGGER ALL` turns the row trigger on in partitions that had long been covered. They were
 taken for arrivals, and their stale rows were written over the authority's. A partition now counts as new only while its table's roll of partitions differs from the one that was last
 covered. `ArrivedRowsTest.aPartitionWhoseTriggersAreTurnedOnAgainHasNotArrived` failed before that.
+The tester then added an empty partition in the same load, which changes the roll. So a partition whose copies of our statement triggers are newer than its row trigger is not new either.

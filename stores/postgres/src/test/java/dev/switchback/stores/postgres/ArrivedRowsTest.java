@@ -11,6 +11,8 @@ import dev.switchback.protocol.spec.Plan;
 import java.sql.SQLException;
 import java.util.Collections;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
 /** A partition that is attached during a migration brings rows that no trigger has seen. */
@@ -47,10 +49,11 @@ class ArrivedRowsTest {
         }
     }
 
-    @Test
-    void aPartitionWhoseTriggersAreTurnedOnAgainHasNotArrived() throws SQLException {
+    @ParameterizedTest
+    @ValueSource(strings = {"", "CREATE TABLE readings_9 PARTITION OF readings FOR VALUES IN (9);"})
+    void aPartitionWhoseTriggersAreTurnedOnAgainHasNotArrived(String also) throws SQLException {
         try (Rig rig = new Rig(METERS, DATASET).adopt().migrate(TO_SAMPLES)) {
-            rig.database.alter("""
+            rig.database.alter(also + """
                     ALTER TABLE samples DISABLE TRIGGER USER; ALTER TABLE readings_1 DISABLE TRIGGER USER;
                     UPDATE samples SET value = 11 WHERE meter = 1;
                     ALTER TABLE samples ENABLE TRIGGER USER; ALTER TABLE readings_1 ENABLE TRIGGER USER""");

@@ -21,6 +21,8 @@ EXISTS (SELECT FROM pg_trigger g JOIN pg_class c ON c.oid = g.tgrelid AND c.relk
         WHERE g.tgrelid = ${partition} AND g.tgname = 'switchback_row'
           -- ENABLE TRIGGER ALL turns it on too, in a partition whose rows may be the stale ones.
           AND CASE WHEN g.tgenabled <> 'D' THEN EXISTS (SELECT FROM (${rollOfC}) roll WHERE noted IS DISTINCT FROM present) ELSE false END
+          -- Another partition may have come meanwhile. One that was covered since it came has copies that are newer than this trigger.
+          AND NOT EXISTS (SELECT FROM pg_trigger copy WHERE copy.tgrelid = c.oid AND copy.tgname = 'switchback_insert' AND copy.oid > g.oid)
           AND NOT EXISTS (SELECT FROM ${state}.arrivals a WHERE (a.partition, a.seen_with) = (c.oid, concat_ws(' ', g.oid, g.xmin)))
           AND NOT CASE WHEN to_regnamespace(${moveName}) IS NULL THEN false ELSE EXISTS (
             SELECT FROM ${code}.agreed WHERE kind = 'partition' AND name = (pg_identify_object(c.tableoid, c.oid, 0)).identity) END)
