@@ -21,3 +21,4 @@ A new refusal, mended by one `ALTER SEQUENCE`.
 
 ## What failed on the way
 Counting every column that the trigger names was considered and left: one `smallint` flag would have squeezed the old store into a few thousand ids. So a value that passes through a variable or another function is still missed, and is a known issue.
+The fix's tester (a model) saw `varchar(255)` refused as too narrow, and a sequence taken for its namesake in another schema. Only lengths up to 32 count now, and a name's schema does.

@@ -40,7 +40,8 @@ class MovedBehaviourTest {
 
     @Test
     void aNumberThatMayGrowIsNotRefused() throws SQLException {
-        try (PlanningRig rig = rig("ALTER TABLE things ALTER code SET DEFAULT 'A-' || nextval('counter')")) {
+        try (PlanningRig rig = rig(
+                "ALTER TABLE things ALTER code TYPE varchar(255), ALTER code SET DEFAULT 'A-' || nextval('counter')")) {
             assertThat(rig.plan().warnings()).isEmpty();
         }
     }

@@ -34,10 +34,11 @@ FROM unnest(${names}) WITH ORDINALITY given(name, place) ORDER BY place
 
 -- name: draws
 -- The columns that own a sequence, or that a default or a trigger fills from one. 'holds' is the most that such a column can take,
--- and null unless it takes the sequence's values as they are. One of 'fixed_width' takes them as text with room for only so many digits.
+-- and null unless it takes the sequence's values as they are. One of 'fixed_width' takes them as text with room for only so many digits:
+-- by a format, or by a length that a prefix and a bigint could exceed.
 SELECT DISTINCT s.oid::regclass::text AS sequence, coalesce(pg_partition_root(a.attrelid), a.attrelid)::text AS table, a.attname AS column,
        CASE WHEN uses.plain THEN ${holds} END AS holds,
-       t.typcategory = 'S' AND (greatest(a.atttypmod, t.typtypmod) > 0
+       t.typcategory = 'S' AND (greatest(a.atttypmod, t.typtypmod) - 4 BETWEEN 1 AND 32
                                 OR uses.expression ~* '\m(lpad|rpad|to_char|left|right|substr|substring)"?\s*\([^;]*nextval') IS TRUE AS fixed_width
 FROM (SELECT objid, refobjid, refobjsubid, true, NULL FROM pg_depend WHERE classid = 'pg_class'::regclass AND refclassid = 'pg_class'::regclass AND refobjsubid > 0
       UNION ALL
@@ -50,9 +51,10 @@ FROM (SELECT objid, refobjid, refobjsubid, true, NULL FROM pg_depend WHERE class
       FROM pg_trigger g JOIN pg_proc p ON p.oid = g.tgfoid AND NOT g.tgisinternal AND p.prosrc ~* 'nextval',
            regexp_split_to_table(p.prosrc, '(?i);|\m(then|else|loop|begin)\M') statement,
            regexp_match(statement, '(?i)\mnew\s*\.\s*("[^"]+"|[[:alpha:]_]\w*)\s*:?=|\minto\s+(?:strict\s+)?new\s*\.\s*("[^"]+"|[[:alpha:]_]\w*)') target,
-           regexp_matches(statement, '(?i)\mnextval\s*\(\s*''(?:(?:"[^"]+"|\w+)\.)?("[^"]+"|[[:alpha:]_]\w*)''', 'g') drawn,
+           regexp_matches(statement, '(?i)\mnextval\s*\(\s*''(?:("[^"]+"|[[:alpha:]_]\w*)\.)?("[^"]+"|[[:alpha:]_]\w*)''', 'g') drawn,
            pg_attribute field, pg_class c
-      WHERE (field.attrelid, field.attname) = (g.tgrelid, (parse_ident(coalesce(target[1], target[2])))[1]) AND c.relname = (parse_ident(drawn[1]))[1]
+      WHERE (field.attrelid, field.attname) = (g.tgrelid, (parse_ident(coalesce(target[1], target[2])))[1]) AND c.relname = (parse_ident(drawn[2]))[1]
+        AND (drawn[1] IS NULL OR c.relnamespace = to_regnamespace(drawn[1]))
      ) uses(sequence, relation, attnum, plain, expression)
 JOIN pg_class s ON s.oid = uses.sequence AND s.relkind = 'S'
 JOIN pg_attribute a ON (a.attrelid, a.attnum) = (uses.relation, uses.attnum)
