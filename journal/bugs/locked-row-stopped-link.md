@@ -25,3 +25,5 @@ reports it as 08007.
 
 ## What failed on the way
 Nothing.
+`HandoffCrashIT` stopped a handoff's drain with a lock on the record's row, and then failed now and then: if killing the agent took over half a second, the old store
+refused the unacknowledged write, as it now should. The test holds the record's version instead, with no time limit. Its steps and assertions are unchanged.

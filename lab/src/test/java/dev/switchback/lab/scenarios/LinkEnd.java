@@ -42,9 +42,17 @@ final class LinkEnd {
         return hold("SELECT 1 FROM " + SCHEMA + ".fences WHERE link = 0 FOR SHARE");
     }
 
-    /** Until the session ends, that record cannot be stored here. */
+    /**
+     * Until the session ends, that record cannot be stored here. A lock on its row would not do: the old store refuses a write that
+     * has waited half a second for one, and the write is then undone.
+     */
     SqlSession holdRecord(long id) {
-        return hold("SELECT 1 FROM employees WHERE id = " + id + " FOR SHARE");
+        observer.run("""
+                CREATE FUNCTION %1$s.held() RETURNS trigger LANGUAGE plpgsql SET lock_timeout = 0
+                AS $$ BEGIN PERFORM pg_advisory_xact_lock_shared(4242, 1); RETURN NEW; END $$;
+                CREATE TRIGGER held BEFORE INSERT ON %1$s.versions FOR EACH ROW WHEN (NEW.k1 = %2$d) EXECUTE FUNCTION %1$s.held()
+                """.formatted("switchback_" + QuillmarkScenario.DATASET, id));
+        return hold("SELECT 1 FROM pg_advisory_xact_lock(4242, 1)");
     }
 
     /**
