@@ -25,6 +25,10 @@ ordinary case. Torture still deals a restart beside an empty disk, and its opera
 An old server that merely restarts while the new store is replaced by an empty one now waits for an operator, since its disk cannot be told from an old one.
 
 ## What failed on the way
-Two cases stay. If both stores go back to backups, neither can show it. If the old server is restored in the middle of an empty
-store's readmit, that store is no longer blank. "Has not finished its copy" would cover the second, but would stop the link after
-every power cut during a copy, so it was not used.
+One case stays: if both stores go back to backups, neither can show it.
+
+The first fix missed an old server that is restored in the middle of the empty store's readmit, since the store stops being blank when that
+begins. "Has not finished its copy" would cover it, but would stop the link after every power cut during a copy. A column in the store would be exact, but
+needs a lock on a table that every write reads. So the controllers remember: facts that were blank stay so until the readmit has opened the link, or a
+disk with a finished copy comes (`Looks.stillBlank`). `DetachesTest.norDoesItVouchInTheMiddleOfItsOwnReadmit` failed without it. This case was shown
+only there, not on a fleet. Its cost: a store that gets back a half-copied disk after such a readmit has begun still counts as blank.

@@ -13,6 +13,7 @@ inline commitReadmit(side) {
 
 inline commitAlone(oldRun) {
   commit(GO_ALONE, OLD);
+  if :: !detached -> detachedAt = epoch :: else fi;
   detached = 1; named[OLD] = oldRun; intent[epoch].runs[OLD] = oldRun
 }
 
@@ -35,7 +36,7 @@ inline seeRuns() { named[OLD] = boot[OLD]; named[NEW] = boot[NEW] }
 inline reattach() {
   layout = epoch + 1; assign(st[NEW], blank);
   if :: !BROKEN(REATTACH_KEEPS_RUN) -> boot[NEW]++ :: else fi;
-  detached = 0; detachReported = 0; left[NEW] = 0; behind[NEW] = 0; served = 0; apart = 0;
+  detached = 0; detachedAt = 0; detachReported = 0; left[NEW] = 0; behind[NEW] = 0; served = 0; apart = 0;
   seeRuns(); commitReadmit(OLD)
 }
 
@@ -58,6 +59,7 @@ inline report() {
 #define PAIRED (!detached && !contracting)
 #define RESTARTED(s) (boot[s] != named[s])
 #define MAY_LOSE_NEW (SUSPENDS && PAIRED && (!served || BROKEN(SUSPENDS_SERVED)))
+#define LOST_DETACH (detachReported && EPOCH(OLD) < detachedAt && !BROKEN(ALONE_ON_ANY_DISK))
 #define WAITING (RESTARTED(OLD) || (RESTARTED(NEW) && !detached))
 
 proctype Controller() {
@@ -69,7 +71,8 @@ proctype Controller() {
   :: d_step { MORE && PAIRED && !reported && authority == NEW -> commitReadmit(OLD) }
 
   :: d_step { MORE && WAITING && (!detached || BROKEN(READMITS_DETACHED)) -> seeRuns(); commitReadmit(authority) }
-  :: d_step { MORE && WAITING && detached && (detachReported || BROKEN(ALONE_BEFORE_REPORT)) -> commitAlone(boot[OLD]) }
+  :: d_step { MORE && WAITING && detached && (detachReported || BROKEN(ALONE_BEFORE_REPORT)) && !LOST_DETACH ->
+              commitAlone(boot[OLD]) }
 
   :: d_step { MORE && MAY_LOSE_NEW -> commitSuspension(0) }
   :: d_step { MORE && MAY_LOSE_NEW -> commitSuspension(1) }
@@ -77,9 +80,9 @@ proctype Controller() {
 
   :: d_step { MORE && DETACH && PAIRED -> commitAlone(trusted) }
   /* The operator states, truly, that the old store lost nothing. */
-  :: d_step { MORE && DETACH && !contracting && !detachReported && boot[OLD] != trusted && !behind[OLD] &&
+  :: d_step { MORE && DETACH && !contracting && (!detachReported || LOST_DETACH) && boot[OLD] != trusted && !behind[OLD] &&
               (!detached || RESTARTED(OLD)) -> commitAlone(boot[OLD]) }
-  :: d_step { MORE && REATTACH && detached && (detachReported || BROKEN(REATTACH_BEFORE_REPORT)) -> reattach() }
+  :: d_step { MORE && REATTACH && detached && (detachReported || BROKEN(REATTACH_BEFORE_REPORT)) && !LOST_DETACH -> reattach() }
 
   :: d_step { MORE && CONTRACT && PAIRED && reported && authority == NEW -> contracting = 1; commit(RETIRE, NEW) }
   od

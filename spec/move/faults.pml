@@ -7,6 +7,10 @@
 /* A suspended store still guards the old one against a restore, for as long as no write has one copy. */
 #define GUARDS(s) (WHOLE(s) || (UNHARMED(s) && HAS(history[st[s].rec], seen)))
 
+/* So does a detached one, against a disk from before the detach. */
+#define GUARDS_DETACHED(disk) \
+  (detached && disk.fence < MIRROR(detachedAt) && !behind[NEW] && st[NEW].copied && HAS(history[st[NEW].rec], history[st[OLD].rec]))
+
 #define SAME_DATA(a, b) \
   (a.version == b.version && a.outbox == b.outbox && a.refused == b.refused && a.copied == b.copied)
 
@@ -17,7 +21,7 @@ proctype Restart() {
   atomic { if :: s = OLD :: s = NEW fi; d_step { assign(snapshot, st[s]); of_layout = layout * s } }
   d_step {
     if :: s == NEW && of_layout != layout -> assign(snapshot, blank) :: else fi;
-    if :: !GUARDS(OTHER(s)) -> assignData(snapshot, st[s]) :: else fi;
+    if :: !GUARDS(OTHER(s)) && !(s == OLD && GUARDS_DETACHED(snapshot)) -> assignData(snapshot, st[s]) :: else fi;
     behind[s] = behind[s] || !SAME_DATA(snapshot, st[s]);
     assign(st[s], snapshot); st[s].valid = 0; boot[s]++;
     assign(snapshot, blank); s = 0; of_layout = 0

@@ -95,6 +95,7 @@ byte epoch = 1;
 bit  authority = FIRST;   /* as last committed, or as reported since */
 bit  reported = 1, detached, contracting;
 bit  detachReported;
+byte detachedAt;  /* the epoch of the detach, or 0 */
 bit  served = SUSPENDS && FIRST == NEW;   /* there has been a cutover since the new store was last emptied */
 byte lastSuspension;
 byte awaySince;   /* the first of the latest unbroken series of suspensions that name no run of the new store */

@@ -1,5 +1,6 @@
 package dev.switchback.controller;
 
+import dev.switchback.core.Detaches;
 import dev.switchback.core.Input;
 import dev.switchback.core.Progress;
 import dev.switchback.core.state.Dataset;
@@ -208,7 +209,7 @@ final class Inbox implements Progress {
         boolean mirroring = dataset.isIn(MigrationOrders.Stage.MIRRORING);
         Input looked = afterLooks(gaugesOf(dataset.name(), dataset.shards().size()), mirroring, input);
         if (input instanceof Input.Operate operate
-                && beginsDetach(dataset, operate.request().command())) {
+                && Detaches.needsOldServers(dataset, operate.request().command())) {
             List<Integer> away = IntStream.range(0, dataset.shards().size())
                     .filter(link -> of(dataset.name(), link)
                             .filter(Inbox::isOldServerAway)
@@ -218,15 +219,6 @@ final class Inbox implements Progress {
             return away.isEmpty() ? looked : new Input.OperateUnseen(operate, away);
         }
         return looked;
-    }
-
-    /** The only rollback that waits for looks. */
-    static boolean beginsDetach(Dataset dataset, Command command) {
-        return command instanceof Command.Rollback rollback
-                && (rollback.all() || rollback.detach())
-                && !rollback.oldStoreLostNothing()
-                && dataset.moving()
-                && dataset.isIn(MigrationOrders.Stage.MIRRORING);
     }
 
     private static boolean isOldServerAway(Heard heard) {

@@ -1,5 +1,6 @@
 package dev.switchback.controller;
 
+import dev.switchback.core.Detaches;
 import dev.switchback.core.Details;
 import dev.switchback.core.Input;
 import dev.switchback.core.Outcome;
@@ -77,16 +78,23 @@ final class OperatorApi {
     private @Nullable String gatedMigration(Command command) {
         return switch (command) {
             case Command.Rollback rollback
-            when (rollback.all() || rollback.detach())
-                    && quorum.read(null)
-                            .migrating(rollback.migration())
-                            .filter(dataset -> Inbox.beginsDetach(dataset, command))
-                            .isPresent() -> rollback.migration();
+            when (rollback.all() || rollback.detach()) && needsOldServers(rollback.migration(), command) ->
+                rollback.migration();
+            case Command.Start start
+            when needsOldServers(start.plan().migration(), command) ->
+                start.plan().migration();
             case Command.Cutover cutover -> cutover.migration();
             case Command.Approve approve -> approve.migration();
             case Command.Contract contract -> contract.migration();
             default -> null;
         };
+    }
+
+    private boolean needsOldServers(String migration, Command command) {
+        return quorum.read(null)
+                .migrating(migration)
+                .filter(dataset -> Detaches.needsOldServers(dataset, command))
+                .isPresent();
     }
 
     private PlanPreview preview(PlanPreview.Request request) {

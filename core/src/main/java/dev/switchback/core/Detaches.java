@@ -71,6 +71,21 @@ public final class Detaches {
         }
     }
 
+    /** Whether the command gives up the new store's copy, and so must first hear from every old server. */
+    public static boolean needsOldServers(Dataset dataset, Command command) {
+        boolean detached = dataset.isIn(MigrationOrders.Stage.DETACHED)
+                && !dataset.running().removing();
+        return switch (command) {
+            case Command.Start _ -> detached;
+            case Command.Rollback rollback
+            when !rollback.oldStoreLostNothing() && dataset.moving() ->
+                detached
+                        ? rollback.all() && !rollback.detach()
+                        : (rollback.all() || rollback.detach()) && dataset.isIn(MigrationOrders.Stage.MIRRORING);
+            default -> false;
+        };
+    }
+
     /** {@code rollback --detach} or {@code --all}. A repeat may go further than the first did, and never less far. */
     static Outcome command(
             Draft draft, Dataset dataset, Migration flagged, Command.Rollback command, List<Integer> unreachable) {
@@ -141,9 +156,10 @@ public final class Detaches {
     }
 
     /** The new layout comes back under a new identity, so nothing that was reported about the last one counts. */
-    static Outcome reattach(Draft draft, Dataset dataset, Command.Start start) {
+    static Outcome reattach(Draft draft, Dataset dataset, Command.Start start, List<Integer> unreachable) {
         List<Blocker> blockers = Gates.health(dataset);
         blockers.addAll(gate(dataset));
+        blockers.addAll(oldServerAway(dataset, unreachable));
         blockers.addAll(Gates.unreported(Subject.of(dataset), link -> !isHeld(dataset, link)));
         Gates.require(blockers);
         Epoch epoch = Migrations.begin(
@@ -157,19 +173,25 @@ public final class Detaches {
 
     /** What refuses a detach or, once one is committed, keeps a store from applying it. */
     static List<Blocker> gate(Dataset dataset) {
-        return ShardBlockers.where(
+        return ShardBlockers.of(
                 dataset,
                 link -> isHeld(dataset, link),
-                Blocker.of(
+                link -> List.of(Blocker.of(
                         "old_store_restarted",
-                        "the old server has restarted since it was last compared with the new one, so its disk may be old",
-                        wayPastTheGate(dataset)));
+                        hasLostDetach(dataset, link)
+                                ? "the old server is back on a disk from before the detach, and lacks what was written since that was saved"
+                                : "the old server has restarted since it was last compared with the new one, so its disk may be old",
+                        wayPastTheGate(dataset))));
     }
 
     /** The statement gives up whatever only the new store has, so it is offered only where no readmit can come. */
     private static String wayPastTheGate(Dataset dataset) {
         String state = "if store " + dataset.store().name() + " lost nothing, run: "
                 + Next.detachWithStatement(dataset.running().name());
+        if (dataset.shards().stream().anyMatch(link -> hasLostDetach(dataset, link))) {
+            return "restore a backup from after the detach; store "
+                    + dataset.running().plan().store() + " still has every write up to it; or, " + state;
+        }
         if (dataset.running().detach() != null) {
             return state;
         }
@@ -193,15 +215,25 @@ public final class Detaches {
         if (dataset.running().detach() == null || named == null) {
             return !run.equals(link.servers().trustedBoot());
         }
-        return (!isDetached(dataset, link) || dataset.lostSchema(link))
+        return (!isDetached(dataset, link) || dataset.lostSchema(link) || hasLostDetach(dataset, link))
                 && !run.equals(ShardFacts.oldBootOf(named.boot()));
+    }
+
+    /** Whether the link has reported the detach, and its old server has since gone back to a disk that lacks it. */
+    static boolean hasLostDetach(Dataset dataset, Shard link) {
+        Migration.Detach detach = dataset.running().detach();
+        ShardFacts facts = link.seen().facts();
+        return detach != null
+                && facts != null
+                && isDetached(dataset, link)
+                && detach.epoch().isAfter(facts.epoch());
     }
 
     private static String latestRun(Dataset dataset, Shard link) {
         return dataset.lostSchema(link) ? EMPTIED : link.servers().oldBoot();
     }
 
-    /** Whether the link has reported the detach. From then on the old store has the only copy, whatever its disk. */
+    /** Whether the link has reported the detach. From then on the old store has the only copy of each write. */
     static boolean isDetached(Dataset dataset, Shard link) {
         Migration.Detach detach = dataset.running().detach();
         return detach != null && !detach.epoch().isAfter(link.servers().trustedAt());

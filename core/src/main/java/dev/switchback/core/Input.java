@@ -23,8 +23,8 @@ public sealed interface Input {
     record Operate(CommandRequest request, @Nullable Findings findings) implements Input {}
 
     /**
-     * A contract since whose arrival these shards of its dataset have not been looked at, or a detach for which these links'
-     * old servers did not answer. Only the leader makes one.
+     * A contract since whose arrival these shards of its dataset have not been looked at, or a command that
+     * {@link Detaches#needsOldServers} for which these links' old servers did not answer. Only the leader makes one.
      */
     record OperateUnseen(Operate operate, List<Integer> shards) implements Input {}
 

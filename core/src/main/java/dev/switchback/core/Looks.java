@@ -10,6 +10,7 @@ import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.Route;
 import dev.switchback.protocol.orders.DatasetOrders;
 import dev.switchback.protocol.orders.MigrationOrders;
+import dev.switchback.protocol.orders.MoveFacts;
 import dev.switchback.protocol.orders.ShardFacts;
 import dev.switchback.protocol.orders.ShardReport;
 import java.util.List;
@@ -28,10 +29,50 @@ final class Looks {
         if (!dataset.moving()) {
             return next;
         }
+        if (findsMoveMissing(dataset, shard, report)) {
+            next = withoutAdmission(next);
+        }
         Servers servers = servers(dataset, new Shard(shard.number(), shard.intent(), next), report);
         boolean isUntrusted =
                 servers.oldBoot().equals(report.oldBoot()) && !servers.oldBoot().equals(servers.trustedBoot());
         return isUntrusted && Suspensions.holdsAll(shard, report) ? trusting(next, servers) : next.with(servers);
+    }
+
+    /**
+     * Whether a link that counts as open has a server that answers and does not hold this move. It has no facts until an
+     * agent has built it again, and the last ones must open no gate meanwhile.
+     */
+    private static boolean findsMoveMissing(Dataset dataset, Shard link, ShardReport report) {
+        return report.facts() == null
+                && report.oldBoot() != null
+                && report.oldEpoch() == null
+                && report.ordersEpoch().equals(link.intent().epoch())
+                && (link.mirrored() || link.alone())
+                && !dataset.isIn(MigrationOrders.Stage.CONTRACTING);
+    }
+
+    private static Sighting withoutAdmission(Sighting seen) {
+        ShardFacts last = Objects.requireNonNull(seen.facts());
+        ShardFacts facts = new ShardFacts(
+                last.boot(), false, last.epoch(), last.routes(), last.layout(), last.mirror(), last.move());
+        return new Sighting(seen.look(), facts, seen.routes(), seen.releasedAt(), seen.servers());
+    }
+
+    /** A new store stops calling itself blank when its first readmit begins, and has been sent nothing for sure until that ends. */
+    private static ShardFacts stillBlank(Shard link, ShardFacts facts) {
+        ShardFacts known = link.seen().facts();
+        MoveFacts before = known == null ? null : known.move();
+        MoveFacts now = facts.move();
+        Intent.Readmit readmit = link.intent().readmit();
+        if (before == null || !before.newIsBlank() || now == null || readmit == null || facts.mirror() == null) {
+            return facts;
+        }
+        boolean ordered = !ShardFacts.newBootOf(readmit.boot()).isEmpty()
+                && (readmit.epoch().isAfter(link.servers().trustedAt()) || Suspensions.isSuspended(link));
+        boolean filled = facts.mirror().copied() || (isOpenAt(link.intent(), facts) && !now.suspended());
+        return ordered && !filled
+                ? facts.with(new MoveFacts(now.alone(), now.leftovers(), now.writers(), now.suspended(), true))
+                : facts;
     }
 
     /** The latest run of the old server takes the trusted one's place, also in the facts, so that its looks follow on from them. */
@@ -68,7 +109,7 @@ final class Looks {
 
     private static Sighting withFacts(Dataset dataset, Shard shard, ShardReport report) {
         Sighting seen = shard.seen();
-        ShardFacts facts = report.facts();
+        ShardFacts facts = report.facts() == null ? null : stillBlank(shard, report.facts());
         if (facts == null) {
             boolean gone = report.released()
                     && dataset.stage() != DatasetOrders.Stage.ADOPTING

@@ -40,7 +40,7 @@ final class Migrations {
         return question(state, plan);
     }
 
-    static Outcome start(Draft draft, Command.Start given, @Nullable Findings findings) {
+    static Outcome start(Draft draft, Command.Start given, @Nullable Findings findings, List<Integer> unreachable) {
         Plan plan = completed(draft.state(), given.plan());
         Command.Start start = new Command.Start(plan, given.throttle(), given.paused(), given.store());
         Checks.throttle(start.throttle());
@@ -50,7 +50,7 @@ final class Migrations {
                 .migrating(plan.migration())
                 .filter(dataset -> dataset.isIn(MigrationOrders.Stage.DETACHED))
                 .isPresent()) {
-            return Detaches.reattach(draft, draft.state().dataset(plan.dataset()), start);
+            return Detaches.reattach(draft, draft.state().dataset(plan.dataset()), start, unreachable);
         }
         if (started.isPresent()) {
             return Commands.alreadySo(

@@ -34,6 +34,7 @@ final class Reports {
                     sightings(before, byDataset.getOrDefault(before.name(), List.of()), recovering);
             if (!changed.isEmpty()) {
                 draft.emit(new Event.ShardsSeen(before.name(), changed));
+                Suspensions.notePossibleLoss(draft, before);
             }
             if (recovering ? !Recovery.reconcile(draft, before.name()) : changed.isEmpty()) {
                 continue;
@@ -135,7 +136,7 @@ final class Reports {
             return false;
         }
         return dataset.isIn(MigrationOrders.Stage.DETACHED)
-                ? Detaches.isDetached(dataset, link)
+                ? Detaches.isDetached(dataset, link) && !Detaches.hasLostDetach(dataset, link)
                 : !ShardFacts.newBootOf(
                                 Objects.requireNonNull(link.seen().facts()).boot())
                         .isEmpty();

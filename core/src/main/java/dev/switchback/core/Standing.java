@@ -105,11 +105,12 @@ final class Standing {
     }
 
     /** The writes that are outside the promise of two copies. */
-    List<String> notes() {
+    List<String> notes(State state) {
         if (migration.detach() != null) {
             return isDetached() ? List.of(Detaches.oneCopy(dataset)) : List.of();
         }
         List<String> notes = new ArrayList<>(Suspensions.notes(dataset));
+        Suspensions.possibleLoss(state, dataset).ifPresent(notes::add);
         if (!unwrappedWriters().isEmpty()) {
             notes.add("unwrapped SQL from " + ShardBlockers.names(unwrappedWriters()) + " is acknowledged before store "
                     + migration.plan().store() + " has the write");

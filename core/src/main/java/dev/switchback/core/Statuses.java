@@ -137,7 +137,7 @@ public final class Statuses {
                 Freezes.waiting(state, held, work.waiting()),
                 new Advice(state, now).vet(next, work.delays()),
                 standing.unwrappedWriters(),
-                standing.notes(),
+                standing.notes(state),
                 null,
                 work.shadowReads(),
                 dataset.moving() ? migration.plan().whenDown() : null);

@@ -16,6 +16,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -32,6 +33,8 @@ public final class Suspensions {
 
     /** An agent calls it an outage only once a delivery has hung for the other half. */
     private static final Duration AFTER_A_HUNG_DELIVERY = WhenDown.SUSPEND_AFTER.dividedBy(2);
+
+    private static final String MAY_BE_LOST = "writes_may_be_lost";
 
     private Suspensions() {}
 
@@ -100,6 +103,48 @@ public final class Suspensions {
         order(draft, dataset, back.and(link -> !isSuspended(link)), seenRuns, "suspend", "the new store has restarted");
         order(draft, dataset, back.and(Suspensions::isSuspended), seenRuns, "catch_up", "the new store is back");
         attach(draft, draft.state().dataset(name));
+    }
+
+    /** No store can tell whether an old server that restarts during a suspension still has the writes with one copy. */
+    static void notePossibleLoss(Draft draft, Dataset before) {
+        if (!before.moving() || !before.isIn(MigrationOrders.Stage.MIRRORING)) {
+            return;
+        }
+        Dataset now = draft.state().dataset(before.name());
+        List<String> names = before.namesOf(link -> hasWritesWithOneCopy(link)
+                && !Detaches.isHeld(before, link)
+                && !now.shards()
+                        .get(link.number())
+                        .servers()
+                        .oldBoot()
+                        .equals(link.servers().oldBoot()));
+        if (!names.isEmpty()) {
+            draft.audit(
+                    Draft.CONTROLLER,
+                    MAY_BE_LOST,
+                    before.running().name(),
+                    before.epoch(),
+                    ShardBlockers.names(names) + ": the old server restarted while store "
+                            + before.running().plan().store() + " was suspended; if it came back from a backup or a"
+                            + " standby that lagged, the writes of the suspension that its disk lacks are lost");
+        }
+    }
+
+    private static boolean hasWritesWithOneCopy(Shard link) {
+        ShardFacts facts = link.seen().facts();
+        return isSuspended(link)
+                || (facts != null && facts.move() != null && facts.move().suspended());
+    }
+
+    /** For {@code status}: the latest such restart since the new store was last emptied. */
+    static Optional<String> possibleLoss(State state, Dataset dataset) {
+        Migration migration = dataset.running();
+        return state.audit().changes().reversed().stream()
+                .filter(entry -> entry.action().equals(MAY_BE_LOST)
+                        && entry.subject().equals(migration.name())
+                        && entry.epoch().value() >= migration.layoutId().value())
+                .findFirst()
+                .map(entry -> "at " + entry.at() + ", " + entry.detail());
     }
 
     /** Whether the reported run of the old server has every write that the new store has, which is all that a readmit could give it. */

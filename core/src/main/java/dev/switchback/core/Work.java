@@ -78,7 +78,10 @@ final class Work {
 
     /** A committed detach that some old server will not apply, or a readmit that is withheld, because it has restarted. */
     Optional<Stall> heldForAStatement() {
-        if (dataset.moving() && dataset.shards().stream().anyMatch(link -> Detaches.isUnvouched(dataset, link))) {
+        if (dataset.moving()
+                && dataset.shards().stream()
+                        .anyMatch(link -> Detaches.isUnvouched(dataset, link)
+                                || (Detaches.hasLostDetach(dataset, link) && Detaches.isHeld(dataset, link)))) {
             return Optional.of(new Stall(Detaches.gate(dataset), null));
         }
         List<Blocker> held = dataset.isIn(MigrationOrders.Stage.DETACHED) ? Detaches.gate(dataset) : List.of();

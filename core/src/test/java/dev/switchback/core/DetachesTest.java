@@ -15,6 +15,7 @@ import dev.switchback.protocol.Blocker;
 import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.Route;
 import dev.switchback.protocol.operator.Command;
+import dev.switchback.protocol.operator.CommandRequest;
 import dev.switchback.protocol.operator.MigrationStatus;
 import dev.switchback.protocol.operator.MigrationStatus.Phase;
 import dev.switchback.protocol.orders.DatasetOrders;
@@ -313,5 +314,93 @@ class DetachesTest {
 
         assertThat(move.restart(move.leave.getFirst()).settle().links().getFirst().blank)
                 .isFalse();
+    }
+
+    @Test
+    void norDoesItVouchInTheMiddleOfItsOwnReadmit() {
+        MoveScenario move = MoveScenario.cutOver();
+        ModelLink link = move.links().getFirst();
+        link.blank = true;
+        link.verified = false;
+        move.restart(move.leave.getFirst()).report().stepAll();
+        assertThat(link.blank).as("the readmit has begun").isFalse();
+
+        move.restart(move.main.getFirst()).settle();
+
+        assertThat(link.inDoubt).isTrue();
+        assertThat(move.status().busy()).isFalse();
+        assertThat(codes(move.status().blockers())).contains("old_store_restarted");
+    }
+
+    @Test
+    void aDiskFromBeforeTheDetachIsHeldAndTheNewStoreIsNotEmptied() {
+        MoveScenario move = MoveScenario.cutOver();
+        ModelLink link = move.links().getFirst();
+        Epoch saved = link.epoch;
+        DatasetOrders ordered = move.run(DETACH).settle().rules.orders();
+
+        link.epoch = saved;
+        MigrationStatus status = move.restart(link.old).settle().status();
+
+        assertThat(link.epoch).isEqualTo(saved);
+        assertThat(move.rules.orders().shards().getFirst())
+                .isEqualTo(ordered.shards().getFirst());
+        assertThat(status.busy()).isFalse();
+        assertThat(status.next()).as("the statement may well be false").isNull();
+        assertThat(status.blockers().getFirst().message()).contains("from before the detach");
+        assertThat(move.rules.refusal(START)).containsExactly("old_store_restarted");
+        assertThat(move.rules.refusal(REMOVE)).containsExactly("old_store_restarted");
+
+        assertThat(move.run(VOUCH).settle().run(START).settle().status().phase())
+                .isEqualTo(Phase.VERIFIED);
+    }
+
+    @Test
+    void aLaterDiskEndsThatHoldUnaided() {
+        MoveScenario move = MoveScenario.cutOver();
+        ModelLink link = move.links().getFirst();
+        Epoch early = link.epoch;
+        Epoch late = move.run(DETACH).settle().links().getFirst().epoch;
+        link.epoch = early;
+        move.restart(link.old).settle();
+
+        link.epoch = late;
+
+        assertThat(move.restart(link.old).settle().status().next()).isEqualTo("switchback start FILE");
+    }
+
+    @Test
+    void aDetachedStoreIsNotEmptiedWhileTheOldServerIsAway() {
+        MoveScenario move = MoveScenario.cutOver().run(DETACH).settle();
+
+        for (Command emptying : List.of(START, REMOVE)) {
+            Input.Operate operate = new Input.Operate(new CommandRequest("away", "ann", false, emptying), null);
+            assertThat(Detaches.needsOldServers(move.rules.state.dataset(Scenario.DATASET), emptying))
+                    .isTrue();
+            assertThat(Rules.decide(
+                                    move.rules.state,
+                                    new Input.OperateUnseen(operate, List.of(0)),
+                                    move.rules.state.at())
+                            .outcome())
+                    .isInstanceOfSatisfying(
+                            Outcome.Refused.class,
+                            refused -> assertThat(refused.problem().code()).isEqualTo("old_store_unreachable"));
+        }
+    }
+
+    @Test
+    void aStoreThatAnswersWithoutThisMoveIsNoLongerVerified() {
+        MoveScenario move = MoveScenario.verified();
+        ShardReport look = move.lookAtAll().getFirst();
+
+        move.rules.deliver(new ShardReport(
+                look.dataset(), look.shard(), 0, look.ordersEpoch(), null, false, look.progress(), look.oldBoot()));
+
+        assertThat(move.status().phase()).isNotEqualTo(Phase.VERIFIED);
+        assertThat(move.status().busy()).isTrue();
+        assertThat(move.rules.refusal(CUTOVER)).containsExactly("intent_unreported");
+        assertThat(move.report().status().phase())
+                .as("that look was a late one")
+                .isEqualTo(Phase.VERIFIED);
     }
 }

@@ -64,6 +64,19 @@ class SuspensionsTest {
     }
 
     @Test
+    void aRestartOfTheOldServerThatMayHaveLostWritesWithOneCopyIsTold() {
+        MoveScenario move = MoveScenario.verified();
+        assertThat(move.restart(move.main.getFirst()).settle().status().notes()).isEmpty();
+
+        outage(move).restart(move.main.getFirst()).settle();
+        move.restart(move.leave.getFirst()).settle();
+
+        assertThat(actions(move)).containsOnlyOnce("writes_may_be_lost");
+        assertThat(move.status().phase()).isEqualTo(Phase.VERIFIED);
+        assertThat(move.status().notes()).singleElement().asString().contains("main-0→leave-0", "are lost");
+    }
+
+    @Test
     void anOldServerWhoseDiskHoldsTheSuspensionServesAgainAfterEachRestart() {
         MoveScenario move = outage(MoveScenario.verified());
         ModelServer old = move.main.getFirst();

@@ -11,7 +11,8 @@ import java.util.List;
  * @param writers the roles and applications that have just written the old store by unwrapped SQL. Cutover would fence
  *     them out.
  * @param suspended its new store may lack writes, and the old one serves meanwhile. Such a link does not count as alone.
- * @param newIsBlank its new store has been through no readmit since it was built, so it has been sent nothing
+ * @param newIsBlank its new store has been through no readmit since it was built, so it has been sent nothing. The
+ *     controllers keep this set until the first has ended.
  */
 public record MoveFacts(boolean alone, boolean leftovers, List<String> writers, boolean suspended, boolean newIsBlank) {
     public MoveFacts(boolean alone, boolean leftovers, List<String> writers, boolean suspended) {
