@@ -12,7 +12,9 @@ import dev.switchback.protocol.operator.CommandRequest;
 import io.vertx.core.Handler;
 import io.vertx.core.http.HttpMethod;
 import io.vertx.ext.web.RoutingContext;
+import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -76,6 +78,13 @@ final class Access implements Handler<RoutingContext> {
 
     static boolean isOwner(RoutingContext context) {
         return namedToken(context).isEmpty();
+    }
+
+    static List<Role> rolesOf(RoutingContext context) {
+        return Stream.of(Role.values())
+                .filter(role ->
+                        namedToken(context).map(token -> token.has(role)).orElse(true))
+                .toList();
     }
 
     static void requireFor(RoutingContext context, Command command) {

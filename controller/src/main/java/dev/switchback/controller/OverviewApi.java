@@ -6,9 +6,11 @@ import dev.switchback.core.Statuses;
 import dev.switchback.core.state.State;
 import dev.switchback.node.NodeServer;
 import dev.switchback.protocol.Blocker;
+import dev.switchback.protocol.access.Role;
 import dev.switchback.protocol.operator.ClusterStatus;
 import dev.switchback.protocol.operator.History;
 import dev.switchback.protocol.operator.MigrationDetail;
+import dev.switchback.protocol.operator.MigrationStatus;
 import dev.switchback.protocol.operator.Overview;
 import io.vertx.ext.web.Router;
 import java.net.URI;
@@ -16,7 +18,9 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -33,10 +37,11 @@ record OverviewApi(
 
     void mount(Router router) {
         router.get(Overview.PATH)
-                .handler(server.blocking(context -> overview(context.request().getParam("name"))));
+                .handler(server.blocking(
+                        context -> overview(context.request().getParam("name"), Access.rolesOf(context))));
     }
 
-    private Overview overview(@Nullable String name) {
+    private Overview overview(@Nullable String name, List<Role> roles) {
         boolean inTouch = quorum.followsLeader();
         State state = replica.state();
         Instant now = quorum.now();
@@ -57,7 +62,7 @@ record OverviewApi(
                 .findFirst()
                 .map(new Details(state, progress, now)::of)
                 .orElse(null);
-        List<History.Entry> audit = state.audit().history(name).entries();
+        List<History.Entry> audit = audit(state, cluster, name);
         Census census = membership.latest();
         Map<String, URI> controllers = new TreeMap<>();
         census.all().forEach(member -> controllers.put(member.name(), member.url()));
@@ -65,11 +70,24 @@ record OverviewApi(
                 now,
                 census.self().name(),
                 inTouch,
+                roles,
                 controllers,
                 cluster,
                 attention,
                 detail,
                 name == null ? List.of() : timelines.of(name),
                 audit.subList(Math.max(0, audit.size() - AUDIT_ENTRIES_SHOWN), audit.size()));
+    }
+
+    /** An index's switches are logged under the names of its migrations. */
+    private static List<History.Entry> audit(State state, ClusterStatus cluster, @Nullable String name) {
+        Set<String> migrations = cluster.migrations().stream()
+                .filter(status ->
+                        status.index() != null && status.index().name().equals(name))
+                .map(MigrationStatus::name)
+                .collect(Collectors.toSet());
+        return state.audit()
+                .about(subject -> name == null || subject.equals(name) || migrations.contains(subject))
+                .entries();
     }
 }

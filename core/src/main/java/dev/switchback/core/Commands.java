@@ -50,6 +50,9 @@ final class Commands {
         Outcome outcome;
         try {
             Freezes.follow(draft);
+            if (request.shown() != null) {
+                Bases.require(state, label.subject(), request.command(), request.shown());
+            }
             if (request.command() instanceof Command.Approve) {
                 Authors.refuseOwnApproval(state, label.subject(), request.actor());
             }

@@ -20,6 +20,7 @@ import dev.switchback.protocol.operator.MigrationStatus.Phase;
 import dev.switchback.protocol.orders.MirrorFacts;
 import java.time.Instant;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -71,7 +72,8 @@ public final class Details {
                 migration.isPresent() ? gates(name) : List.of(),
                 subject.map(each -> shards(each, status.phase(), migration.isPresent()))
                         .orElse(List.of()),
-                subject.map(each -> lagging(each.dataset())).orElse(List.of()));
+                subject.map(each -> lagging(each.dataset())).orElse(List.of()),
+                Bases.of(state, name).orElse(null));
     }
 
     /** One for each code. What holds a shard up comes first, because the gates' blockers follow from it. */
@@ -119,9 +121,19 @@ public final class Details {
                         phase(subject, shard, whole),
                         migrating ? slices(subject, shard) : List.of(),
                         work.figures(shard).orElse(null),
-                        work.delays(shard),
+                        delays(subject, shard, work),
                         subject.mirror(shard).faults()))
                 .toList();
+    }
+
+    /** A shard's own figures go on while its layout is suspended, or while an idle store is out of reach. */
+    private static List<Blocker> delays(Subject subject, Shard shard, Work work) {
+        Set<Blocker> delays = new LinkedHashSet<>(work.delays(shard));
+        Gates.addOtherCodes(delays, attention(subject.suspension().stream()));
+        if (subject.storeIsLost(shard)) {
+            Gates.addOtherCodes(delays, List.of(Blocker.of(Blocker.MIRROR_UNAVAILABLE, subject.loss(), "")));
+        }
+        return List.copyOf(delays);
     }
 
     private static Phase phase(Subject subject, Shard shard, Phase whole) {

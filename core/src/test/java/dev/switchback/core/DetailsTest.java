@@ -11,7 +11,10 @@ import static dev.switchback.core.Scenario.WINDOW;
 import static dev.switchback.core.Scenario.codes;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.switchback.protocol.Problem;
+import dev.switchback.protocol.operator.Basis;
 import dev.switchback.protocol.operator.Command;
+import dev.switchback.protocol.operator.CommandRequest;
 import dev.switchback.protocol.operator.MigrationDetail;
 import dev.switchback.protocol.operator.MigrationDetail.Authority;
 import dev.switchback.protocol.operator.MigrationDetail.ShardDetail;
@@ -21,6 +24,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class DetailsTest {
@@ -39,6 +43,35 @@ class DetailsTest {
         }
 
         assertThat(verdicts).containsExactly("cutover", "rollback", "rollback approve", "rollback contract", "");
+    }
+
+    @Test
+    void aCommandIsHeldToWhatWasShown() {
+        Scenario scenario =
+                Scenario.verified().run(CUTOVER).settle().run(VERIFY).settle();
+        Basis shown = detail(scenario, SPLIT).basis();
+        assertThat(outcomes(scenario, shown, APPROVE, VERIFY)).containsOnly("accepted");
+
+        scenario.run(APPROVE);
+        assertThat(outcomes(scenario, shown, VERIFY)).containsOnly("changed_since_shown");
+        scenario.run(VERIFY).settle();
+        assertThat(outcomes(scenario, shown, APPROVE, CUTOVER, CONTRACT)).containsOnly("changed_since_shown");
+        assertThat(outcomes(scenario, shown, ROLLBACK, new Command.Pause(SPLIT)))
+                .containsOnly("accepted");
+
+        scenario.run(new Command.Rollback(SPLIT, true, false, false, false, false))
+                .settle();
+        scenario.run(START).settle();
+        assertThat(outcomes(scenario, shown, ROLLBACK, CUTOVER)).containsOnly("changed_since_shown");
+    }
+
+    private static List<String> outcomes(Scenario scenario, Basis shown, Command... commands) {
+        return Stream.of(commands)
+                .map(command -> scenario.send(new CommandRequest("try", "bob", true, command, null, shown)))
+                .map(outcome -> outcome instanceof Outcome.Refused(Problem problem)
+                        ? problem.blockers().getFirst().code()
+                        : "accepted")
+                .toList();
     }
 
     @Test

@@ -5,43 +5,64 @@ import { blockerList } from './blockers.js';
 import { byId, fill, h } from './dom.js';
 import { gateOf, hasEnded } from './standing.js';
 
-let shown = null;
+const VERBS = ['pause', 'resume', 'throttle', 'verify', 'cutover', 'approve', 'rollback'];
+
+let page = null;
 let asking = null;
+let result = null;
 let previews = 0;
+let runs = 0;
 let refresh;
 
-/** Takes the migration that is on the page, or null. */
-export function follow(detail) {
-  if (detail?.status.name !== shown?.status.name) fill('outcome');
-  shown = detail;
-  if (!detail) return;
+/** Takes the overview of the migration that is on the page. */
+export function follow(seen) {
+  page = seen;
+  const { detail } = seen;
   const { status } = detail;
+  if (result && isOutdated(seen.audit)) tell(null);
   byId('actions').hidden = hasEnded(status);
   byId('pause').hidden = status.paused;
   byId('resume').hidden = !status.paused;
-  for (const verb of ['cutover', 'approve', 'rollback']) {
+  for (const verb of ['cutover', 'approve', 'rollback']) byId(verb).hidden = !gateOf(detail, verb);
+  for (const verb of VERBS) {
+    const role = verb === 'approve' ? 'approver' : 'operator';
+    const allowed = seen.roles.includes(role);
     const verdict = gateOf(detail, verb)?.verdict;
-    byId(verb).hidden = !verdict;
     // A page that is a second old must never stand in the way of a rollback.
-    byId(verb).disabled = verb !== 'rollback' && verdict === 'already_so';
+    byId(verb).disabled = !allowed || (verb !== 'rollback' && verdict === 'already_so');
+    byId(verb).title = allowed ? '' : `This needs the role ${role}.`;
+    const isNext = verb !== 'rollback' && status.next?.startsWith(`switchback ${verb} `) && verdict !== 'blocked';
+    byId(verb).classList.toggle('primary', allowed && Boolean(isNext));
   }
-  for (const verb of ['resume', 'verify', 'cutover', 'approve']) {
-    const isNext = status.next?.startsWith(`switchback ${verb} `) && gateOf(detail, verb)?.verdict !== 'blocked';
-    byId(verb).classList.toggle('primary', Boolean(isNext));
-  }
+  if (byId('dialog').open && JSON.stringify(detail.basis) !== asking.tried) preview();
+}
+
+/** The migration is no longer on the page, so nothing may act on it. */
+export function leave() {
+  page = null;
+  byId('dialog').close();
+  byId('migration').hidden = true;
+  tell(null);
+}
+
+/** The next user sees no result of this one's, even one that is still on its way. */
+export function forgetResults() {
+  runs++;
+  leave();
 }
 
 export function wire(afterCommand) {
   refresh = afterCommand;
-  for (const verb of ['pause', 'resume', 'verify', 'rollback']) {
-    byId(verb).addEventListener('click', () => run({ verb, migration: shown.status.name }));
-  }
+  for (const verb of ['pause', 'resume', 'rollback']) byId(verb).addEventListener('click', () => run(request(verb)));
+  byId('verify').addEventListener('click', () => (page.detail.basis?.approved
+    ? ask('verify', 'Verify', [h('p', { class: 'warn' }, 'A new round ends the approval.')])
+    : run(request('verify'))));
   byId('throttle').addEventListener('click', () => {
-    const { throttle } = shown.status;
+    const { throttle } = page.detail.status;
     ask('throttle', 'Throttle', [
       field('target_p99_millis', 'Write p99 to stay within, in ms (0 for none)', { value: throttle.target_p99_millis, step: 'any' }),
       field('max_records_per_second', 'Most records a second (0 for no cap)', { value: throttle.max_records_per_second }),
-    ]);
+    ], throttle);
   });
   byId('cutover').addEventListener('click', () =>
     ask('cutover', 'Cut over', [field('percent', 'Percent of the slices, in all', { value: 100, max: 100, step: 'any' })]));
@@ -52,54 +73,79 @@ export function wire(afterCommand) {
   byId('dialog-form').addEventListener('submit', (event) => {
     event.preventDefault();
     byId('dialog').close();
-    run(commandAsked());
+    run(requestAsked());
   });
 }
+
+const request = (verb) => ({ command: { verb, migration: page.detail.status.name }, shown: page.detail.basis });
 
 const field = (name, label, attributes) =>
   h('label', {}, label, h('input', { name, type: 'number', min: 0, required: '', ...attributes }));
 
-function ask(verb, label, fields) {
-  asking = { verb, migration: shown.status.name };
-  fill('dialog-title', `${label} ${asking.migration}`);
+/** A field that keeps its value in `unchanged` is not sent, since someone else may have changed that meanwhile. */
+function ask(verb, label, fields, unchanged = {}) {
+  asking = { ...request(verb), unchanged };
+  fill('dialog-title', `${label} ${asking.command.migration}`);
   fill('dialog-fields', fields);
   fill('dialog-confirm', label);
   byId('dialog').showModal();
   preview();
 }
 
-const commandAsked = () => ({
-  ...asking,
-  ...Object.fromEntries([...new FormData(byId('dialog-form'))].map(([name, value]) => [name, Number(value)])),
-});
+function requestAsked() {
+  const values = [...new FormData(byId('dialog-form'))]
+    .map(([name, value]) => [name, Number(value)])
+    .filter(([name, value]) => value !== asking.unchanged[name]);
+  return { command: { ...asking.command, ...Object.fromEntries(values) }, shown: asking.shown };
+}
 
 /** A dry run of exactly what the button would send. */
 async function preview() {
   const mine = ++previews;
+  asking.tried = JSON.stringify(page.detail.basis);
   byId('dialog-confirm').disabled = true;
   const invalid = byId('dialog-form').querySelector('input:invalid');
   fill('dialog-preview', h('p', { class: invalid ? 'bad' : 'muted' }, invalid?.validationMessage ?? 'Trying it, with no effect…'));
   if (invalid) return;
-  const outcome = await send(commandAsked(), true);
+  const outcome = await send(requestAsked(), true);
   if (mine !== previews) return;
   fill('dialog-preview', described(outcome, true));
   byId('dialog-confirm').disabled = !outcome.reply?.changed;
 }
 
-async function run(command) {
-  fill('outcome', h('div', { class: 'outcome busy' }, `Sending ${command.verb}…`));
-  fill('outcome', described(await send(command), false));
+async function run(sent) {
+  const mine = ++runs;
+  const { verb, migration } = sent.command;
+  const since = page.audit.at(-1)?.number ?? 0;
+  tell(h('div', { class: 'outcome busy' }, `${migration} · Sending ${verb}…`));
+  const outcome = await send(sent);
+  if (mine !== runs) return;
+  // With its name, because the page may be another's by now.
+  tell(described(outcome, false, `${migration} · `));
+  result = outcome.reply && { since, ...outcome.reply };
   refresh();
 }
 
-function described({ reply, problem }, dryRun) {
+function tell(line) {
+  result = null;
+  fill('outcome', line);
+}
+
+/** Whether the audit log has a later command than the one whose result is on the page. */
+function isOutdated(audit) {
+  const commands = audit.filter(({ number, actor, action }) => number > result.since && actor !== 'controller' && !action.endsWith('_refused'));
+  const own = commands.findIndex(({ detail }) => detail === result.message);
+  return (own >= 0 || !result.changed) && own < commands.length - 1;
+}
+
+function described({ reply, problem }, dryRun, about = '') {
+  const line = (colour, ...content) => h('div', { class: `outcome ${colour}` }, about, content);
   if (reply) {
     const lead = reply.changed ? (dryRun ? 'The result would be' : 'Committed') : 'Already so';
-    return h('div', { class: `outcome ${reply.changed ? 'good' : 'idle'}` }, `${lead}: ${reply.message}`);
+    return line(reply.changed ? 'good' : 'idle', `${lead}: ${reply.message}`);
   }
   if (problem.status === 504 && !dryRun) {
-    return h('div', { class: 'outcome warn' }, `It may or may not have been committed (${problem.detail}). Check the audit log.`);
+    return line('warn', `It may or may not have been committed (${problem.detail}). Check the audit log.`);
   }
-  return h('div', { class: 'outcome bad' },
-    problem.blockers?.length ? ['Refused:', blockerList(problem.blockers)] : `Not done: ${problem.detail}`);
+  return line('bad', problem.blockers?.length ? ['Refused:', blockerList(problem.blockers)] : `Not done: ${problem.detail}`);
 }

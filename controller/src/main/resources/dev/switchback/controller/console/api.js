@@ -28,9 +28,9 @@ async function call(path, millis, body) {
 
 export const overview = (name) => call(`overview${name ? `?${new URLSearchParams({ name })}` : ''}`, READ_MILLIS);
 
-/** Every try carries the same id, so the command takes effect at most once. */
-export async function send(command, dryRun = false) {
-  const request = { id: crypto.randomUUID(), actor: 'console', dry_run: dryRun, command };
+/** Every try carries the same id, so the command takes effect at most once, and only on the state that was `shown`. */
+export async function send({ command, shown }, dryRun = false) {
+  const request = { id: crypto.randomUUID(), actor: 'console', dry_run: dryRun, command, shown };
   let inDoubt = null;
   for (let tries = 1; ; tries++) {
     const outcome = await call('commands', COMMAND_MILLIS, request);

@@ -1,6 +1,6 @@
 // Signs in, polls, and says so when what is on the page may no longer be true.
 
-import { follow, wire } from './actions.js';
+import { follow, forgetResults, leave, wire } from './actions.js';
 import { forgetToken, hasToken, keepToken, overview } from './api.js';
 import { drawCluster, drawFrame } from './cluster.js';
 import { byId, h, panel } from './dom.js';
@@ -44,9 +44,13 @@ function draw(seen, name) {
   byId('cluster').hidden = Boolean(seen.detail);
   document.title = name ? `${name} · Switchback` : 'Switchback';
   drawFrame(seen, name);
-  follow(seen.detail);
-  if (seen.detail) drawMigration(seen);
-  else drawCluster(seen, name);
+  if (seen.detail) {
+    follow(seen);
+    drawMigration(seen);
+  } else {
+    leave();
+    drawCluster(seen, name);
+  }
 }
 
 function warn(text) {
@@ -63,7 +67,7 @@ function warn(text) {
 function askForToken(error) {
   forgetToken();
   warn(null);
-  byId('dialog').close();
+  forgetResults();
   byId('app').hidden = byId('sign-out').hidden = true;
   panel('health', null, () => null);
   byId('sign-in').hidden = false;
@@ -83,6 +87,9 @@ byId('sign-out').addEventListener('click', () => {
   forgetToken();
   poll();
 });
-addEventListener('hashchange', poll);
+addEventListener('hashchange', () => {
+  leave();
+  poll();
+});
 wire(poll);
 poll();

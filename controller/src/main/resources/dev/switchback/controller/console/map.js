@@ -1,6 +1,7 @@
 // The map: for each shard a cell for each slice, coloured by its authority, over a bar of the shard's own progress.
 
 import { h, legend, panel } from './dom.js';
+import { outages } from './standing.js';
 import { percentSoFar, words } from './words.js';
 
 const MOST_ROOMY = 8;
@@ -22,7 +23,9 @@ export function drawMap({ shards }) {
   shards.forEach((shard, at) => panel(`shard-${at}`, summary(shard), tile));
 }
 
-function summary({ name, agent, phase, slices, figures, waiting, faults }) {
+function summary(shard) {
+  const { name, agent, phase, slices, figures, waiting, faults } = shard;
+  const stopped = outages(shard).length > 0;
   const done = { backfill: figures?.copied_records, verify: figures?.verified_records }[phase];
   const percent = phase === 'verified' ? 100 : percentSoFar(done ?? 0, figures?.total_records ?? 0);
   const reasons = [...faults, ...waiting];
@@ -31,7 +34,8 @@ function summary({ name, agent, phase, slices, figures, waiting, faults }) {
     name,
     phase,
     slices,
-    percent,
+    percent: stopped ? 0 : percent,
+    stopped,
     troubled: Boolean(trouble),
     line: trouble ? words(trouble.code) : words(phase) + (done === undefined ? '' : ` ${percent}%`),
     tip: [
@@ -41,10 +45,10 @@ function summary({ name, agent, phase, slices, figures, waiting, faults }) {
   };
 }
 
-function tile({ name, phase, slices, percent, troubled, line, tip }) {
+function tile({ name, phase, slices, percent, stopped, troubled, line, tip }) {
   const bar = h('i', { class: `bar ${phase}` });
   bar.style.width = `${percent}%`;
-  return h('div', { class: `shard${troubled ? ' troubled' : ''}`, title: tip },
+  return h('div', { class: `shard${troubled ? ' troubled' : ''}${stopped ? ' stopped' : ''}`, title: tip },
     h('div', { class: 'label' }, h('b', {}, name), h('span', {}, line)),
     slices.length > 0 && h('div', { class: 'slices', role: 'img', 'aria-label': `${slices.filter((each) => each === 'new').length} of ${slices.length} cut over` },
       slices.map((authority) => h('i', { class: `slice ${authority}` }))),

@@ -4,7 +4,7 @@ import { blockerList } from './blockers.js';
 import { chart } from './chart.js';
 import { byId, h, panel, pill } from './dom.js';
 import { drawMap } from './map.js';
-import { gateOf, hasEnded, headline, tone } from './standing.js';
+import { gateOf, hasEnded, headline, outages, tone } from './standing.js';
 import { compact, count, counted, moment, span, words } from './words.js';
 
 const STEPS = ['Expand', 'Backfill', 'Verify', 'Cutover', 'Window', 'Approve', 'Contract'];
@@ -30,7 +30,8 @@ export function drawMigration(seen) {
   drawMap(detail);
   panel('chart', [seen.timeline, status.throttle.target_p99_millis, byId('chart').clientWidth], chart);
   panel('gates', [detail.gates, codesOf(status.blockers), codesOf(attention)], gates);
-  panel('faults', [status.name, status.blockers.filter((blocker) => ['misfits', 'differences'].includes(blocker.code))], faults);
+  const faultCodes = ['misfits', 'differences', ...codesOf(detail.shards.flatMap((shard) => shard.faults))];
+  panel('faults', [status.name, status.blockers.filter((blocker) => faultCodes.includes(blocker.code))], faults);
   panel('routers', [status.routers, status.epoch, detail.lagging_routers], routers);
 }
 
@@ -71,14 +72,27 @@ function goBack(detail) {
   const reply = (colour, text, more) => ({ question: 'The way back', colour, text, notes: status.notes, ...more });
   const gate = gateOf(detail, 'rollback');
   if (status.phase.startsWith('contract')) return reply('idle', 'None: contract cannot be undone.');
+  if (!gate && isIndexItself(status) && status.index.migration) {
+    return reply('idle', `That is on the page of its migration, ${status.index.migration}.`, { command: `switchback status ${status.index.migration}` });
+  }
   if (!gate) return reply('idle', 'No migration is running, so there is nothing to undo.');
   if (gate.verdict === 'blocked') return reply('bad', 'Rollback would be refused:', { blockers: gate.blockers });
+  const outage = detail.shards.flatMap(outages);
+  if (outage.length > 0 && (gate.verdict === 'open' || status.phase === 'rollback') && !onlyNewIndexIsOut(status, outage)) {
+    return reply('bad', 'A rollback would wait for this:', { blockers: outage, command: wayOut(status) });
+  }
   if (gate.verdict === 'open') {
     return reply('good', 'Roll back hands all traffic to the old layout. Both stay written.', { command: `switchback rollback ${status.name}` });
   }
   if (status.phase === 'rollback') return reply('busy', 'It is being rolled back.');
   return reply('good', 'Nothing is cut over. To remove all that it added:', { command: `switchback rollback --all ${status.name}` });
 }
+
+/** An index's rollback needs only the old layout, and its gate speaks for that. */
+const onlyNewIndexIsOut = (status, outage) =>
+  status.index?.layouts.every((layout, at) => layout.suspended === at > 0) && outage.every(({ code }) => code !== 'silent' && code !== 'store_unreachable');
+
+const wayOut = ({ next }) => (next?.startsWith('switchback rollback --') ? next : null);
 
 const answer = ({ question, colour, text, blockers, notes, command }) =>
   h('div', { class: `answer ${colour}` },

@@ -21,4 +21,9 @@ export function tone(status, attention) {
   return status.busy ? 'busy' : 'good';
 }
 
+const OUT_OF_REACH = ['store_unreachable', 'store_refuses_writes', 'old_store_refuses', 'mirror_unavailable', 'suspended', 'silent'];
+
+/** Why a store or the agent of this shard is not at work, so that what it last reported may no longer hold. */
+export const outages = (shard) => shard.waiting.filter((reason) => OUT_OF_REACH.includes(reason.code));
+
 export const gateOf = (detail, command) => detail.gates.find((gate) => gate.command === command);

@@ -3,6 +3,7 @@ package dev.switchback.core.state;
 import dev.switchback.protocol.operator.History;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -31,8 +32,12 @@ public record AuditLog(long count, List<History.Entry> changes, List<History.Ent
 
     /** The entries about one subject, or all of them. */
     public History history(@Nullable String subject) {
+        return about(each -> subject == null || each.equals(subject));
+    }
+
+    public History about(Predicate<String> subjects) {
         return new History(Stream.concat(changes.stream(), routine.stream())
-                .filter(entry -> subject == null || entry.subject().equals(subject))
+                .filter(entry -> subjects.test(entry.subject()))
                 .sorted(Comparator.comparingLong(History.Entry::number))
                 .toList());
     }

@@ -100,6 +100,74 @@ class ConsoleIT extends QuillmarkScenario {
     }
 
     @Test
+    void aButtonActsOnlyOnWhatThePageShowed() {
+        start("--wait");
+        browser.signIn(Tokens.of(cluster.fleet()));
+
+        browser.click("#throttle");
+        browser.type("[name=target_p99_millis]", "70");
+        browser.awaitText("#dialog-preview", "70");
+        run("throttle", "--max-rate", "250");
+        browser.click("#dialog-confirm");
+        browser.awaitText("#outcome", "Committed");
+        assertThat(status().throttle()).isEqualTo(new Throttle(70, 250));
+
+        browser.click("#cutover");
+        browser.awaitText("#dialog-preview", "32 of 32 slices");
+        run("rollback", "--all");
+        start("--wait");
+        confirmInVain();
+        assertThat(status().slicesCutOver()).isZero();
+
+        browser.click("#cutover");
+        browser.script("location.hash = 'name=other'");
+        browser.awaitCount("#dialog[open]", 0);
+        browser.script("location.hash = 'name=' + arguments[0]", migration);
+        browser.awaitText("#title", "verified");
+        cluster.freeze("controller-0");
+        browser.script("location.hash = 'name=other'");
+        browser.awaitCount("#migration[hidden]", 1);
+        assertThat(browser.text("#actions button")).isEmpty();
+        cluster.thaw("controller-0");
+        browser.script("location.hash = 'name=' + arguments[0]", migration);
+
+        run("cutover");
+        run("verify");
+        browser.awaitText("[data-gate=approve] .pill", "open");
+        browser.click("#approve");
+        browser.awaitText("#dialog-preview", "The result would be");
+        run("verify");
+        confirmInVain();
+        assertThat(refused("contract", "--yes").codes()).contains("not_approved");
+
+        browser.awaitText("[data-gate=approve] .pill", "open");
+        browser.click("#approve");
+        browser.click("#dialog-confirm");
+        browser.awaitText("#outcome .good", migration + " · Committed");
+        browser.awaitText("[data-gate=approve] .pill", "nothing to do");
+        browser.click("#verify");
+        browser.awaitText("#dialog", "ends the approval");
+        browser.click("#dialog-cancel");
+        run("verify");
+        browser.awaitCount("#outcome .good", 0);
+
+        browser.click("#pause");
+        browser.awaitText("#outcome .good", "paused");
+        browser.click("#sign-out");
+        browser.signIn(Tokens.of(cluster.fleet()));
+        browser.awaitText("#title", "paused");
+        assertThat(browser.text("#outcome")).isEmpty();
+        browser.expectNoComplaints();
+    }
+
+    /** The open dialog says that it is out of date, and the controllers refuse it if it is sent all the same. */
+    private void confirmInVain() {
+        browser.awaitText("#dialog-preview", "has changed");
+        browser.script("document.getElementById('dialog-form').requestSubmit()");
+        browser.awaitText("#outcome .bad", "has changed");
+    }
+
+    @Test
     void textStaysTextAViewerOnlyLooksAndAPageThatIsOutOfDateSaysSo() {
         start("--wait");
         String viewer = Token.newSecret();
@@ -110,7 +178,8 @@ class ConsoleIT extends QuillmarkScenario {
         browser.awaitText("#sign-in-error", "refused");
         browser.signIn(" " + viewer + " ");
         browser.awaitText("#audit", MARKUP);
-        browser.click("#resume");
+        assertThat(browser.count("#actions button:enabled")).isZero();
+        browser.script("const resume = document.getElementById('resume'); resume.disabled = false; resume.click()");
         browser.awaitText("#outcome", "needs the role operator");
         assertThat(status().paused()).isTrue();
         browser.script("location.hash = new URLSearchParams({name: arguments[0]})", MARKUP);

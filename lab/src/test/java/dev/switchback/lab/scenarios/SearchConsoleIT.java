@@ -29,9 +29,21 @@ class SearchConsoleIT extends SearchScenario {
         browser.click("#dialog-confirm");
         browser.awaitCount(".shards .slice.new", Cluster.SHARDS);
         awaitRestAt(Phase.WINDOW);
+        visit(browser, INDEX, "serving");
+        browser.awaitText("#answers", "switchback status " + migration);
+        browser.awaitText("#audit", "cutover\t" + migration);
+        visit(browser, migration, "window");
         browser.click("#rollback");
         awaitRestAt(Phase.VERIFIED);
         browser.awaitCount(".shards .slice.old", Cluster.SHARDS);
+
+        visit(browser, INDEX, "serving");
+        cluster.kill(SERVER);
+        browser.awaitCount(".shard.stopped", Cluster.SHARDS);
+        assertThat(browser.text(".shard .label")).doesNotContain("verified");
+        cluster.restartWhatIsDown();
+        browser.awaitCount(".shard.stopped", 0);
+        awaitRestAt(Phase.VERIFIED);
         browser.expectNoComplaints();
     }
 

@@ -10,13 +10,19 @@ import org.jspecify.annotations.Nullable;
  * @param actor who asks, for the audit log; a named token's own name replaces it
  * @param notBefore the {@link Revision} from before the first try. Without it, a try that is held up until the
  *     controllers have forgotten the id takes effect again.
+ * @param shown from the {@link MigrationDetail} that the operator acted on. The command is refused if that is out of date.
  */
 public record CommandRequest(
         String id,
         String actor,
         boolean dryRun,
         Command command,
-        @Nullable Long notBefore) {
+        @Nullable Long notBefore,
+        @Nullable Basis shown) {
+    public CommandRequest(String id, String actor, boolean dryRun, Command command, @Nullable Long notBefore) {
+        this(id, actor, dryRun, command, notBefore, null);
+    }
+
     public CommandRequest(String id, String actor, boolean dryRun, Command command) {
         this(id, actor, dryRun, command, null);
     }

@@ -11,13 +11,15 @@ import org.jspecify.annotations.Nullable;
  *
  * @param attention the blockers that are more than a step which has yet to come
  * @param gates empty unless a migration is running
+ * @param basis absent once a migration has ended
  */
 public record MigrationDetail(
         MigrationStatus status,
         List<Blocker> attention,
         List<Gate> gates,
         List<ShardDetail> shards,
-        List<LaggingRouter> laggingRouters) {
+        List<LaggingRouter> laggingRouters,
+        @Nullable Basis basis) {
     public static final String SUFFIX = "/detail";
 
     /**

@@ -1,6 +1,7 @@
 package dev.switchback.protocol.operator;
 
 import dev.switchback.protocol.Blocker;
+import dev.switchback.protocol.access.Role;
 import java.net.URI;
 import java.time.Instant;
 import java.util.List;
@@ -12,16 +13,18 @@ import org.jspecify.annotations.Nullable;
  * controller's own copy and does not pass through the log, so it is there without a majority too.
  *
  * @param inTouch false if this controller follows no leader, and so may be behind by any amount
+ * @param roles those that the caller's token has, or includes
  * @param controllers the URL of each that answers, by name
  * @param attention for each migration, index and dataset, the blockers that have lasted and need an operator
  * @param detail absent unless the name is that of a migration or an index
  * @param timeline of that one, oldest first
- * @param audit the latest entries about that one or, with no name, about anything, oldest first
+ * @param audit the latest entries about that one and an index's migrations or, with no name, about anything, oldest first
  */
 public record Overview(
         Instant at,
         String controller,
         boolean inTouch,
+        List<Role> roles,
         Map<String, URI> controllers,
         ClusterStatus cluster,
         Map<String, List<Blocker>> attention,

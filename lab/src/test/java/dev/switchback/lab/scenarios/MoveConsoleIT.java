@@ -1,0 +1,29 @@
+package dev.switchback.lab.scenarios;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.switchback.lab.load.Tokens;
+import org.junit.jupiter.api.Test;
+
+/** The console on a move, whose way back needs two stores. */
+class MoveConsoleIT extends MoveScenario {
+    @Test
+    void theWayBackIsNotCalledSafeWhileAStoreIsDown() {
+        startWithAuthority(Side.NEW);
+        Browser browser = closedAtTheEnd(new Browser());
+        browser.open(cluster.fleet().controllers().getFirst() + "/#name=" + migration);
+        browser.signIn(Tokens.of(cluster.fleet()));
+
+        for (Side victim : Side.values()) {
+            browser.awaitText(".answer.good", "Roll back hands all traffic");
+            cluster.kill(victim.server);
+            browser.awaitText(".answer.bad", "A rollback would wait");
+            assertThat(browser.text("#answers")).doesNotContain("Roll back hands all traffic");
+            if (victim == Side.NEW) {
+                browser.awaitText(".answer:last-child", "switchback rollback --detach " + migration);
+            }
+            cluster.restartWhatIsDown();
+        }
+        awaitRest();
+    }
+}
