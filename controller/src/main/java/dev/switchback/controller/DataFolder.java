@@ -7,6 +7,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -37,6 +38,8 @@ final class DataFolder implements AutoCloseable {
 
     DataFolder(Path dir) throws IOException {
         runs = Files.createDirectories(dir.resolve("runs"));
+        // It holds the group's id, which opens Raft's port.
+        Files.setPosixFilePermissions(runs, PosixFilePermissions.fromString("rwx------"));
         firstGroup = dir.resolve(FIRST.group().toString());
         lock = FileChannel.open(dir.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
         if (lock.tryLock() == null) {

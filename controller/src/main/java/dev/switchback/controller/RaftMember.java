@@ -82,13 +82,14 @@ final class RaftMember implements AutoCloseable {
                         .map(founder -> peer(founder.getKey(), founder.getValue()))
                         .toList()
                 : List.of();
+        RaftGroupId group = RaftGroupId.valueOf(generation.group());
         Parameters parameters = new Parameters();
-        GrpcConfigKeys.Server.setServicesCustomizer(parameters, (grpc, _) -> grpc.intercept(new AddresseeCheck(id)));
+        GrpcConfigKeys.Server.setServicesCustomizer(
+                parameters, (grpc, _) -> grpc.intercept(new MemberCheck(id, group)));
         if (tls != null) {
             GrpcConfigKeys.TLS.setConf(
                     parameters, new GrpcTlsConfig(tls.keyManager(), tls.trustManager(), /* mTlsEnabled= */ true));
         }
-        RaftGroupId group = RaftGroupId.valueOf(generation.group());
         LogApplier applier = new LogApplier(replica);
         RaftServer server = RaftServer.newBuilder()
                 .setServerId(RaftPeerId.valueOf(id))

@@ -14,6 +14,20 @@ import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
+import org.apache.ratis.client.RaftClient;
+import org.apache.ratis.conf.RaftProperties;
+import org.apache.ratis.proto.RaftProtos.RaftGroupIdProto;
+import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.proto.grpc.RaftServerProtocolServiceGrpc;
+import org.apache.ratis.protocol.Message;
+import org.apache.ratis.protocol.RaftGroup;
+import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.protocol.RaftPeer;
+import org.apache.ratis.retry.RetryPolicies;
+import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
+import org.apache.ratis.thirdparty.io.grpc.ManagedChannel;
+import org.apache.ratis.thirdparty.io.grpc.netty.NettyChannelBuilder;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -22,14 +36,14 @@ import org.junit.jupiter.api.io.TempDir;
 class RaftMemberTest {
     private final Replica replica = new Replica();
     private final int port = Trio.freePort();
+    private final UUID group = UUID.randomUUID();
+    private final String id = RaftIds.fresh("alone");
     private RaftMember raft;
 
     @BeforeEach
     void startAlone(@TempDir Path dir) throws IOException {
-        String id = RaftIds.fresh("alone");
         String address = "127.0.0.1:" + port;
-        raft = RaftMember.start(
-                id, address, new Generation(1, UUID.randomUUID(), Map.of(id, address)), dir, replica, 1000, null);
+        raft = RaftMember.start(id, address, new Generation(1, group, Map.of(id, address)), dir, replica, 1000, null);
         Trio.eventually(raft::leads, leads -> leads);
     }
 
@@ -47,6 +61,44 @@ class RaftMemberTest {
                         ProblemException.class,
                         failure -> assertThat(failure.problem().status()).isEqualTo(503));
         assertThat(replica.state().stores()).containsOnlyKeys("first");
+    }
+
+    @Test
+    void aRaftClientCanNeitherLearnTheGroupNorWriteToIt() throws IOException {
+        RaftPeer peer =
+                RaftPeer.newBuilder().setId(id).setAddress("127.0.0.1:" + port).build();
+        try (RaftClient stranger = RaftClient.newBuilder()
+                .setProperties(new RaftProperties())
+                .setRetryPolicy(RetryPolicies.noRetry())
+                .setRaftGroup(RaftGroup.valueOf(RaftGroupId.valueOf(group), peer))
+                .build()) {
+            assertThatThrownBy(
+                            () -> stranger.getGroupManagementApi(peer.getId()).list())
+                    .hasStackTraceContaining("for the controllers alone");
+            assertThatThrownBy(() ->
+                            stranger.io().send(Message.valueOf(ByteString.copyFrom(Stored.write(defining("theirs"))))))
+                    .isInstanceOf(IOException.class);
+        }
+        assertThat(replica.state().stores()).isEmpty();
+    }
+
+    @Test
+    void aRequestOfAnotherGroupIsNotToldWhichThisOneIs() {
+        ManagedChannel channel =
+                NettyChannelBuilder.forAddress("127.0.0.1", port).usePlaintext().build();
+        RequestVoteRequestProto vote = RequestVoteRequestProto.newBuilder()
+                .setServerRequest(RaftRpcRequestProto.newBuilder()
+                        .setReplyId(ByteString.copyFromUtf8(id))
+                        .setRaftGroupId(RaftGroupIdProto.newBuilder()
+                                .setId(RaftGroupId.randomId().toByteString())))
+                .build();
+        try {
+            assertThatThrownBy(() -> RaftServerProtocolServiceGrpc.newBlockingStub(channel)
+                            .requestVote(vote))
+                    .hasMessage("UNAVAILABLE: this address is now another member's");
+        } finally {
+            channel.shutdownNow();
+        }
     }
 
     @Test
