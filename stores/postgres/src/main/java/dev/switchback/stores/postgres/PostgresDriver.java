@@ -71,6 +71,7 @@ public final class PostgresDriver implements StoreDriver {
     @Override
     public Slicing inspect(Inspection.OfDataset request) {
         StoreSpec store = request.store();
+        Server.requireSslMode(store);
         Inspector inspector = new Inspector(this::server);
         DatasetCheck.requireDistinctShards(inspector, store);
         DatasetCheck check = new DatasetCheck(request.dataset(), store);
@@ -101,6 +102,7 @@ public final class PostgresDriver implements StoreDriver {
             return shard;
         });
         if (target != null) {
+            Server.requireSslMode(target);
             inspector.onEveryShard(target, (session, shard) -> {
                 SearchPath.requireSafe(session, List.of());
                 return shard;

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.catchThrowableOfType;
 import dev.switchback.stores.api.StoreException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -23,7 +24,9 @@ class RedactionTest {
             "PERFORM ('{' || NEW.name)::integer[]", "malformed array literal",
             "PERFORM (NEW.name || 'x')::jsonb", "invalid input syntax for type json",
             "RAISE '% may not', NEW.name", "a trigger or function raised SQLSTATE P0001",
-            "RAISE check_violation USING MESSAGE = NEW.name", "a trigger or function raised SQLSTATE 23514");
+            "RAISE check_violation USING MESSAGE = NEW.name", "a trigger or function raised SQLSTATE 23514",
+            "RAISE insufficient_privilege USING MESSAGE = NEW.name", "a trigger or function raised SQLSTATE 42501",
+            "RAISE lock_not_available USING MESSAGE = NEW.name", "a trigger or function raised SQLSTATE 55P03");
 
     @Test
     void aRejectedValueIsLeftOutAndOnlyTheWriterHearsItsOwnTrigger() throws SQLException {
@@ -42,6 +45,35 @@ class RedactionTest {
                         .as(each.getKey())
                         .isEqualTo(each.getKey().startsWith("RAISE"));
             }
+        }
+    }
+
+    @Test
+    void aMisfitsReasonHoldsNothingThatAFunctionRaised() throws SQLException {
+        try (Rig rig = Rig.ofCase("json-to-table")) {
+            define(rig, "IF NEW.gross = " + MARK + " THEN RAISE check_violation USING MESSAGE = NEW.gross; END IF");
+            rig.adopt()
+                    .expand(Fixtures.plan(
+                            Fixtures.yaml("cases/json-to-table/plan.yaml").get("to")));
+            rig.database.alter("CREATE TRIGGER veto BEFORE INSERT ON slips FOR EACH ROW EXECUTE FUNCTION veto()");
+            rig.database.write("UPDATE staff SET pay = '[{\"month\": \"03\", \"gross\": " + MARK + "}]' WHERE id = 1");
+
+            assertThat(rig.mirror().faults().toString())
+                    .contains("a trigger or function raised SQLSTATE 23514")
+                    .doesNotContain(MARK);
+        }
+    }
+
+    /** It is how a fatal error is told from another, since the server translates the word. */
+    @Test
+    void theDriverReportsTheEndOfTheConnectionAfterAFatalError() throws SQLException {
+        try (Database database = new Database("");
+                Connection connection = database.connectApplication()) {
+            SQLException fatal = catchThrowableOfType(
+                    SQLException.class,
+                    () -> Database.execute(connection, "SELECT pg_terminate_backend(pg_backend_pid())"));
+            assertThat(fatal.getSQLState()).isEqualTo("57P01");
+            assertThat(fatal.getNextException().getSQLState()).startsWith("08");
         }
     }
 

@@ -1,8 +1,12 @@
 package dev.switchback.stores.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.switchback.protocol.spec.StoreSpec;
+import dev.switchback.stores.postgres.jdbc.Server;
 import dev.switchback.stores.postgres.jdbc.TlsSettings;
+import java.util.List;
 import java.util.Map;
 import java.util.Properties;
 import org.junit.jupiter.api.Test;
@@ -29,6 +33,22 @@ class TlsSettingsTest {
         assertThat(read("?sslrootcert=system", Map.of()))
                 .containsEntry("sslmode", "verify-full")
                 .containsKey("sslfactory");
+    }
+
+    @Test
+    void aStoreBeyondLoopbackMustNameItsMode() {
+        // An address from the block for examples, which is only parsed.
+        for (String hosts : List.of("192.0.2.1:5432", "127.0.0.1:5432,192.0.2.1:5432")) {
+            assertThatThrownBy(() -> requireSslMode(hosts + "/app")).hasMessageContaining("names no sslmode");
+            requireSslMode(hosts + "/app?sslmode=prefer");
+            requireSslMode(hosts + "/app?sslrootcert=system");
+        }
+        requireSslMode("localhost/app");
+        requireSslMode("[::1]:5432/app");
+    }
+
+    private static void requireSslMode(String address) {
+        Server.requireSslMode(new StoreSpec("main", List.of("postgresql://" + address)));
     }
 
     private static Properties read(String query, Map<String, String> environment) {

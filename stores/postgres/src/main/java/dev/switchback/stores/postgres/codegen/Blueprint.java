@@ -175,9 +175,8 @@ public record Blueprint(
     public Scope scope() {
         MappedTable root = old.root();
         Scope ordinary = new PendingCode(this)
-                .aroundStoring(OwnZone.switching(keys.scope()))
+                .aroundStoring(OwnZone.switching(Errors.addTo(keys.scope())))
                 .with("fences", keys.names().state() + ".fences")
-                .with("reasonOfError", new Scope().render("codegen/layout#reason_of_error"))
                 .with("hearWarnings", new Scope().render("jdbc/session#hear_warnings"))
                 .with("floor", 0)
                 .with(

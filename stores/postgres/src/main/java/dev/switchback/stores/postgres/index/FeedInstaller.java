@@ -143,10 +143,8 @@ public record FeedInstaller(Site site) {
         Keys.useOwnOperators(session, site.names(), List.of());
         SearchPath.guard(session);
         Keys keys = Keys.installed(session, site.names(), site.slicing());
-        Scope scope = keys.scope()
-                .with("pinned", Blueprint.PINNED)
-                .with("dataErrors", Errors.DATA_ERRORS)
-                .with("reasonOfError", new Scope().render("codegen/layout#reason_of_error"));
+        Scope scope =
+                Errors.addTo(keys.scope()).with("pinned", Blueprint.PINNED).with("dataErrors", Errors.DATA_ERRORS);
         if (!FeedFormat.exists(session, site.names())) {
             session.execute(scope.with("format", FeedFormat.FIRST).render("index/feed#schema"));
         }

@@ -4,11 +4,13 @@ import dev.switchback.protocol.data.SqlTicket;
 import dev.switchback.stores.api.StoreException;
 import dev.switchback.stores.api.StoreException.Kind;
 import dev.switchback.stores.postgres.sql.Names;
+import dev.switchback.stores.postgres.sql.Scope;
 import java.sql.SQLException;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import org.postgresql.util.PSQLException;
 import org.postgresql.util.ServerErrorMessage;
 
@@ -39,6 +41,13 @@ public final class Errors {
 
     private Errors() {}
 
+    /** Adds what a PL/pgSQL handler needs to tell whose an error is, and to give its reason with no value in it. */
+    public static Scope addTo(Scope scope) {
+        Scope whose = scope.with("inUsersFunction", scope.render("codegen/layout#in_users_function"));
+        Scope raised = whose.with("raisedByUser", whose.render("codegen/layout#raised_by_user"));
+        return raised.with("reasonOfError", raised.render("codegen/layout#reason_of_error"));
+    }
+
     /**
      * A write that lacks a privilege, or that one of the user's functions fails, is refused for good. The same codes from our own
      * statements pass, once the agent has followed a change of the tables.
@@ -52,18 +61,26 @@ public final class Errors {
         }
         boolean lasting =
                 failure.code().equals("42501") || Redaction.aroseInUsersFunction(cause.getServerErrorMessage());
-        return lasting ? new StoreException(Kind.REJECTED, "refused_by_store", failure.getMessage(), cause) : failure;
+        return lasting
+                ? new StoreException(Kind.REJECTED, "refused_by_store", failure.getMessage(), cause)
+                        .tellingTheWriter(failure.writersMessage())
+                : failure;
     }
 
     static StoreException translate(SQLException error) {
-        String state = Objects.requireNonNullElse(error.getSQLState(), "08000");
         ServerErrorMessage server = error instanceof PSQLException psql ? psql.getServerErrorMessage() : null;
+        if (server == null || !Redaction.isUsersOwn(server)) {
+            return translate(error, server);
+        }
+        PSQLException redacted = Redaction.withoutUsersWords(server);
+        return translate(redacted, redacted.getServerErrorMessage())
+                .tellingTheWriter(String.valueOf(server.getMessage()));
+    }
+
+    private static StoreException translate(SQLException error, @Nullable ServerErrorMessage server) {
+        String state = Objects.requireNonNullElse(error.getSQLState(), "08000");
         // A fatal error ends the session at any point, perhaps after the commit.
-        if (server == null
-                || state.startsWith("08")
-                || state.startsWith("57P")
-                || state.equals("25P03")
-                || "PANIC".equals(server.getSeverity())) {
+        if (server == null || state.startsWith("57P") || state.equals("25P03") || brokeTheConnection(error)) {
             return new StoreException(
                     Kind.LOST, "outcome_unknown", "the connection to the shard broke: " + error.getMessage(), error);
         }
@@ -92,16 +109,19 @@ public final class Errors {
         };
     }
 
+    /** The server names an error's severity in its own language. But after a fatal one, the driver meets the connection's end. */
+    private static boolean brokeTheConnection(@Nullable SQLException error) {
+        return error != null
+                && (String.valueOf(error.getSQLState()).startsWith("08")
+                        || brokeTheConnection(error.getNextException()));
+    }
+
     /** It has no cause, because a logged stack trace would show the server's own words. */
     private static StoreException rejection(String state, ServerErrorMessage server) {
         if (ReplyLimit.isExceededIn(server)) {
             return ReplyLimit.exceeded();
         }
-        StoreException rejection =
-                new StoreException(Kind.REJECTED, codeOfRejection(state, server), Redaction.of(server), null);
-        return Redaction.isUsersOwn(server)
-                ? rejection.tellingTheWriter(String.valueOf(server.getMessage()))
-                : rejection;
+        return new StoreException(Kind.REJECTED, codeOfRejection(state, server), Redaction.of(server), null);
     }
 
     private static String codeOfRejection(String state, ServerErrorMessage server) {

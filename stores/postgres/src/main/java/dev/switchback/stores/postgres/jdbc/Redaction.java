@@ -2,6 +2,7 @@ package dev.switchback.stores.postgres.jdbc;
 
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.postgresql.util.PSQLException;
 import org.postgresql.util.ServerErrorMessage;
 
 /** The server's words on a rejected value, without the value. {@code layout#reason_of_error} is the same in SQL. */
@@ -12,8 +13,10 @@ final class Redaction {
     /** Dates, numbers and bytes come bare, after a colon. */
     private static final Pattern BARE = Pattern.compile(": [-0-9].*", Pattern.DOTALL);
 
-    private static final Pattern INNERMOST_FUNCTION = Pattern.compile("(?m)^(?:PL/pgSQL|SQL) function (.*)");
-    private static final Pattern OUR_FUNCTION = Pattern.compile("\"?switchback(fn|old|new|ix|sql)_.*");
+    /** Its line of the context. The server's other languages keep only the name of a procedural language as it is. */
+    private static final Pattern INNERMOST_FUNCTION = Pattern.compile("(?m)^(SQL function |.*PL/\\w).*");
+
+    private static final Pattern OUR_FUNCTION = Pattern.compile("switchback(fn|old|new|ix|sql)_|inline_code_block");
 
     private Redaction() {}
 
@@ -34,6 +37,13 @@ final class Redaction {
         return BARE.matcher(QUOTED.matcher(message).replaceFirst("\"...\"")).replaceFirst(": ...");
     }
 
+    /** The same error, with only its code and the function that raised it. */
+    static PSQLException withoutUsersWords(ServerErrorMessage error) {
+        String function = String.valueOf(error.getWhere()).lines().findFirst().orElse("");
+        return new PSQLException(new ServerErrorMessage(String.join(
+                "\0", "SERROR", "C" + error.getSQLState(), "M" + of(error), "W" + function, "R" + error.getRoutine())));
+    }
+
     /** Whether the message is that of a RAISE in the user's code, which may say anything. */
     static boolean isUsersOwn(ServerErrorMessage error) {
         return isRaised(error) && aroseInUsersFunction(error);
@@ -46,7 +56,11 @@ final class Redaction {
     static boolean aroseInUsersFunction(ServerErrorMessage error) {
         Matcher function = INNERMOST_FUNCTION.matcher(String.valueOf(error.getWhere()));
         return function.find()
-                && !OUR_FUNCTION.matcher(function.group(1)).matches()
-                && !function.group(1).startsWith("inline_code_block");
+                && !OUR_FUNCTION.matcher(beforeArguments(function.group())).find();
+    }
+
+    /** A function of the user's may take one of our types. */
+    private static String beforeArguments(String line) {
+        return line.replaceFirst("\\(.*", "");
     }
 }

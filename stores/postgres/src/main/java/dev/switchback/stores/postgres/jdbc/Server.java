@@ -4,6 +4,7 @@ import com.zaxxer.hikari.HikariConfig;
 import com.zaxxer.hikari.SQLExceptionOverride;
 import dev.switchback.protocol.ProblemException;
 import dev.switchback.protocol.data.Operation;
+import dev.switchback.protocol.spec.StoreSpec;
 import dev.switchback.stores.api.StoreException;
 import dev.switchback.stores.postgres.sql.Names;
 import java.net.SocketTimeoutException;
@@ -313,17 +314,34 @@ public final class Server implements AutoCloseable {
                 StoreException.Kind.UNREACHABLE, "store_unreachable", String.valueOf(reason.getMessage()), reason);
     }
 
-    private static Pool pool(String url, int size, Duration replyTimeout, Duration idleTimeout) {
+    /** For a store that is about to come into use. One that is in use keeps working as it is. */
+    public static void requireSslMode(StoreSpec store) {
+        for (int shard = 0; shard < store.shards().size(); shard++) {
+            TlsSettings.requireChosen(
+                    store.shardName(shard), jdbcUrl(partsOf(store.shards().get(shard))));
+        }
+    }
+
+    private static Matcher partsOf(String url) {
         Matcher parts = LIBPQ_URL.matcher(url);
         if (!parts.matches()) {
             throw ProblemException.refused(
                     "bad_url", url + " is not a PostgreSQL URL", "write postgresql://USER@HOST:PORT/DATABASE");
         }
-        HikariConfig config = new HikariConfig();
-        config.setJdbcUrl(TlsSettings.added(
+        return parts;
+    }
+
+    private static String jdbcUrl(Matcher parts) {
+        return TlsSettings.added(
                 "jdbc:postgresql://" + parts.group(2) + Objects.requireNonNullElse(parts.group(3), "/")
                         + (parts.group(4) == null ? "" : "?" + parts.group(4)),
-                System.getenv()));
+                System.getenv());
+    }
+
+    private static Pool pool(String url, int size, Duration replyTimeout, Duration idleTimeout) {
+        Matcher parts = partsOf(url);
+        HikariConfig config = new HikariConfig();
+        config.setJdbcUrl(jdbcUrl(parts));
         if (parts.group(1) != null) {
             config.setUsername(URLDecoder.decode(parts.group(1).replace("+", "%2B"), StandardCharsets.UTF_8));
         }

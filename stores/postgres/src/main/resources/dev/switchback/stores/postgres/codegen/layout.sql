@@ -90,8 +90,16 @@ UNION ALL (SELECT ${select} FROM ${table} t WHERE _after.k1 IS NULL AND _upto.k1
 ${normalize}
 ) q)
 
+-- name: in_users_function
+-- Of the _context's line for the innermost function. The server's other languages keep only the name of a procedural language as it is.
+(split_part(substring(_context FROM '(?n)^(?:SQL function |.*PL/\w).*'), '(', 1) !~ 'switchback(fn|old|new|ix|sql)_')
+
+-- name: raised_by_user
+(${inUsersFunction} AND split_part(_context, E'\n', 1) ~ '^(?=.*PL/pgSQL).*(RAISE|ASSERT)')
+
 -- name: reason_of_error
--- The server names constraints in class 23, and quotes values elsewhere. Redaction.java says how.
-CASE WHEN SQLSTATE LIKE '23%' THEN SQLERRM
+-- The server names constraints in class 23, and quotes values elsewhere. Redaction.java says how. It needs the error's _context.
+CASE WHEN ${raisedByUser} THEN 'a trigger or function raised SQLSTATE ' || SQLSTATE
+     WHEN SQLSTATE LIKE '23%' THEN SQLERRM
      WHEN SQLSTATE LIKE 'P0%' THEN 'a function of the mapping raised an error'
      ELSE regexp_replace(regexp_replace(SQLERRM, '("|[^ -~]).*("|[^ -~])', '"..."'), ': [-0-9].*', ': ...') END

@@ -33,6 +33,7 @@ DECLARE
   _half integer := cardinality(_keys) / 2;
   _earlier text := concat(current_setting(${lastNote}, true));
   _ignored text;
+  _context text;
 BEGIN
   _ignored := ${code}.store_new(_keys, _records);
   -- A trigger on a new table may have written what the layouts share.
@@ -42,6 +43,7 @@ BEGIN
     WHERE ctid = ANY (ARRAY(SELECT (SELECT t.ctid FROM ${state}.misfits t WHERE ${versionMatches}) FROM unnest(_keys) k));
   END IF;
 EXCEPTION WHEN ${dataErrors} THEN
+  GET STACKED DIAGNOSTICS _context = PG_EXCEPTION_CONTEXT;
   IF _may_postpone AND current_query() IS NOT NULL AND SQLSTATE LIKE '23%' AND ${code}.deferrable_rules(${oldTables}) IS NOT NULL THEN
     PERFORM ${code}.postpone(_keys);
   ELSIF _half > 0 THEN

@@ -140,6 +140,7 @@ DECLARE
   _ignored text := pg_advisory_xact_lock_shared(${structureLock});
   _entries ${feed}.entry[];
   _half integer;
+  _context text;
 BEGIN
   -- Gathered first, because rows that have been returned stay returned when a later one fails.
   _entries := ARRAY(
@@ -152,6 +153,7 @@ BEGIN
 -- Some types report a bad value as if the query were at fault: tsvector as a syntax error, an extension's as an internal one.
 EXCEPTION WHEN ${dataErrors} OR syntax_error OR invalid_name OR name_too_long OR undefined_object OR feature_not_supported
   OR sql_routine_exception OR external_routine_exception OR internal_error THEN
+  GET STACKED DIAGNOSTICS _context = PG_EXCEPTION_CONTEXT;
   IF _parts = '{}' OR SQLSTATE IN ('XX001', 'XX002') OR SQLERRM ~ '^(cache lookup failed|could not open)' THEN
     RAISE;
   END IF;

@@ -3,17 +3,15 @@
 -- name: functions
 -- Why a record is refused, in words that are free of its values. Null if the error is no fault of the record's, and may pass.
 -- SB421 is the fence of another dataset, which a key or trigger has written.
-CREATE FUNCTION ${code}.reason_to_refuse(sqlstate text, sqlerrm text, context text) RETURNS text LANGUAGE sql STABLE AS $switchback$
+CREATE FUNCTION ${code}.reason_to_refuse(sqlstate text, sqlerrm text, _context text) RETURNS text LANGUAGE sql STABLE AS $switchback$
   -- A conflict or a lack of resources says "try later", whoever raises it.
   SELECT CASE WHEN class IN ('40', '53') THEN NULL
-              WHEN raised THEN 'a trigger or function raised SQLSTATE ' || SQLSTATE
+              WHEN ${raisedByUser} THEN ${reasonOfError}
               WHEN SQLSTATE = 'SB421' THEN 'a foreign key or trigger would write another dataset, which this store may not write now'
               WHEN class <> ALL (${systemClasses} || '08'::text) THEN ${reasonOfError}
-              WHEN users AND class NOT IN ('08', '25', '57', '58', 'XX', 'SB') AND SQLSTATE <> '55P03'
+              WHEN ${inUsersFunction} AND class NOT IN ('08', '25', '57', '58', 'XX', 'SB') AND SQLSTATE <> '55P03'
                 THEN 'a trigger or function failed with SQLSTATE ' || SQLSTATE END
-  FROM left(SQLSTATE, 2) class, substring(context FROM '(?n)^(?:PL/\w+|SQL) function (.*)') innermost,
-       LATERAL (SELECT innermost !~ '^"?switchback(fn|old|new|ix|sql)_' AS users) u,
-       LATERAL (SELECT users AND context ~ '^PL/pgSQL function [^\n]* at (RAISE|ASSERT)(\n|$)' AS raised) r
+  FROM left(SQLSTATE, 2) class
 $switchback$;
 
 -- Rows that this session has written. The server's counts run on across transactions, so only their differences tell anything.
