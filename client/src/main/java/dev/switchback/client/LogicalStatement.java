@@ -13,7 +13,7 @@ final class LogicalStatement extends Facade {
     private final Call creation;
     private final Replay replay = new Replay();
     private final Effects prepared;
-    private final ComputedNames preparedNames;
+    private final SettingNames preparedNames;
     private Effects batched = Effects.NONE;
     private volatile @Nullable Statement statement;
     private @Nullable Session session;
@@ -25,8 +25,7 @@ final class LogicalStatement extends Facade {
         this.creation = creation;
         int firstOption = creation.name().equals("createStatement") ? 0 : 1;
         this.prepared = firstOption == 1 ? SqlText.vet(creation.argument(0, String.class)) : Effects.NONE;
-        this.preparedNames =
-                firstOption == 1 ? ComputedNames.in(creation.argument(0, String.class)) : ComputedNames.NONE;
+        this.preparedNames = firstOption == 1 ? SettingNames.in(creation.argument(0, String.class)) : SettingNames.NONE;
         if (creation.arguments().size() >= firstOption + 2
                 && creation.argument(firstOption + 1, Integer.class) == ResultSet.CONCUR_UPDATABLE) {
             throw SqlFailures.unsupported("an updatable result set would write outside the transaction that read it");
@@ -75,7 +74,7 @@ final class LogicalStatement extends Facade {
             return prepared.and(preparedNames.given(replay::parameter));
         }
         String sql = call.argument(0, String.class);
-        return SqlText.vet(sql).and(ComputedNames.in(sql).given(replay::parameter));
+        return SqlText.vet(sql).and(SettingNames.in(sql).given(replay::parameter));
     }
 
     /** A thread may follow a long statement's notices. */

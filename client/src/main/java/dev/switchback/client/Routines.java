@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Remembers the functions that a connection's SQL has named, to tell from their bodies what they may have done to its session. */
 final class Routines {
@@ -25,7 +26,7 @@ final class Routines {
     // SET also begins a clause of UPDATE, so a plain name counts only where a statement may begin.
     private static final String TOUCHING_THE_SESSION = "SELECT pg_catalog.lower(p.proname), body " + OWN + """
             AND body ~ $$set_config|advisory_lock|[[:<:]]listen[[:>:]]|[[:<:]]temp(orary)?[[:space:]]+table\
-            |(^|[;']|--[^[:cntrl:]]*|[*]/|[[:<:]](begin|atomic|then|else|loop))[[:space:]]*set[[:space:]]$$""";
+            |(^|[;'$]|--[^[:cntrl:]]*|[*]/|[[:<:]](begin|atomic|then|else|loop))[[:space:]]*set[[:space:]]$$""";
 
     // A function that a trigger, default, view or policy uses runs without being named.
     private static final String ARE_ATTACHED = """
@@ -46,11 +47,16 @@ final class Routines {
                OR name IN (SELECT pg_catalog.lower(s.name) FROM pg_catalog.pg_settings s)""";
 
     private final Set<String> named = new HashSet<>();
+    private final Set<String> namedSinceReading = new HashSet<>();
 
     void note(Set<String> calls) {
-        if (named.size() <= MOST_NAMES) {
-            named.addAll(calls);
-        }
+        Stream.of(named, namedSinceReading)
+                .filter(names -> names.size() <= MOST_NAMES)
+                .forEach(names -> names.addAll(calls));
+    }
+
+    void noteSettingsRead() {
+        namedSinceReading.clear();
     }
 
     /** Reads the functions of this connection's server. */
@@ -88,14 +94,23 @@ final class Routines {
 
         /** Whether the connection may have run one that does this, directly or through others. */
         boolean mayHaveRun(Predicate<Effects> harmful) throws SQLException {
+            return mayHaveRun(harmful, named);
+        }
+
+        /** Whether one may have made a setting since the settings were last read. */
+        boolean mayHaveOutdatedSettings() throws SQLException {
+            return mayHaveRun(each -> !each.variables().isEmpty(), namedSinceReading);
+        }
+
+        private boolean mayHaveRun(Predicate<Effects> harmful, Set<String> called) throws SQLException {
             Set<String> seen = new HashSet<>();
             Set<String> next = effects.entrySet().stream()
                     .filter(each -> harmful.test(each.getValue()))
                     .map(Map.Entry::getKey)
                     .collect(Collectors.toSet());
             while (seen.addAll(next)) {
-                if (named.size() > MOST_NAMES
-                        || !Collections.disjoint(named, next)
+                if (called.size() > MOST_NAMES
+                        || !Collections.disjoint(called, next)
                         || !texts(connection, ARE_ATTACHED, next).isEmpty()) {
                     return true;
                 }

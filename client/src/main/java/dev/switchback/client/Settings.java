@@ -132,9 +132,9 @@ final class Settings {
 
     /** For a session that could not be asked. Only the next server's functions can tell what it may have held. */
     void inheritUnseen(Session next) throws SQLException {
-        // One that the application has named is taken to be as it was last read.
-        untraceable |= routines.on(next.connection())
-                .mayHaveRun(effects -> effects.has(Effects.Kind.UNTRACEABLE)
+        Routines.Touching functions = routines.on(next.connection());
+        untraceable |= functions.mayHaveOutdatedSettings()
+                || functions.mayHaveRun(effects -> effects.has(Effects.Kind.UNTRACEABLE)
                         || effects.has(Effects.Kind.ANCHORS)
                         || !variables.containsAll(effects.variables()));
     }
@@ -162,6 +162,7 @@ final class Settings {
 
     private void readVariables(Connection connection) throws SQLException {
         Map<String, @Nullable String> values = SessionState.valuesOf(variables, connection);
+        routines.noteSettingsRead();
         // A pool resets only what it has seen set, so the calls are kept too. The values then override them.
         undoable.forEach(this::note);
         values.forEach((name, value) -> put(name, on -> SessionState.write(on, name, value)));

@@ -1,5 +1,6 @@
 package dev.switchback.client;
 
+import dev.switchback.protocol.Backoff;
 import dev.switchback.protocol.data.SettleRequest;
 import dev.switchback.protocol.data.SqlTicket;
 import java.sql.SQLException;
@@ -16,6 +17,9 @@ import java.util.concurrent.ConcurrentHashMap;
 final class Settler {
     // The transaction that waits for a probe holds the fence, which a detach needs.
     private static final Duration PROBE_WAIT = Duration.ofMillis(250);
+
+    // Plain SQL that writes faster than the other store takes it makes a backlog with no end.
+    private static final Duration BACKLOG_WAIT = Duration.ofMinutes(10);
 
     private final Dataset dataset;
     private final Set<Integer> failingLinks = ConcurrentHashMap.newKeySet();
@@ -99,7 +103,7 @@ final class Settler {
     private Optional<SwitchbackException> settleNow(SettleRequest request) {
         int link = request.part().shard();
         try {
-            dataset.settle(request);
+            settleBehindAnyBacklog(request);
             if (request.concernsWrites()) {
                 failingLinks.remove(link);
             }
@@ -111,6 +115,24 @@ final class Settler {
                 failingLinks.add(link);
             }
             return Optional.of(failure);
+        }
+    }
+
+    /** A large statement takes as long to reach the other store as it takes, and those behind it wait too. */
+    private void settleBehindAnyBacklog(SettleRequest request) {
+        Backoff backoff = new Backoff(BACKLOG_WAIT);
+        while (true) {
+            try {
+                dataset.settle(request);
+                return;
+            } catch (UnavailableException late) {
+                if (request.probe()
+                        || !late.code().equals(SettleRequest.BACKLOG)
+                        || backoff.isOver()
+                        || !Routers.pause(backoff)) {
+                    throw late;
+                }
+            }
         }
     }
 

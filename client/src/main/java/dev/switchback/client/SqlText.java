@@ -25,7 +25,7 @@ final class SqlText {
     private static final Pattern SET_ISOLATION =
             Pattern.compile("(?i)\\s*+SET\\s++(?:LOCAL\\s++)?TRANSACTION\\s[^;]{0,40}?"
                     + "(ISOLATION\\s++LEVEL\\s++(?:SERIALIZABLE|REPEATABLE\\s++READ|READ\\s++(?:UN)?COMMITTED))");
-    private static final Pattern SET_CONFIG = Pattern.compile("(?i)set_config\\s*+\\(\\s*+'++([\\w.]++)'");
+    private static final Pattern SET_CONFIG = Pattern.compile("(?i)set_config\"?+\\s*+\\(\\s*+'++([\\w.]++)'");
     private static final Pattern SESSION_LOCK = Pattern.compile("(?i)advisory_(?:un)?lock");
     private static final String NAME = "(?:\"[^\"]{1,63}+\"|(?<![\\p{L}\\d_$])[\\p{L}\\d_$]++)";
     private static final Pattern CALL =
@@ -33,7 +33,7 @@ final class SqlText {
     private static final Pattern SET_IN_A_BODY = Pattern.compile(
             "(?i)\\bset\\s++(?:session\\s++)?(?:role\\b(?!\\s*+=)|time\\s++zone|authorization|[\\w.\"]++(?=\\s*+(?:=|to\\b)))");
     private static final Pattern COMPUTED_SET = Pattern.compile(
-            "(?i)\\bexecute\\s++(?:format\\s*+\\(\\s*+)?'\\s*+set\\s++(?:session\\s++)?[\\w.]*+(?:%|'\\s*+\\|\\|)");
+            "(?i)\\bexecute\\s++(?:format\\s*+\\(\\s*+)?e?'\\s*+set\\s++(?:session\\s++)?[\\w.]*+(?:%|'\\s*+\\|\\|)");
     private static final Pattern ANCHOR_IN_A_BODY = Pattern.compile("(?i)\\b(?:listen|temp(?:orary)?\\s++table)\\s");
     private static final Set<String> OFTEN_SET = Set.of("role", "session_authorization", "search_path", "timezone");
     private static final Set<String> TEMPORARY = Set.of("temp", "temporary", "pg_temp");
@@ -74,11 +74,14 @@ final class SqlText {
 
     /** Of procedural code, in which a statement may also stand in a string. Some of the variables may be columns. */
     static Effects ofBody(String body) {
-        Effects effects = ofCallsIn(body).and(ComputedNames.in(body).given(parameter -> null));
+        Effects effects = Effects.NONE;
+        for (String code : List.of(body, body.replaceAll(DOLLAR_QUOTE, " "))) {
+            effects = effects.and(ofCallsIn(code)).and(SettingNames.in(code).given(parameter -> null));
+        }
         for (Matcher set = SET_IN_A_BODY.matcher(body); set.find(); ) {
             effects = effects.and(settingNamedBy(words(set.group(), TELLING_WORDS)));
         }
-        if (COMPUTED_SET.matcher(body).find()) {
+        if (COMPUTED_SET.matcher(body.replaceAll(DOLLAR_QUOTE, "'")).find()) {
             effects = effects.and(Effects.of(Kind.UNTRACEABLE));
         }
         return ANCHOR_IN_A_BODY.matcher(body).find() ? effects.and(Effects.of(Kind.ANCHORS)) : effects;
@@ -106,7 +109,7 @@ final class SqlText {
         }
         Effects effects = Effects.calling(calls);
         for (Matcher call = SET_CONFIG.matcher(sql); call.find(); ) {
-            if (!ComputedNames.isLocal(sql.substring(call.start()))) {
+            if (!SettingNames.isLocal(sql.substring(sql.indexOf('(', call.start()) + 1))) {
                 effects = effects.and(Effects.on(call.group(1).toLowerCase(Locale.ROOT)));
             }
         }
@@ -200,8 +203,7 @@ final class SqlText {
 
     /** Another plain name after SET is more likely a column's. If it is a setting's, the session tells so when it is left. */
     private static Effects ofBlock(String sql) {
-        return ofBody(sql.replaceAll(DOLLAR_QUOTE, " "))
-                .keeping(name -> name.contains(".") || OFTEN_SET.contains(name));
+        return ofBody(sql).keeping(name -> name.contains(".") || OFTEN_SET.contains(name));
     }
 
     private static Effects settingNamedBy(List<String> words) {

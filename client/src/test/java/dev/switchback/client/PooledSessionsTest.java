@@ -40,6 +40,8 @@ class PooledSessionsTest extends SqlFixture {
                 CREATE FUNCTION claim(job int) RETURNS boolean RETURN pg_try_advisory_lock(job);
                 CREATE FUNCTION keep(name text) RETURNS text RETURN set_config('app.' || name, 'x', false);
                 CREATE FUNCTION keep_tenant() RETURNS text LANGUAGE sql AS $$ SELECT keep('tenant') $$;
+                CREATE FUNCTION act_by_set() RETURNS void LANGUAGE plpgsql AS $$ BEGIN EXECUTE $q$SET my.tenant = 'acme'$q$; END $$;
+                CREATE FUNCTION keep_by_dollars(name text) RETURNS void LANGUAGE plpgsql AS $$ BEGIN EXECUTE format($q$SET my.%I = 1$q$, name); END $$;
                 CREATE FUNCTION keep_by_set(name text) RETURNS void LANGUAGE plpgsql AS $$ BEGIN EXECUTE format('SET app.%I = 1', name); END $$"""));
     }
 
@@ -98,6 +100,9 @@ class PooledSessionsTest extends SqlFixture {
             SELECT become('pg_monitor')                     | SELECT current_user                  | pg_monitor
             SELECT act_for('acme')                          | SELECT current_setting('app.tenant') | acme
             SELECT "set-tenant"()                           | SELECT current_setting('app.tenant') | acme
+            SELECT act_by_set()                             | SELECT current_setting('my.tenant')  | acme
+            SELECT "set_config"('own.one', 'a', false)      | SELECT current_setting('own.one')    | a
+            SELECT set_config(/**/ 'own.größe', 'b', false) | SELECT current_setting('own.größe')  | b
             SELECT go_east()                                | SHOW TimeZone                        | Asia/Tokyo
             DO $$ BEGIN SET app.tenant = 'acme'; END $$     | SELECT current_setting('app.tenant') | acme
             DO $$ BEGIN SET work_mem = '9MB'; END $$        | SHOW work_mem                        | 9MB
@@ -153,6 +158,8 @@ class PooledSessionsTest extends SqlFixture {
                 "CREATE TEMP TABLE notes (id int)",
                 "SELECT keep_tenant()",
                 "SELECT keep_by_set('tenant')",
+                "SELECT keep_by_dollars('tenant')",
+                "SELECT \"set_config\"('own.' || 'one', 'x', false)",
                 "DO $$ BEGIN PERFORM set_config('app.' || 'tenant', 'x', false); END $$"
             })
     void whatCannotFollowClosesTheConnection(String sql) throws SQLException {
@@ -170,6 +177,20 @@ class PooledSessionsTest extends SqlFixture {
     void soDoesWhatALostSessionMayHaveHeld(String sql) throws SQLException {
         try (Connection connection = both().getConnection()) {
             run(connection, sql);
+            main.endSessions();
+            assertState("08003", () -> database(connection));
+        }
+    }
+
+    @Test
+    void aLostSessionsSettingIsKnownOnlyIfItWasReadAfterTheFunctionRan() throws SQLException {
+        try (Connection connection = both().getConnection()) {
+            run(connection, "SELECT act_for('first')");
+            run(connection, "SET app.tenant = 'acme'");
+            main.endSessions();
+            assertThat(one(connection, "SELECT current_setting('app.tenant')")).isEqualTo("acme");
+
+            run(connection, "SELECT act_for('rival')");
             main.endSessions();
             assertState("08003", () -> database(connection));
         }

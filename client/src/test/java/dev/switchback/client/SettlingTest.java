@@ -15,6 +15,7 @@ import java.sql.Savepoint;
 import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.postgresql.PGConnection;
 
@@ -67,6 +68,16 @@ class SettlingTest extends SqlFixture {
             assertThat(FakeShard.texts(connection, "SHOW transaction_isolation"))
                     .containsExactly("read committed");
         }
+    }
+
+    @Test
+    void aBacklogIsWaitedForBeyondTheTimeForRetries() throws SQLException {
+        AtomicInteger asked = new AtomicInteger();
+        router.usual = _ -> asked.incrementAndGet() % 15 == 0 ? FakeRouter.OK : Reply.problem(503, "backlog");
+        try (Connection connection = both().getConnection()) {
+            insert(connection, 1);
+        }
+        assertThat(asked).hasValue(15);
     }
 
     @Test

@@ -9,6 +9,7 @@ import dev.switchback.protocol.ProblemException;
 import dev.switchback.protocol.Route;
 import dev.switchback.protocol.data.DataReply;
 import dev.switchback.protocol.data.RecordResult;
+import dev.switchback.protocol.data.SettleRequest;
 import dev.switchback.protocol.routing.DatasetRoutes;
 import dev.switchback.protocol.search.SearchReply;
 import dev.switchback.protocol.search.SearchRequest;
@@ -123,7 +124,7 @@ final class Forwarder {
         private final Safety safety;
         private final Budget.Share share;
         private Duration passOverAfter = REFUSING_BEFORE_NEXT_AGENT;
-        private @Nullable Problem mirrorUnavailable;
+        private @Nullable Problem ofOtherStore;
         private int agentsSkipped;
 
         /** A read leaves a hanging agent early only once. Where all of them are slow, it would never wait for an answer. */
@@ -197,8 +198,9 @@ final class Forwarder {
                 // an outage.
                 result.fail(new ProblemException(problem));
             } else if (problem.status() == 503) {
-                if (problem.code().equals(Blocker.MIRROR_UNAVAILABLE)) {
-                    mirrorUnavailable = problem;
+                if (problem.code().equals(Blocker.MIRROR_UNAVAILABLE)
+                        || problem.code().equals(SettleRequest.BACKLOG)) {
+                    ofOtherStore = problem;
                 }
                 if (backoff.elapsed().compareTo(passOverAfter) >= 0) {
                     passOverAfter = backoff.elapsed().plus(REFUSING_BEFORE_NEXT_AGENT);
@@ -242,9 +244,9 @@ final class Forwarder {
         }
 
         private void giveUp(String why) {
-            if (mirrorUnavailable != null) {
-                // It tells the operator what to do, so it outranks whatever a spare agent said after it.
-                result.fail(new ProblemException(mirrorUnavailable));
+            if (ofOtherStore != null) {
+                // It tells the operator or the client what to do, so it outranks whatever a spare agent said after it.
+                result.fail(new ProblemException(ofOtherStore));
             } else {
                 result.fail(new ProblemException(
                         503,

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
@@ -66,9 +67,18 @@ public record IndexConfirmer(Supplier<List<IndexCourier>> couriers) implements C
         if (request.probe()) {
             return CompletableFuture.completedFuture(refusalOfWrites().orElse(done));
         }
+        List<BooleanSupplier> progress = couriers.get().stream()
+                .map(courier -> courier.outage().progress())
+                .toList();
         return IndexCourier.settleAll(couriers.get().stream(), List.of(), Map.of(), Pending.PATIENCE)
-                .handle((_, late) ->
-                        late == null ? done : DataReply.failed(503, Blocker.MIRROR_UNAVAILABLE, unconfirmed()));
+                .handle((_, late) -> {
+                    if (late == null) {
+                        return done;
+                    }
+                    return refusalOfWrites().isEmpty() && progress.stream().anyMatch(BooleanSupplier::getAsBoolean)
+                            ? BACKLOG
+                            : DataReply.failed(503, Blocker.MIRROR_UNAVAILABLE, unconfirmed());
+                });
     }
 
     /** A store that speaks of a mirror is ahead of this agent's orders. */

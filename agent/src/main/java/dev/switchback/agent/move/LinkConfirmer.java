@@ -21,6 +21,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -152,13 +153,16 @@ final class LinkConfirmer implements Confirmer {
     /** For an SQL transaction that has committed at this end. It may block. */
     DataReply settle(SettleRequest request) throws InterruptedException {
         List<Epoch> epochs = request.part().epochs();
+        BooleanSupplier progress = end.courier().outage().progress();
         Outbox.Taken taken;
         try {
             taken = end.courier()
                     .settle(end.courier().trouble().isPresent() ? SQL_PATIENCE.dividedBy(8) : SQL_PATIENCE)
                     .get();
         } catch (ExecutionException late) {
-            return mirrorUnavailable("the other store has not confirmed it" + because());
+            return progress.getAsBoolean()
+                    ? BACKLOG
+                    : mirrorUnavailable("the other store has not confirmed it" + because());
         }
         boolean wrote = request.transaction() != 0;
         if (epochs.stream()

@@ -2,6 +2,7 @@ package dev.switchback.agent.traffic;
 
 import dev.switchback.protocol.data.DataReply;
 import dev.switchback.protocol.data.ListRequest;
+import dev.switchback.protocol.data.SettleRequest;
 import dev.switchback.stores.api.Answers;
 import java.util.List;
 import java.util.Optional;
@@ -10,6 +11,8 @@ import java.util.function.Function;
 
 /** Stands between a store's answers and their clients, where another store must agree first. */
 public interface Confirmer {
+    DataReply BACKLOG =
+            DataReply.failed(503, SettleRequest.BACKLOG, "the other store is still working through a backlog");
 
     /** Present while a write could not be acknowledged, and so should not be sent. */
     Optional<DataReply> refusalOfWrites();

@@ -3,6 +3,7 @@ package dev.switchback.agent.traffic;
 import dev.switchback.stores.api.StoreException;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -68,6 +69,12 @@ public final class Outage {
     /** How many calls have ever succeeded. */
     synchronized long answers() {
         return answers;
+    }
+
+    /** Tells later whether the receiver has taken something since now, and is not failing. */
+    public BooleanSupplier progress() {
+        long before = answers();
+        return () -> answers() > before && !hasFailed();
     }
 
     /** Whether calls have failed again and again for this long, which no slowness explains. */

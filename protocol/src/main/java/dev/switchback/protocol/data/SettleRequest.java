@@ -18,6 +18,9 @@ import dev.switchback.protocol.LayoutId;
  */
 public record SettleRequest(
         String dataset, LayoutId layout, long mark, SqlTicket.Part part, long transaction, boolean probe) {
+    /** The code of a 503 that says to ask again, because the other store is well and is working through earlier writes. */
+    public static final String BACKLOG = "backlog";
+
     public static final String PATH = "/v1/settle";
 
     /** Reads wait for no search index, so the answer for a reader says nothing of writes. */

@@ -4,34 +4,38 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 import java.util.function.IntFunction;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A statement's calls of {@code set_config} that may outlast the transaction, and do not spell out the setting's name.
+ * The names in a statement's calls of {@code set_config} that may outlast the transaction.
  * The server lists no custom settings, so one can be read back only by its name.
  *
+ * @param spelled those that are literals
  * @param parameters the numbers of those that give a name
  * @param unknowable some name is an expression, whose value only the server sees
  */
-record ComputedNames(List<Integer> parameters, boolean unknowable) {
-    static final ComputedNames NONE = new ComputedNames(List.of(), false);
+record SettingNames(List<String> spelled, List<Integer> parameters, boolean unknowable) {
+    static final SettingNames NONE = new SettingNames(List.of(), List.of(), false);
 
     private static final int LONGEST_CALL = 200;
+    private static final Set<String> FUNCTION = Set.of("set_config", "\"set_config\"");
     private static final Pattern MENTION = Pattern.compile("(?i)set_config");
     private static final Pattern PLAIN_NAME = Pattern.compile("(\\?|'[^']*+')( : : \\w++)?");
     private static final Pattern LOCAL = Pattern.compile("(true|'t'|'true')( : : \\w++)?");
 
-    static ComputedNames in(String sql) {
+    static SettingNames in(String sql) {
         if (!MENTION.matcher(sql).find()) {
             return NONE;
         }
         List<String> words = SqlText.words(sql, Integer.MAX_VALUE);
+        List<String> spelled = new ArrayList<>();
         List<Integer> parameters = new ArrayList<>();
         boolean unknowable = false;
         for (int at = 0; at + 1 < words.size(); at++) {
-            if (!words.get(at).equals("set_config") || !words.get(at + 1).equals("(")) {
+            if (!FUNCTION.contains(words.get(at)) || !words.get(at + 1).equals("(")) {
                 continue;
             }
             List<String> arguments = arguments(words.subList(at + 2, words.size()));
@@ -42,15 +46,16 @@ record ComputedNames(List<Integer> parameters, boolean unknowable) {
                 unknowable = true;
             } else if (arguments.get(0).startsWith("?")) {
                 parameters.add(Collections.frequency(words.subList(0, at), "?") + 1);
+            } else {
+                spelled.add(arguments.get(0).split("'", -1)[1]);
             }
         }
-        return new ComputedNames(parameters, unknowable);
+        return new SettingNames(spelled, parameters, unknowable);
     }
 
-    /** Whether the call with which this SQL begins lasts only for the transaction. */
-    static boolean isLocal(String fromCall) {
-        List<String> words = SqlText.words(fromCall, LONGEST_CALL);
-        return isLocal(arguments(words.subList(2, words.size())));
+    /** Whether the call with whose arguments this SQL begins lasts only for the transaction. */
+    static boolean isLocal(String fromArguments) {
+        return isLocal(arguments(SqlText.words(fromArguments, LONGEST_CALL)));
     }
 
     private static boolean isLocal(List<String> arguments) {
@@ -58,7 +63,7 @@ record ComputedNames(List<Integer> parameters, boolean unknowable) {
     }
 
     Effects given(IntFunction<@Nullable Object> values) {
-        Effects effects = unknowable ? Effects.of(Effects.Kind.UNTRACEABLE) : Effects.NONE;
+        Effects effects = unknowable ? Effects.of(Effects.Kind.UNTRACEABLE) : Effects.on(spelled);
         for (int parameter : parameters) {
             effects = effects.and(
                     values.apply(parameter) instanceof String name
