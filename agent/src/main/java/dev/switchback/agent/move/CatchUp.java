@@ -55,7 +55,7 @@ final class CatchUp {
         Standing ofOld = old.fences().read().orElse(null);
         if (ofOld != null && !fencedAt.equals(epoch)) {
             if (epoch.isAfter(ofOld.highestEpoch())) {
-                old.fences().suspend(epoch, ShardFacts.oldBootOf(boot), attempt);
+                old.fences().suspend(epoch, ShardFacts.oldBootOf(boot), attempt.insisting());
             }
             fencedAt = epoch;
             return;
@@ -66,7 +66,7 @@ final class CatchUp {
             old.installed(dataset, attempt);
         } else if (!ShardFacts.newBootOf(boot).isEmpty() && ofOld.suspended() && isAt(ofOld, epoch)) {
             if (!isAt(ofNew, epoch)) {
-                ofNew = next.fences().beginReadmit(epoch, ShardFacts.newBootOf(boot), attempt);
+                ofNew = next.fences().beginReadmit(epoch, ShardFacts.newBootOf(boot), attempt.insisting());
             }
             if (!isAt(ofNew, epoch)) {
                 throw StoreException.notReady(next.name() + " has restarted, or has later orders");
@@ -88,7 +88,7 @@ final class CatchUp {
                 ends.both().forEach(end -> end.side().warmCourier());
                 sentAt = epoch;
             }
-            old.fences().resume(epoch, attempt);
+            old.fences().resume(epoch, attempt.insisting());
         }
         if (ofNew.reconciling()) {
             // Each write since has been posted, so this pass misses none that the one before it did.

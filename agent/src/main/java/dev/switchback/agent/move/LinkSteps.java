@@ -19,7 +19,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Carries out a link's latest intent. It starts from the fences as they are, and each step is a compare-and-set in one
- * store, so it may stop or be repeated at any point, and several agents may run it at once.
+ * store, so it may stop or be repeated at any point, and several agents may run it at once. A store waits for the
+ * application only to change a slice that is open there. Where that is not an intent's first step, the store is held beforehand.
  */
 final class LinkSteps {
 
@@ -55,7 +56,7 @@ final class LinkSteps {
         Standing ofOld = old.installed(dataset, attempt);
         boolean contracting = stage == MigrationOrders.Stage.CONTRACTING;
         if (orders.readmit()) {
-            readmit(ofOld, contracting);
+            readmit(ofOld, ofNew, contracting);
         } else if (!ofOld.valid() || !ofNew.valid() || ofOld.alone()) {
             return;
         } else if (!contracting) {
@@ -63,10 +64,23 @@ final class LinkSteps {
             handOver(next, ofOld);
         }
         if (contracting) {
+            contract(ofOld);
+        }
+    }
+
+    private void contract(Standing ofOld) {
+        // An agent that stopped half way has left nothing served.
+        LockAttempt locks = orders.epoch().isAfter(ofOld.highestEpoch()) ? attempt : attempt.insisting();
+        try (Fences.Hold held = next.fences().hold(locks)) {
             // Once the old store has passed the epoch, it vouches for no read and serves no list.
             requireAt(old.fences().close(everySlice(), attempt), everySlice());
-            next.fences().contract(orders.epoch(), attempt);
+            held.fences().contract(orders.epoch(), attempt);
         }
+    }
+
+    /** Holds this end if taking it to these epochs would wait for the application. */
+    private Fences.Hold holdIfOpen(End end, Standing standing, List<Epoch> epochs) {
+        return standing.isOpenBelow(epochs) ? end.fences().hold(attempt) : Fences.Hold.none(end.fences());
     }
 
     /** Takes from this end the slices that the orders give to the other. */
@@ -82,33 +96,43 @@ final class LinkSteps {
         // Before the close too, so that the closed time is a few round trips, and so that a mirror which refuses closes
         // nothing.
         from.courier().drain();
-        requireAt(from.fences().close(epochs, attempt), epochs);
-        // An outbox that is empty at any other epoch may be that of a restored disk.
-        if (!areAt(from.courier().drain().epochs(), epochs)) {
-            throw overtaken();
+        // It has the slices still, if their handoff to the other end was called off before it began.
+        try (Fences.Hold held = holdIfOpen(to, ofTarget, epochs)) {
+            requireAt(from.fences().close(epochs, attempt), epochs);
+            // An outbox that is empty at any other epoch may be that of a restored disk.
+            if (!areAt(from.courier().drain().epochs(), epochs)) {
+                throw overtaken();
+            }
+            if (to.equals(next)) {
+                // The gate saw an earlier look. Without a verdict the new store declines, and the old one opens again.
+                next.side().requireBasis(old.side().basis());
+            }
+            open(held.fences(), epochs, Fences.Occasion.HANDOFF);
         }
-        if (to.equals(next)) {
-            // The gate saw an earlier look. Without a verdict the new store declines, and the old one opens again.
-            next.side().requireBasis(old.side().basis());
-        }
-        open(to, epochs, Fences.Occasion.HANDOFF);
     }
 
-    private void readmit(Standing before, boolean contracting) throws InterruptedException {
+    private void readmit(Standing before, Standing newBefore, boolean contracting) throws InterruptedException {
         Epoch epoch = orders.epoch();
-        String boot = Objects.requireNonNull(orders.boot());
-        Standing ofNew = next.fences().beginReadmit(epoch, ShardFacts.newBootOf(boot), attempt);
-        requireReadmit(ofNew);
-        if (before.suspended()) {
-            next.fences().forgetVerdict(epoch);
-        } else if (before.valid() && before.alone()) {
+        if (!before.suspended() && before.valid() && before.alone()) {
             // The new store has never been its mirror, so there is nothing to reconcile, and no need to close.
+            beginReadmitOfNew(attempt);
             next.fences().endReadmit(epoch, before);
             ends.both().forEach(end -> end.side().warmCourier());
             old.fences().attach(epoch, attempt);
             return;
         }
-        Standing ofOld = old.fences().beginReadmit(epoch, ShardFacts.oldBootOf(boot), attempt);
+        boolean served = isServed(before, newBefore);
+        LockAttempt locks = served ? attempt : attempt.insisting();
+        Standing ofNew;
+        Standing ofOld;
+        try (Fences.Hold held = served ? holdIfOpen(old, before, everySlice()) : Fences.Hold.none(old.fences())) {
+            ofNew = beginReadmitOfNew(locks);
+            if (before.suspended()) {
+                next.fences().forgetVerdict(epoch);
+            }
+            ofOld = held.fences()
+                    .beginReadmit(epoch, ShardFacts.oldBootOf(Objects.requireNonNull(orders.boot())), locks);
+        }
         requireAt(ofOld, everySlice());
         if (ofOld.reconciling() && ofNew.reconciling()) {
             requireReadmit(ofOld);
@@ -129,16 +153,34 @@ final class LinkSteps {
         }
         ofNew = next.fences().endReadmit(epoch, ofOld);
         ofOld = old.fences().endReadmit(epoch, ofNew);
-        open(next, owedTo(next, ofNew), contracting ? Fences.Occasion.CONTRACT : Fences.Occasion.READMIT);
-        open(old, owedTo(old, ofOld), Fences.Occasion.READMIT);
+        open(next.fences(), owedTo(next, ofNew), contracting ? Fences.Occasion.CONTRACT : Fences.Occasion.READMIT);
+        open(old.fences(), owedTo(old, ofOld), Fences.Occasion.READMIT);
+    }
+
+    private Standing beginReadmitOfNew(LockAttempt locks) {
+        Standing ofNew = next.fences()
+                .beginReadmit(orders.epoch(), ShardFacts.newBootOf(Objects.requireNonNull(orders.boot())), locks);
+        requireReadmit(ofNew);
+        return ofNew;
+    }
+
+    /** Whether each slice is open in one store, and has its mirror in the other. */
+    private static boolean isServed(Standing ofOld, Standing ofNew) {
+        return ofOld.valid()
+                && ofNew.valid()
+                && IntStream.range(0, ofOld.fences().size()).allMatch(bucket -> {
+                    Standing.Fence inOld = ofOld.fences().get(bucket);
+                    Standing.Fence inNew = ofNew.fences().get(bucket);
+                    return inOld.epoch().equals(inNew.epoch()) && inOld.authority() != inNew.authority();
+                });
     }
 
     /** Where the new store declines, the old one opens in its place. */
-    private void open(End end, List<Epoch> epochs, Fences.Occasion occasion) {
+    private void open(Fences fences, List<Epoch> epochs, Fences.Occasion occasion) {
         if (isEmpty(epochs)) {
             return;
         }
-        Standing opened = end.fences().open(epochs, occasion, attempt);
+        Standing opened = fences.open(epochs, occasion, attempt);
         List<Epoch> declined = eachSlice(bucket ->
                 opened.valid() && opened.fences().get(bucket).declined().equals(epochs.get(bucket))
                         ? epochs.get(bucket)
@@ -149,14 +191,18 @@ final class LinkSteps {
     }
 
     private void detach() throws InterruptedException {
-        old.installed(dataset, attempt);
-        if (Objects.requireNonNull(Objects.requireNonNull(dataset.migration()).move())
-                .drainFirst()) {
-            // Only so that the writes in flight get an answer. Every acknowledged one is in the old store already.
-            Thread.startVirtualThread(this::closeAndDrainNew).join(LAST_DRAIN);
-        }
-        if (orders.boot() != null) {
-            old.fences().detach(orders.epoch(), ShardFacts.oldBootOf(orders.boot()), attempt);
+        Standing ofOld = old.installed(dataset, attempt);
+        boolean drainFirst = Objects.requireNonNull(
+                        Objects.requireNonNull(dataset.migration()).move())
+                .drainFirst();
+        try (Fences.Hold held = drainFirst ? holdIfOpen(old, ofOld, everySlice()) : Fences.Hold.none(old.fences())) {
+            if (drainFirst) {
+                // Only so that the writes in flight get an answer. Every acknowledged one is in the old store already.
+                Thread.startVirtualThread(this::closeAndDrainNew).join(LAST_DRAIN);
+            }
+            if (orders.boot() != null) {
+                held.fences().detach(orders.epoch(), ShardFacts.oldBootOf(orders.boot()), attempt.insisting());
+            }
         }
     }
 

@@ -30,6 +30,9 @@ public record PatientStep(
     /** Where our own statements take this long, the application's transactions are slow too, and each try is dear. */
     private static final Duration SLOW_TRY = Duration.ofSeconds(2);
 
+    /** For a step that ends an outage. It is less than a session waits for a reply. */
+    private static final Duration LONGEST_INSISTENCE = Duration.ofSeconds(15);
+
     private static final Duration WORTH_TELLING = Duration.ofMillis(500);
     private static final Duration POLL = Duration.ofMillis(10);
 
@@ -42,11 +45,12 @@ public record PatientStep(
     public void run(Step step) throws InterruptedException {
         Duration patience = FIRST_PATIENCE;
         Duration lastOutlasted = Duration.ZERO;
+        Duration needed = Duration.ZERO;
         long began = System.nanoTime();
         for (int number = 0; wanted.getAsBoolean(); number++) {
             long tryBegan = System.nanoTime();
             try {
-                step.accept(new LockAttempt(number, patience));
+                step.accept(new LockAttempt(number, patience).needing(needed));
                 return;
             } catch (StoreException e) {
                 if (e.kind() != StoreException.Kind.CONTENDED) {
@@ -57,6 +61,7 @@ public record PatientStep(
                 // One slow transaction says nothing of the next, but two in a row do.
                 patience = next(patience, number, took, outlasted, Collections.min(List.of(outlasted, lastOutlasted)));
                 lastOutlasted = outlasted;
+                needed = toOutlast(took.plus(outlasted));
                 Thread.sleep(patience);
             }
         }
@@ -73,6 +78,13 @@ public record PatientStep(
         boolean onlyMoreWillDo =
                 slowMachine && patience.compareTo(LONGEST_PATIENCE) >= 0 && outlasted.compareTo(LAST_RESORT) < 0;
         return Collections.min(List.of(needed.multipliedBy(2), onlyMoreWillDo ? LAST_RESORT : LONGEST_PATIENCE));
+    }
+
+    /** Behind transactions that no wait of ours could outlast, a longer wait would only stall the writers. */
+    static Duration toOutlast(Duration lasted) {
+        return lasted.compareTo(LONGEST_INSISTENCE) > 0
+                ? Duration.ZERO
+                : Collections.min(List.of(lasted.multipliedBy(2), LONGEST_INSISTENCE));
     }
 
     private Duration outlast(List<Holder> holders, long stepBegan) throws InterruptedException {

@@ -3,6 +3,7 @@ package dev.switchback.agent.worker;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.switchback.stores.api.Holder;
+import dev.switchback.stores.api.LockAttempt;
 import dev.switchback.stores.api.Sessions;
 import dev.switchback.stores.api.StoreException;
 import java.time.Duration;
@@ -58,12 +59,26 @@ class PatientStepTest {
                 .isEqualTo(limit);
     }
 
-    /** Each figure fails one try, with a holder that is seen for so many looks. */
+    @Test
+    void aStepThatEndsAnOutageWaitsTwiceAsLongAsTheLastHoldersTook() throws InterruptedException {
+        List<LockAttempt> tries = tries(30);
+        assertThat(tries.getFirst().insisting().patience()).hasMillis(25);
+        assertThat(tries.getLast().insisting().patience()).isGreaterThan(Duration.ofMillis(500));
+        assertThat(PatientStep.toOutlast(Duration.ofSeconds(3))).hasSeconds(6);
+        assertThat(PatientStep.toOutlast(Duration.ofSeconds(10))).hasSeconds(15);
+        assertThat(PatientStep.toOutlast(Duration.ofMinutes(1))).isZero();
+    }
+
     private static List<Duration> patienceOfTries(int... looks) throws InterruptedException {
+        return tries(looks).stream().map(LockAttempt::patience).toList();
+    }
+
+    /** Each figure fails one try, with a holder that is seen for so many looks. */
+    private static List<LockAttempt> tries(int... looks) throws InterruptedException {
         Lingering server = new Lingering();
-        List<Duration> tries = new ArrayList<>();
+        List<LockAttempt> tries = new ArrayList<>();
         new PatientStep(server, _ -> {}, () -> true, () -> false).run(attempt -> {
-            tries.add(attempt.patience());
+            tries.add(attempt);
             if (attempt.number() < looks.length) {
                 server.looksLeft = looks[attempt.number()];
                 throw new StoreException(StoreException.Kind.CONTENDED, "held_up", "", null).heldUpBy(List.of(SLOW));

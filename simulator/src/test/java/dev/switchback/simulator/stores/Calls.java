@@ -1,5 +1,6 @@
 package dev.switchback.simulator.stores;
 
+import dev.switchback.stores.api.Fences;
 import dev.switchback.stores.api.StoreDriver;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
@@ -16,6 +17,10 @@ public final class Calls {
         return type.cast(Proxy.newProxyInstance(
                 type.getClassLoader(), new Class<?>[] {type}, (proxy, method, arguments) -> {
                     Object[] given = arguments == null ? new Object[0] : arguments;
+                    // A simulated transaction is one step, so none is ever in the way.
+                    if (method.getReturnType() == Fences.Hold.class) {
+                        return Fences.Hold.none((Fences) proxy);
+                    }
                     if (method.getDeclaringClass() != Object.class) {
                         return handler.apply(method, given);
                     }

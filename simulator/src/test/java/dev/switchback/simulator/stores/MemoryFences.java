@@ -11,6 +11,11 @@ import java.util.Optional;
 /** Follows move_fences.sql, for tables with no sequences. */
 record MemoryFences(MemorySide side) implements Fences {
     @Override
+    public Hold hold(LockAttempt attempt) {
+        return Hold.none(this);
+    }
+
+    @Override
     public Optional<Standing> read() {
         if (!side.isThisMove()) {
             return Optional.empty();

@@ -20,6 +20,24 @@ public interface Fences {
         CONTRACT
     }
 
+    /**
+     * Keeps the application out of a store until it is closed. The first step that is taken through {@code fences} ends it too,
+     * and waits for no transaction. A hold may lapse, and nothing but availability rests on it.
+     */
+    record Hold(Fences fences, Runnable release) implements AutoCloseable {
+        public static Hold none(Fences fences) {
+            return new Hold(fences, () -> {});
+        }
+
+        @Override
+        public void close() {
+            release.run();
+        }
+    }
+
+    /** For a step whose first half, in the other store, would stop traffic if this store's half then had to wait. */
+    Hold hold(LockAttempt attempt);
+
     /** Empty until the move is installed. */
     Optional<Standing> read();
 

@@ -2,6 +2,7 @@ package dev.switchback.stores.api;
 
 import dev.switchback.protocol.Epoch;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * The fences of one end of a link.
@@ -32,6 +33,14 @@ public record Standing(
     /** An old store that serves while the new one has yet to catch up. It stays so through a restart. */
     public boolean suspended() {
         return reconciling && fences.stream().allMatch(Fence::authority);
+    }
+
+    /** Whether it serves a slice at an earlier epoch than the one given for that slice. */
+    public boolean isOpenBelow(List<Epoch> epochs) {
+        return valid
+                && IntStream.range(0, fences.size())
+                        .anyMatch(bucket -> fences.get(bucket).authority()
+                                && epochs.get(bucket).isAfter(fences.get(bucket).epoch()));
     }
 
     public Epoch highestEpoch() {

@@ -149,6 +149,12 @@ final class MoveRig implements AutoCloseable {
 
     /** Goes on without the new store, until {@link #attachAgain}. */
     MoveRig detach() {
+        return beginDetach(false).awaitRoutes();
+    }
+
+    /** Returns once the intent is out, as do the other methods that begin something. */
+    MoveRig beginDetach(boolean drainFirst) {
+        move = new MoveOrders(move.store(), move.design(), drainFirst);
         boots = reports.stream()
                 .map(report -> ShardFacts.bootOfLink(
                         ShardFacts.oldBootOf(report.facts().boot()), ""))
@@ -158,7 +164,7 @@ final class MoveRig implements AutoCloseable {
         readmit = true;
         raise();
         readmit = false;
-        return awaitRoutes();
+        return this;
     }
 
     /** Goes on without the new store, which keeps its copy, until {@link #catchUp}. */
@@ -268,6 +274,10 @@ final class MoveRig implements AutoCloseable {
         // Unlike a crash, forgetTheOldRun ends no session, so a look under way may still name the run before.
         awaitFacts(facts ->
                 facts.mirror() != null && !facts.admitted() && facts.boot().startsWith(oldRun));
+        return beginReadmit();
+    }
+
+    MoveRig beginReadmit() {
         boots = reports.stream().map(report -> report.facts().boot()).toList();
         oldRun = "";
         readmit = true;
@@ -299,8 +309,12 @@ final class MoveRig implements AutoCloseable {
 
     MoveRig cutOver() {
         assertThat(faults()).isEmpty();
-        authority = added.id();
-        return raise().awaitRoutes();
+        return beginHandoff(false).awaitRoutes();
+    }
+
+    MoveRig beginHandoff(boolean toOld) {
+        authority = toOld ? layout.id() : added.id();
+        return raise();
     }
 
     /** Has {@link #start} run this on the old store between its inspection and its orders. */
@@ -361,18 +375,21 @@ final class MoveRig implements AutoCloseable {
     }
 
     MoveRig rollBack() {
-        authority = layout.id();
-        return raise().awaitRoutes();
+        return beginHandoff(true).awaitRoutes();
     }
 
     MoveRig contract() {
         return commitContract().awaitFacts(facts -> facts.move() == null);
     }
 
+    MoveRig beginContract() {
+        stage = MigrationOrders.Stage.CONTRACTING;
+        return raise();
+    }
+
     /** Returns before the old tables are dropped. */
     MoveRig commitContract() {
-        stage = MigrationOrders.Stage.CONTRACTING;
-        raise().awaitFacts(facts -> facts.move().alone());
+        beginContract().awaitFacts(facts -> facts.move().alone());
         leftovers = new Leftovers(store, move.design(), added.id(), true);
         store = move.store();
         slicing = move.design().slicing();

@@ -81,7 +81,7 @@ record MoveLooker(Site site, Move move, int link) {
                         start.number(), boot, null, "", nothing, List.of(), 0, 0, 0, Duration.ZERO, false));
             }
             requireThisMove(moving.get());
-            session.execute(scope.render("move/move_ranges#forget_writers"));
+            session.execute(scope.render("move/move_ranges#update_writers"));
             Seen seen = session.records(query(scope, start.present().facts(), stored.keepsDisplaced()), Seen.class)
                     .getFirst();
             Stamp stamp = Stamp.parse(seen.stamp(), site.names());

@@ -15,9 +15,15 @@ import dev.switchback.stores.postgres.sql.Sql;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Calls the functions of move_fences.sql and the statements of move_suspension.sql, on the sessions that traffic keeps warm, since clients wait for each step. */
 public final class PostgresFences implements Fences {
+    /** How long the other store's half of a step may take, beyond its wait for a lock. A silent agent's hold then lapses. */
+    private static final int LONGEST_HALF_MILLIS = 3_000;
+
+    /** Under a hold only our own calls can be in the way, and the other store's half has been taken. */
+    private static final int HELD_PATIENCE_MILLIS = 2_000;
 
     private final Site site;
     private final Move move;
@@ -25,14 +31,35 @@ public final class PostgresFences implements Fences {
     private final Scope scope;
     private final String standing;
     private final String mirrorEpochs;
+    private final @Nullable Session holding;
 
     public PostgresFences(Site site, Move move, int link) {
+        this(site, move, link, null);
+    }
+
+    private PostgresFences(Site site, Move move, int link, @Nullable Session holding) {
+        this.holding = holding;
         this.site = site;
         this.move = move;
         this.link = link;
         this.scope = site.names().scope().with("link", link);
         this.standing = scope.render("move/move_fences#standing");
         this.mirrorEpochs = scope.render("move/move_fences#mirror_epochs");
+    }
+
+    @Override
+    public Hold hold(LockAttempt attempt) {
+        Session session = site.server().foreground();
+        try {
+            session.begin("")
+                    .execute(scope.with("waitMs", millis(attempt))
+                            .with("idleMs", millis(attempt) + LONGEST_HALF_MILLIS)
+                            .render("move/move_fences#hold"));
+            return new Hold(new PostgresFences(site, move, link, session), session::close);
+        } catch (StoreException e) {
+            session.close();
+            throw withHolders(e);
+        }
     }
 
     @Override
@@ -142,15 +169,22 @@ public final class PostgresFences implements Fences {
     }
 
     private Standing step(Consumer<Session> change) {
-        try (Session session = site.server().foreground()) {
+        try (Session session = holding == null ? site.server().foreground() : holding) {
             change.accept(session);
+            if (holding != null) {
+                session.commit("");
+            }
             return read(session, "is_old OR layout = ?", layout())
                     .orElseThrow(() -> StoreException.notReady("the store holds another move's layout"));
         } catch (StoreException e) {
-            throw e.kind() == StoreException.Kind.CONTENDED
-                    ? e.heldUpBy(site.holders(List.of(), Site.LockMode.WRITERS))
-                    : e;
+            throw withHolders(e);
         }
+    }
+
+    private StoreException withHolders(StoreException failure) {
+        return failure.kind() == StoreException.Kind.CONTENDED
+                ? failure.heldUpBy(site.holders(List.of(), Site.LockMode.WRITERS))
+                : failure;
     }
 
     /** The old store keeps its structures through a detach, so only the new one's must be this very layout's. */
@@ -169,8 +203,10 @@ public final class PostgresFences implements Fences {
         return move.layout().id().value();
     }
 
-    private static int millis(LockAttempt attempt) {
-        return Math.toIntExact(attempt.patience().toMillis());
+    private int millis(LockAttempt attempt) {
+        return holding != null
+                ? HELD_PATIENCE_MILLIS
+                : Math.toIntExact(attempt.patience().toMillis());
     }
 
     private static long[] values(List<Epoch> epochs) {

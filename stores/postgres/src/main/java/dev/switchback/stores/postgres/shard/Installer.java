@@ -387,7 +387,8 @@ public final class Installer {
 
     private void raiseFences(Installed installed, String then) {
         site.stepFrom(installed, List.of(), LockMode.WRITERS, session -> {
-            session.commit("SET LOCAL lock_timeout = " + attempt.patience().toMillis() + ";" + fences() + then);
+            LockAttempt locks = installed.admitted() ? attempt : attempt.insisting();
+            session.commit("SET LOCAL lock_timeout = " + locks.patience().toMillis() + ";" + fences() + then);
         });
     }
 

@@ -13,6 +13,8 @@ public record Names(String dataset, String state, String code) {
     private static final int STRUCTURE_LOCKS = 0x53574201;
     private static final int HOLD_LOCKS = 0x53574202;
     private static final int BUILD_LOCKS = 0x53574203;
+    private static final int CARRIER_LOCKS = 0x53574204;
+    private static final int UNWRAPPED_LOCKS = 0x53574205;
     private static final int FIRST_LINK_LOCK = 0x53580000;
 
     public static Names of(String dataset) {
@@ -68,6 +70,8 @@ public record Names(String dataset, String state, String code) {
                 .with("linkLocks", ((long) lock << 32) + FIRST_LINK_LOCK)
                 .with("wrapped", Sql.literal("switchback.wrapped_" + lock))
                 .with("fenceLock", FENCE_LOCKS + ", " + lock)
+                .with("carrierLock", CARRIER_LOCKS + ", " + lock)
+                .with("unwrappedLock", UNWRAPPED_LOCKS + ", " + lock)
                 .with("structureLock", STRUCTURE_LOCKS + ", " + lock)
                 .with("holdLock", HOLD_LOCKS + ", " + lock)
                 .with("underWay", Sql.literal("switchback.under_way_" + lock))

@@ -119,7 +119,7 @@ SELECT ${code}.carry(${inOld}, ${inNew});
 -- The values go by the outbox, so no handoff can overtake them. A mirror's own may be written over, so they are saved.
 CREATE FUNCTION ${code}.carry(_keys ${code}.key[]) RETURNS void LANGUAGE plpgsql ${pinned} AS $switchback$
 BEGIN
-  PERFORM pg_advisory_xact_lock_shared(${fenceLock});
+  PERFORM pg_advisory_xact_lock_shared(${carrierLock}), pg_advisory_xact_lock_shared(${fenceLock});
   PERFORM ${code}.resend(ARRAY(SELECT unnest(${code}.parts_of(key)) FROM (SELECT DISTINCT unnest(_keys) AS key) k)),
           ${code}.save_rows(ARRAY(SELECT unnest(${code}.parts_of(key)) FROM (SELECT DISTINCT unnest(_keys) AS key) k WHERE NOT ${code}.is_served(key)));
 END $switchback$;

@@ -99,7 +99,7 @@ DECLARE
   _saved jsonb;
   _kept ${code}.key[] := '{}';
 BEGIN
-  PERFORM pg_advisory_xact_lock_shared(${structureLock}), pg_advisory_xact_lock_shared(${fenceLock}), ${code}.lock_link(_link);
+  PERFORM pg_advisory_xact_lock_shared(${structureLock}), pg_advisory_xact_lock_shared(${carrierLock}), ${code}.lock_link(_link);
   PERFORM ${code}.require_reconciling(_link, _epoch);
   FOR _write IN
     WITH noted AS (

@@ -22,10 +22,43 @@ BEGIN
   END IF;
 END $switchback$;
 
+-- The application's transactions hold the fence lock shared. Our calls that carry records between the stores hold the carriers' lock
+-- shared instead. That one comes first, because a landing may fire a trigger that writes as the application does.
 CREATE FUNCTION ${code}.lock_fences(_wait_ms integer) RETURNS void LANGUAGE plpgsql AS $switchback$
 BEGIN
   PERFORM set_config('lock_timeout', _wait_ms::text, true), pg_advisory_xact_lock_shared(${structureLock});
-  PERFORM pg_advisory_xact_lock(${fenceLock});
+  PERFORM pg_advisory_xact_lock(${carrierLock}), pg_advisory_xact_lock(${fenceLock});
+END $switchback$;
+
+CREATE FUNCTION ${code}.is_open_below(_link integer, _epochs bigint[]) RETURNS boolean LANGUAGE plpgsql STABLE AS $switchback$
+BEGIN
+  RETURN EXISTS (SELECT FROM ${code}.valid_fences WHERE link = _link AND authority AND epoch < _epochs[bucket + 1]);
+END $switchback$;
+
+-- For a step that takes slices to these epochs. No transaction of the application's is past a closed fence, so the step waits for
+-- them only if one of the slices is open, and says whether it did. Otherwise the slices may be closed in both stores, and it waits
+-- as long as our own calls may take. It then fails with a code that does not have its agent wait for the application.
+CREATE FUNCTION ${code}.lock_slices(_wait_ms integer, _link integer, _epochs bigint[]) RETURNS boolean LANGUAGE plpgsql AS $switchback$
+BEGIN
+  BEGIN
+    PERFORM set_config('lock_timeout', '3s', true), pg_advisory_xact_lock_shared(${structureLock});
+    IF NOT ${code}.is_open_below(_link, _epochs) THEN
+      PERFORM pg_advisory_xact_lock(${carrierLock});
+      -- Another agent may have opened one meanwhile.
+      IF NOT ${code}.is_open_below(_link, _epochs) THEN
+        RETURN false;
+      END IF;
+    END IF;
+  EXCEPTION WHEN lock_not_available THEN
+    RAISE SQLSTATE 'SB503' USING MESSAGE = 'another call of an agent''s has yet to end';
+  END;
+  PERFORM ${code}.lock_fences(_wait_ms);
+  RETURN true;
+END $switchback$;
+
+CREATE FUNCTION ${code}.lock_every_slice(_wait_ms integer, _link integer, _epoch bigint) RETURNS void LANGUAGE plpgsql AS $switchback$
+BEGIN
+  PERFORM ${code}.lock_slices(_wait_ms, _link, array_fill(_epoch, ARRAY[${buckets}]));
 END $switchback$;
 
 -- The only way for a fence to become valid. It takes only the run that the controllers named, and says if it did.
@@ -46,7 +79,7 @@ END $switchback$;
 
 CREATE FUNCTION ${code}.begin_readmit(_wait_ms integer, _link integer, _epoch bigint, _boot text) RETURNS void LANGUAGE plpgsql AS $switchback$
 BEGIN
-  PERFORM ${code}.lock_fences(_wait_ms);
+  PERFORM ${code}.lock_every_slice(_wait_ms, _link, _epoch);
   -- This waits for a clear that has passed its check.
   PERFORM FROM ${move}.links WHERE link = _link FOR UPDATE;
   IF ${code}.record_run(_link, _epoch, _boot) THEN
@@ -77,9 +110,11 @@ END $switchback$;
 
 -- _epochs has one element for each bucket, 0 for those that are to stay as they are.
 CREATE FUNCTION ${code}.close(_wait_ms integer, _link integer, _epochs bigint[]) RETURNS void LANGUAGE plpgsql AS $switchback$
+DECLARE
+  _was_open boolean;
 BEGIN
-  PERFORM ${code}.lock_fences(_wait_ms);
-  IF ${code}.owes() THEN
+  _was_open := ${code}.lock_slices(_wait_ms, _link, _epochs);
+  IF _was_open AND ${code}.owes() THEN
     PERFORM ${code}.send_owed(_link);
   END IF;
   UPDATE ${code}.valid_fences SET epoch = _epochs[bucket + 1], authority = false
@@ -106,7 +141,7 @@ DECLARE
   -- Asked before the lock, so that writers do not wait for it.
   _fit boolean := ${isOld} OR _occasion <> 'HANDOFF' OR ${code}.is_verified(_link);
 BEGIN
-  PERFORM ${code}.lock_fences(_wait_ms);
+  PERFORM ${code}.lock_slices(_wait_ms, _link, _epochs);
   IF ${hasSequences} AND EXISTS (SELECT FROM ${move}.links WHERE doubt) THEN
     RAISE SQLSTATE 'SB425' USING MESSAGE = 'its sequences wait until every shard that it is linked with has been reconciled';
   END IF;
@@ -136,7 +171,7 @@ END $switchback$;
 
 CREATE FUNCTION ${code}.detach(_wait_ms integer, _link integer, _epoch bigint, _boot text) RETURNS void LANGUAGE plpgsql AS $switchback$
 BEGIN
-  PERFORM ${code}.lock_fences(_wait_ms);
+  PERFORM ${code}.lock_every_slice(_wait_ms, _link, _epoch);
   IF ${code}.record_run(_link, _epoch, _boot) THEN
     PERFORM ${code}.note_unreported(_link), ${code}.serve_alone(_link, _epoch);
   END IF;
@@ -154,7 +189,7 @@ END $switchback$;
 CREATE FUNCTION ${code}.raise_fences(_epochs bigint[], _authorities bigint[], _boot text, _close boolean)
 RETURNS void LANGUAGE plpgsql AS $switchback$
 BEGIN
-  PERFORM pg_advisory_xact_lock(${fenceLock});
+  PERFORM pg_advisory_xact_lock(${carrierLock}), pg_advisory_xact_lock(${fenceLock});
   UPDATE ${state}.boot SET admitted = true WHERE token = _boot AND started_at = pg_postmaster_start_time() AND NOT admitted;
   UPDATE ${state}.fences SET epoch = _epochs[slice + 1], authority = _authorities[slice + 1] WHERE epoch < _epochs[slice + 1];
   UPDATE ${move}.fences
@@ -236,6 +271,13 @@ BEGIN
   RETURN true;
 END $switchback$;
 GRANT EXECUTE ON FUNCTION ${sql}.reads_stand TO PUBLIC;
+
+-- name: hold
+-- Records still land meanwhile. Under an earlier release's functions they would not, so there nothing is held.
+SET LOCAL lock_timeout = ${waitMs};
+SET LOCAL idle_in_transaction_session_timeout = ${idleMs};
+SELECT pg_advisory_xact_lock_shared(${structureLock});
+SELECT pg_advisory_xact_lock(${fenceLock}) WHERE to_regproc(${codeName} || '.lock_slices') IS NOT NULL
 
 -- name: is_valid
 boot = (SELECT token FROM ${code}.running)

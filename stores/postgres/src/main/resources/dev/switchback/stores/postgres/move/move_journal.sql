@@ -56,7 +56,7 @@ DECLARE
   _ignored text := pg_advisory_xact_lock_shared(${structureLock});
   _forgotten bigint;
 BEGIN
-  IF NOT pg_try_advisory_xact_lock_shared(${fenceLock}) THEN
+  IF NOT pg_try_advisory_xact_lock_shared(${carrierLock}) THEN
     RETURN false;
   END IF;
   INSERT INTO ${move}.marks AS m (link, readmit, in_old, in_new) SELECT _link, _readmit, _in_old, _in_new WHERE ${code}.journal_end(_link, _readmit) IS NOT NULL

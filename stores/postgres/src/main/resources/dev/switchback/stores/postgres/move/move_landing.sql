@@ -4,7 +4,7 @@
 -- The mirror's fence. _stamps has one element for each bucket, null for those that nothing is sent for.
 CREATE FUNCTION ${code}.enter_as_mirror(_link integer, _stamps bigint[]) RETURNS void LANGUAGE plpgsql AS $switchback$
 BEGIN
-  PERFORM pg_advisory_xact_lock_shared(${structureLock}), pg_advisory_xact_lock_shared(${fenceLock}), set_config(${landing}, 'on', true);
+  PERFORM pg_advisory_xact_lock_shared(${structureLock}), pg_advisory_xact_lock_shared(${carrierLock}), set_config(${landing}, 'on', true);
   IF (SELECT count(*) FILTER (WHERE _stamps[bucket + 1] IS NULL OR epoch = _stamps[bucket + 1] AND NOT authority)
       FROM ${code}.valid_fences WHERE link = _link) <> ${buckets} THEN
     PERFORM ${code}.require_valid(_link);

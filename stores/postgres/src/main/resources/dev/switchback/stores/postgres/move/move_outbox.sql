@@ -75,6 +75,8 @@ BEGIN
       RAISE WARNING USING ERRCODE = ${reachedCode}, MESSAGE = 'switchback: a moving dataset was written',
         SCHEMA = (parse_ident(${codeName}))[1], DETAIL = pg_current_xact_id();
     END IF;
+    -- Its row in the list of writers shows only once it has committed.
+    PERFORM pg_advisory_xact_lock_shared(${unwrappedLock});
     _who := session_user || coalesce(' (' || nullif(current_setting('application_name'), '') || ')', '');
     _lately := clock_timestamp() - interval '1 second';
     -- The session cannot remember this, because a pooler hands it on. Serializable writers that read the list would fail each other.
@@ -334,7 +336,7 @@ DECLARE
   _theirs ${code}.item[] := ${code}.unpack(_held);
   _ours ${code}.item[] := ARRAY(SELECT i FROM unnest(${code}.unpack(_sent)) i WHERE key IN (SELECT key FROM unnest(_theirs)));
 BEGIN
-  PERFORM pg_advisory_xact_lock_shared(${structureLock}), pg_advisory_xact_lock_shared(${fenceLock});
+  PERFORM pg_advisory_xact_lock_shared(${structureLock}), pg_advisory_xact_lock_shared(${carrierLock});
   PERFORM ${code}.require_valid(_link);
   -- One at a time, so that a mark is past every row that has committed.
   PERFORM FROM ${move}.move FOR UPDATE;

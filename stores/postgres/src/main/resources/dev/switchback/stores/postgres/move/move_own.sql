@@ -35,7 +35,7 @@ DECLARE
   _after ${code}.record;
   _quiet boolean;
   _stored boolean;
-  _ignored text := concat(pg_advisory_xact_lock_shared(${structureLock}), pg_advisory_xact_lock_shared(${fenceLock}),
+  _ignored text := concat(pg_advisory_xact_lock_shared(${structureLock}), pg_advisory_xact_lock_shared(${carrierLock}),
                           set_config(${landing}, 'on', true), ${pinMoney});
 BEGIN
   IF _amendment::integer <> ${code}.amendment() OR ${code}.owes() THEN

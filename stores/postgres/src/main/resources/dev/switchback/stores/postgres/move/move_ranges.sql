@@ -243,7 +243,7 @@ CREATE FUNCTION ${code}.resend(_parts text[]) RETURNS void LANGUAGE plpgsql ${pi
 DECLARE
   _keys ${code}.key[];
 BEGIN
-  PERFORM pg_advisory_xact_lock_shared(${structureLock}), pg_advisory_xact_lock_shared(${fenceLock});
+  PERFORM pg_advisory_xact_lock_shared(${structureLock}), pg_advisory_xact_lock_shared(${carrierLock});
   _keys := ARRAY(SELECT key FROM (SELECT DISTINCT unnest(${code}.keys_of(_parts)) AS key) k WHERE ${code}.is_served(key) ORDER BY 1);
   PERFORM ${code}.bump(_keys, 1);
   PERFORM ${code}.post(_keys, false);
@@ -254,7 +254,7 @@ CREATE FUNCTION ${code}.take_back(_parcel ${code}.parcel) RETURNS void LANGUAGE 
 DECLARE
   _item ${code}.item;
 BEGIN
-  PERFORM pg_advisory_xact_lock_shared(${structureLock}), pg_advisory_xact_lock_shared(${fenceLock});
+  PERFORM pg_advisory_xact_lock_shared(${structureLock}), pg_advisory_xact_lock_shared(${carrierLock});
   FOREACH _item IN ARRAY ${code}.still_current(ARRAY(SELECT i FROM unnest(${code}.unpack(_parcel)) i WHERE NOT unfit AND ${code}.is_served(key))) LOOP
     BEGIN
       PERFORM ${code}.overwrite(ARRAY[_item]);
@@ -383,7 +383,13 @@ FROM ${move}.links l,
       FROM ${move}.ranges WHERE link = ${link}) r
 WHERE l.link = ${link}
 
--- name: forget_writers
+-- name: update_writers
+WITH uncommitted AS (
+  INSERT INTO ${move}.writers
+  SELECT DISTINCT coalesce(a.usename || coalesce(' (' || nullif(a.application_name, '') || ')', ''), 'a prepared transaction'), now()
+  FROM pg_locks l LEFT JOIN pg_stat_activity a USING (pid)
+  WHERE l.granted AND l.locktype = 'advisory' AND l.objsubid = 2 AND (l.classid::bigint, l.objid::bigint) = (${unwrappedLock})
+    AND l.database = (SELECT oid FROM pg_database WHERE datname = current_database()) AND (l.pid IS NULL OR a.pid IS NOT NULL))
 DELETE FROM ${move}.writers
 WHERE ctid = ANY (ARRAY(SELECT ctid FROM ${move}.writers WHERE at < now() - interval '5 seconds' FOR UPDATE SKIP LOCKED))
 

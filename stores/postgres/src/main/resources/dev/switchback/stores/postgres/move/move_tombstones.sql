@@ -118,7 +118,7 @@ CREATE FUNCTION ${code}.recall_deletes(_link integer, _epoch bigint, _parcel ${c
 DECLARE
   _recalled ${code}.key[];
 BEGIN
-  PERFORM pg_advisory_xact_lock_shared(${structureLock}), pg_advisory_xact_lock_shared(${fenceLock});
+  PERFORM pg_advisory_xact_lock_shared(${structureLock}), pg_advisory_xact_lock_shared(${carrierLock});
   PERFORM ${code}.require_reconciling(_link, _epoch);
   -- A tombstone that is still here gets the new version too, or a late collection could take it before it is sent.
   WITH recalled AS (

@@ -24,7 +24,7 @@ CREATE FUNCTION ${code}.carry_owed(_size integer, _mirror_at bigint[]) RETURNS i
 DECLARE
   _keys ${code}.key[];
 BEGIN
-  PERFORM pg_advisory_xact_lock_shared(${structureLock}), pg_advisory_xact_lock_shared(${fenceLock});
+  PERFORM pg_advisory_xact_lock_shared(${structureLock}), pg_advisory_xact_lock_shared(${carrierLock}), pg_advisory_xact_lock_shared(${fenceLock});
   IF NOT EXISTS (SELECT FROM ${code}.owed) THEN
     RETURN -1;
   END IF;
@@ -59,9 +59,11 @@ END $switchback$;
 CREATE FUNCTION ${code}.pay(_keys ${code}.key[]) RETURNS void LANGUAGE plpgsql AS $switchback$
 DECLARE
   _half integer := cardinality(_keys) / 2;
+  _context text;
 BEGIN
   PERFORM ${code}.old_layout_written(_keys), ${code}.strike_off(_keys);
 EXCEPTION WHEN ${dataErrors} THEN
+  GET STACKED DIAGNOSTICS _context = PG_EXCEPTION_CONTEXT;
   IF _half > 0 THEN
     PERFORM ${code}.pay(_keys[:_half]), ${code}.pay(_keys[_half + 1:]);
   ELSE
