@@ -14,8 +14,15 @@ import org.jspecify.annotations.Nullable;
 final class Transaction {
     private static final String IDENTIFY = "SELECT pg_catalog.pg_current_xact_id_if_assigned()::text";
 
+    // A reader may have seen a commit that the synchronous standbys lack. Its own waits for them only if it has logged
+    // something.
+    private static final String AWAIT_STANDBYS =
+            "CASE WHEN pg_catalog.current_setting('synchronous_standby_names') <> ''"
+                    + " AND pg_catalog.pg_current_xact_id_if_assigned() IS NULL AND NOT pg_catalog.pg_is_in_recovery()"
+                    + " THEN pg_catalog.pg_logical_emit_message(true, 'switchback', '') END";
+
     // Only a warning tells that the commit's wait for a synchronous standby was cancelled.
-    private static final String COMMIT = IDENTIFY
+    private static final String COMMIT = IDENTIFY + ", " + AWAIT_STANDBYS
             + ", CASE WHEN pg_catalog.current_setting('client_min_messages') = 'error'"
             + " THEN pg_catalog.set_config('client_min_messages', 'warning', true) END; COMMIT";
 
@@ -211,7 +218,9 @@ final class Transaction {
             try {
                 ServerMessages.throwIfStandbysMayLack(statement);
             } catch (SQLWarning cancelled) {
-                tellReaders(id, cancelled);
+                if (id != 0) {
+                    tellReaders(id, cancelled);
+                }
                 throw cancelled;
             }
             return id;

@@ -7,6 +7,7 @@ import java.sql.Connection;
 import java.sql.Statement;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -24,15 +25,7 @@ class CancelledCommitTest extends SqlFixture {
     @ParameterizedTest
     @CsvSource({"true, notice", "false, notice", "true, error", "false, error"})
     void aCommitThatNoStandbyHasConfirmedHasAnUnknownOutcome(boolean autoCommit, String heard) throws Exception {
-        // Only the transactions that ask for it wait.
-        main.execute("ALTER SYSTEM SET synchronous_commit = local");
-        main.execute("ALTER SYSTEM SET synchronous_standby_names = absent");
-        main.execute("SELECT pg_reload_conf()");
-        while (main.texts("SHOW synchronous_standby_names").getFirst().isEmpty()) {
-            Thread.sleep(1);
-        }
-        // The checkpointer is what has commits wait, and it reads its settings before a checkpoint.
-        main.execute("CHECKPOINT");
+        loseStandby();
         FutureTask<Void> write = new FutureTask<>(() -> {
             try (Connection connection = both().getConnection();
                     Statement statement = connection.createStatement()) {
@@ -46,17 +39,48 @@ class CancelledCommitTest extends SqlFixture {
             }
             return null;
         });
-        new Thread(write).start();
-        while (!write.isDone() && main.texts(CANCEL).isEmpty()) {
-            Thread.sleep(1);
-        }
 
-        assertThatThrownBy(write::get)
-                .cause()
-                .hasFieldOrPropertyWithValue("SQLState", "08007")
-                .hasMessageContaining("synchronous standby");
+        assertWaitsUntilCancelled(write);
         assertThat(main.ids()).containsExactly("1");
         assertThat(main.texts("SELECT id::text::xid8::xid FROM doubted"))
                 .isEqualTo(main.texts("SELECT xmin FROM notes"));
+    }
+
+    @Test
+    void aReadIsNotGivenBeforeAStandbyHasAllThatItSaw() throws Exception {
+        loseStandby();
+        main.execute("INSERT INTO notes VALUES (1)");
+
+        assertWaitsUntilCancelled(new FutureTask<>(() -> {
+            try (Connection connection = both().getConnection();
+                    Statement statement = connection.createStatement()) {
+                statement.execute("SELECT *, set_config('synchronous_commit', 'on', true) FROM notes");
+            }
+            return null;
+        }));
+        assertThat(main.texts("SELECT id FROM doubted")).isEmpty();
+    }
+
+    /** Only the transactions that ask for it wait. */
+    private void loseStandby() throws InterruptedException {
+        main.execute("ALTER SYSTEM SET synchronous_commit = local");
+        main.execute("ALTER SYSTEM SET synchronous_standby_names = absent");
+        main.execute("SELECT pg_reload_conf()");
+        while (main.texts("SHOW synchronous_standby_names").getFirst().isEmpty()) {
+            Thread.sleep(1);
+        }
+        // The checkpointer is what has commits wait, and it reads its settings before a checkpoint.
+        main.execute("CHECKPOINT");
+    }
+
+    private void assertWaitsUntilCancelled(FutureTask<Void> call) throws InterruptedException {
+        new Thread(call).start();
+        while (!call.isDone() && main.texts(CANCEL).isEmpty()) {
+            Thread.sleep(1);
+        }
+        assertThatThrownBy(call::get)
+                .cause()
+                .hasFieldOrPropertyWithValue("SQLState", "08007")
+                .hasMessageContaining("synchronous standby");
     }
 }

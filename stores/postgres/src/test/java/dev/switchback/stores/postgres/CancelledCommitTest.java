@@ -9,14 +9,20 @@ import dev.switchback.protocol.Json;
 import dev.switchback.protocol.data.ListRequest;
 import dev.switchback.protocol.data.Operation;
 import dev.switchback.protocol.data.SqlTicket;
+import dev.switchback.protocol.spec.Slicing;
+import dev.switchback.stores.api.Answers;
 import dev.switchback.stores.api.Authority;
+import dev.switchback.stores.api.Feed;
 import dev.switchback.stores.api.Outbox;
 import dev.switchback.stores.api.Parcel;
 import dev.switchback.stores.api.StoreException;
+import dev.switchback.stores.postgres.jdbc.Pulse;
 import dev.switchback.stores.postgres.jdbc.Server;
+import dev.switchback.stores.postgres.jdbc.Subjects;
 import dev.switchback.stores.postgres.jdbc.Unconfirmed;
 import dev.switchback.stores.postgres.move.PostgresOutbox;
 import dev.switchback.stores.postgres.move.PostgresSide;
+import dev.switchback.stores.postgres.shard.PostgresShard;
 import dev.switchback.stores.postgres.shard.Site;
 import dev.switchback.stores.postgres.sql.Names;
 import dev.switchback.stores.postgres.sql.Scope;
@@ -24,10 +30,12 @@ import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.FutureTask;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import tools.jackson.databind.JsonNode;
 
@@ -36,6 +44,8 @@ class CancelledCommitTest {
     private static final JsonNode TABLES = Json.MAPPER.readTree("{\"items\": [\"id\"]}");
     private static final Scope NAMES = Names.of(Fixtures.DATASET).scope();
     private static final String CANCEL = "pg_cancel_backend";
+    private static final String COMMITS_AT_ONCE =
+            "DO $$ BEGIN EXECUTE format('ALTER DATABASE %I SET synchronous_commit = local', current_database()); END $$";
     private static final String HIDING = """
             CREATE FUNCTION hush() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN SET client_min_messages = error; RETURN NULL; END';
             CREATE TRIGGER hush AFTER UPDATE ON items EXECUTE FUNCTION hush();
@@ -120,6 +130,7 @@ class CancelledCommitTest {
         OwnServers.run(() -> {
             try (Rig rig = new Rig(ITEMS, TABLES).adopt()) {
                 rig.database.write("UPDATE items SET code = 'earlier' WHERE id = 2");
+                beat(rig);
                 String id = rig.database
                         .texts("UPDATE items SET code = 'new' WHERE id = 1 RETURNING pg_current_xact_id()")
                         .getFirst();
@@ -131,6 +142,72 @@ class CancelledCommitTest {
                 waitForStandby(rig.database, false);
             }
         });
+    }
+
+    @Test
+    void aPlainCommitThatLeavesNoNoteIsNeitherReadNorIndexedUntilAStandbyHasIt() throws Throwable {
+        OwnServers.run(() -> {
+            try (Rig rig = new Rig(ITEMS, TABLES).adopt()) {
+                Feed feed = Indexed.feed(rig);
+                Authority authority = new PostgresShard(rig.site()).authority();
+                rig.database.write("UPDATE items SET code = 'earlier' WHERE id = 1");
+                beat(rig);
+                waitForStandby(rig.database, true);
+                // To everyone else, that is a commit whose wait was cancelled. A savepoint has an id of its own.
+                rig.database.write("""
+                        BEGIN; SET LOCAL synchronous_commit = local;
+                        SAVEPOINT s; UPDATE items SET code = 'new' WHERE id = 2; RELEASE s;
+                        DELETE FROM items WHERE id = 3; COMMIT""");
+
+                assertThat(rig.get("1").record()).contains("earlier");
+                assertThat(Rig.served(list(rig, authority, null).replies().getFirst()))
+                        .hasSize(1);
+                assertWaits(() -> rig.get("2"));
+                assertWaits(() -> authority.read(List.of(get(rig, "1"), get(rig, "3"))));
+                assertWaits(() -> list(rig, authority, List.of("1")));
+                assertWaits(() -> list(rig, authority, List.of("2")));
+                assertWaits(() -> feed.take(Indexed.LAYOUT, 10, List.of()));
+                assertWaits(() -> feed.documents(Indexed.LAYOUT, List.of(List.of("2"))));
+
+                waitForStandby(rig.database, false);
+                assertThat(rig.get("2").record()).contains("new");
+                assertThat(feed.take(Indexed.LAYOUT, 10, List.of())).hasSize(3);
+            }
+        });
+    }
+
+    /** The agent's sessions commit at once here, as they do while the standby is well. */
+    @Test
+    void aLongTransactionKeepsNoFreshRecordFromBeingRead() throws Throwable {
+        OwnServers.run(() -> {
+            try (Rig rig = new Rig(ITEMS + COMMITS_AT_ONCE, TABLES).adopt();
+                    Connection open = rig.database.connectApplication();
+                    Statement statement = open.createStatement()) {
+                waitForStandby(rig.database, true);
+                statement.execute("BEGIN; SELECT pg_current_xact_id()");
+                for (String code : List.of("first", "second")) {
+                    rig.database.write(
+                            "SET synchronous_commit = local; UPDATE items SET code = '" + code + "' WHERE id = 1");
+                    assertThat(rig.get("1").record()).contains(code);
+                }
+                waitForStandby(rig.database, false);
+            }
+        });
+    }
+
+    private static Answers list(Rig rig, Authority authority, @Nullable List<String> after) {
+        List<Epoch> epochs = Collections.nCopies(Slicing.BUCKETS, get(rig, "1").epoch());
+        return authority.list(new ListRequest(Fixtures.DATASET, 0, epochs, after, 1, Epoch.NONE));
+    }
+
+    /** As an agent's does five times a second. */
+    private static void beat(Rig rig) {
+        Pulse pulse = new Pulse(rig.site().server());
+        List<String> none = List.of();
+        Subjects nothing = new Subjects(none, none, none, none, none, none, none, none, none);
+        try (var _ = pulse.listen(nothing, null, () -> {})) {
+            pulse.beat(Runnable::run);
+        }
     }
 
     /** Its agent has given up, so nobody gets the warning. */

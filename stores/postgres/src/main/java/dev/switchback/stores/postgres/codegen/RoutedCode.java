@@ -5,6 +5,7 @@ import dev.switchback.stores.postgres.catalog.Field;
 import dev.switchback.stores.postgres.catalog.MappedTable;
 import dev.switchback.stores.postgres.catalog.Mapping;
 import dev.switchback.stores.postgres.catalog.Table.Column;
+import dev.switchback.stores.postgres.jdbc.ConfirmedReads;
 import dev.switchback.stores.postgres.sql.Scope;
 import dev.switchback.stores.postgres.sql.Sql;
 import java.util.List;
@@ -47,7 +48,18 @@ record RoutedCode(Blueprint blueprint, LayoutCode layouts) {
                                                 .render("codegen/routed#load_authority"))
                         .render("codegen/routed#functions")
                 + "\n" + new OneRecordCode(blueprint, layouts.form()).functions(shared)
-                + "\n" + scope.render("jdbc/unconfirmed#functions");
+                + "\n"
+                + scope.with("run", ConfirmedReads.RUN)
+                        .with(
+                                "versionsBetween",
+                                blueprint
+                                        .keys()
+                                        .between(
+                                                "t.xmin AS writer",
+                                                scope.fill("${state}.versions"),
+                                                blueprint.keys().parts(),
+                                                ""))
+                        .render("jdbc/unconfirmed#functions");
     }
 
     /** What the functions for a set and those for one record have in common. */

@@ -16,6 +16,7 @@ import dev.switchback.stores.api.Verification;
 import dev.switchback.stores.api.Watch;
 import dev.switchback.stores.postgres.catalog.Keys;
 import dev.switchback.stores.postgres.codegen.Partitions;
+import dev.switchback.stores.postgres.jdbc.ConfirmedReads;
 import dev.switchback.stores.postgres.jdbc.Parcels;
 import dev.switchback.stores.postgres.jdbc.Pulse;
 import dev.switchback.stores.postgres.jdbc.Session;
@@ -28,6 +29,7 @@ import dev.switchback.stores.postgres.sql.Scope;
 import dev.switchback.stores.postgres.sql.Sql;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -40,6 +42,9 @@ import org.jspecify.annotations.Nullable;
 /** Calls the functions of feed.sql. */
 public final class PostgresFeed implements Feed {
 
+    private static final Duration STANDBYS_WAIT = Duration.ofSeconds(4);
+    private static final String RUN_IF_STANDBYS =
+            new Scope().with("run", ConfirmedReads.RUN).render("index/feed_sources#run_if_standbys");
     private static final Fence CLOSED = new Fence(Epoch.NONE, Epoch.NONE, 0, false, null, List.of());
 
     private final Site site;
@@ -50,7 +55,14 @@ public final class PostgresFeed implements Feed {
     private final FeedCalls calls;
     private final Map<LayoutId, String> takes = new ConcurrentHashMap<>();
 
-    private record Taken(Entry entry, List<String> unknownPartitions) {}
+    /** {@code run} is null on a server that has no synchronous standbys. */
+    private record Read(Entry entry, @Nullable String run) {
+        static Read of(ResultSet row) throws SQLException {
+            return new Read(PostgresFeed.entry(row), row.getString("run"));
+        }
+    }
+
+    private record Taken(Read read, List<String> unknownPartitions) {}
 
     public PostgresFeed(Site site, Pulse pulse, String index) {
         this.site = site;
@@ -113,20 +125,34 @@ public final class PostgresFeed implements Feed {
                                 .map(String::valueOf)))
                 .toArray(String[]::new);
         String take = takes.computeIfAbsent(
-                layout, _ -> Partitions.installed(scope.with("layout", layout)).render("index/feed_sources#take"));
-        return calls.ifInstalled(session -> {
+                layout,
+                _ -> Partitions.installed(scope.with("layout", layout).with("runIfStandbys", RUN_IF_STANDBYS))
+                        .render("index/feed_sources#take"));
+        return confirmed(calls.ifInstalled(session -> {
             List<Taken> taken = session.query(
                     take,
                     row -> new Taken(
-                            entry(row), List.of((String[]) row.getArray(7).getArray())),
+                            Read.of(row), List.of((String[]) row.getArray(7).getArray())),
                     limit,
                     flat);
             if (!taken.isEmpty()) {
                 new PostgresSource(calls, site, layout)
                         .notePartitions(session, taken.getFirst().unknownPartitions());
             }
-            return taken.stream().map(Taken::entry).toList();
-        });
+            return taken.stream().map(Taken::read).toList();
+        }));
+    }
+
+    /** No document enters an index while a failover could take its record back. */
+    private List<Entry> confirmed(List<Read> documents) {
+        String run = documents.isEmpty() ? null : documents.getFirst().run();
+        if (run != null) {
+            site.server()
+                    .standbys()
+                    .confirmedReads()
+                    .await(site.server(), ConfirmedReads.Seen.anything(run), STANDBYS_WAIT);
+        }
+        return documents.stream().map(Read::entry).toList();
     }
 
     @Override
@@ -162,20 +188,20 @@ public final class PostgresFeed implements Feed {
 
     @Override
     public List<Entry> documents(LayoutId layout, List<List<String>> keys) {
-        return calls.patiently(
+        return confirmed(calls.patiently(
                 withDoor(layout) + "documents_" + layout + "(?::text[], NULL, NULL, 0)",
-                PostgresFeed::entry,
-                Parcels.parts(keys));
+                Read::of,
+                Parcels.parts(keys)));
     }
 
     @Override
     public List<Entry> documents(LayoutId layout, Ranges.Range range, int size) {
-        return calls.patiently(
+        return confirmed(calls.patiently(
                 withDoor(layout) + "documents_" + layout + "(NULL, ?::text[], ?::text[], ?)",
-                PostgresFeed::entry,
+                Read::of,
                 range.from(),
                 range.upto(),
-                size);
+                size));
     }
 
     @Override
@@ -321,7 +347,8 @@ public final class PostgresFeed implements Feed {
 
     /** In one statement, so that no document is older than its door. The name of a function comes next. */
     private static String withDoor(LayoutId layout) {
-        return "SELECT *, (SELECT door FROM ${feed}.layouts WHERE layout = " + layout + ") FROM ${feed}.";
+        return "SELECT *, (SELECT door FROM ${feed}.layouts WHERE layout = " + layout + "), " + RUN_IF_STANDBYS
+                + " FROM ${feed}.";
     }
 
     private Scope of(Ranges.Pass pass) {

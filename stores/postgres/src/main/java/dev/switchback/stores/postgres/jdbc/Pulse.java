@@ -2,6 +2,8 @@ package dev.switchback.stores.postgres.jdbc;
 
 import dev.switchback.stores.api.StoreException;
 import dev.switchback.stores.postgres.sql.Scope;
+import java.sql.ResultSet;
+import java.sql.SQLException;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -107,11 +109,10 @@ public final class Pulse {
             question = new Scope()
                     .with("relations", Subjects.relations(subjects))
                     .with("functions", Subjects.functionsOf(subjects))
+                    .with("run", ConfirmedReads.RUN)
                     .render("jdbc/pulse#server");
         }
-        Beat beat = session.query(
-                        question, row -> new Beat(row.getString(1), row.getString(2), row.getLong(3), row.getString(4)))
-                .getFirst();
+        Beat beat = session.query(question, this::hear).getFirst();
         // Each session gives the time at which it took in the settings itself.
         if (!beat.run().equals(last.run()) || beat.configuredMicros() > configuredMicros) {
             configuredMicros = beat.configuredMicros();
@@ -133,6 +134,13 @@ public final class Pulse {
             all.forEach(each -> each.takeGlance(session));
         }
         last = beat;
+    }
+
+    private Beat hear(ResultSet row) throws SQLException {
+        server.standbys()
+                .confirmedReads()
+                .follow(server, new ConfirmedReads.Horizon(row.getString(5), row.getLong(6)), row.getBoolean(7));
+        return new Beat(row.getString(1), row.getString(2), row.getLong(3), row.getString(4));
     }
 
     private boolean isReadingDue(Beat beat) {

@@ -26,6 +26,7 @@ public final class Session implements AutoCloseable {
     private final SessionSettings settings;
     private final Standbys standbys;
     private final OtherMoves otherMoves = new OtherMoves();
+    private ConfirmedReads.@Nullable Seen seen;
     private boolean began;
     private Runnable afterClose = () -> {};
     private Runnable afterBreak = () -> {};
@@ -95,6 +96,16 @@ public final class Session implements AutoCloseable {
         otherMoves.await(this);
     }
 
+    /** What our functions have read in this session, if the server has synchronous standbys. A call that failed counts too. */
+    public Optional<ConfirmedReads.Seen> seen() {
+        return Optional.ofNullable(seen);
+    }
+
+    /** A write has been committed, so the standbys have all that was read before it. */
+    public void noteCommitWaited() {
+        seen = null;
+    }
+
     public boolean isPooled() {
         return settings.isPooled();
     }
@@ -153,6 +164,7 @@ public final class Session implements AutoCloseable {
             otherMoves.note(statement);
             return hasResult;
         } finally {
+            seen = ConfirmedReads.Seen.in(statement, seen);
             // A session that is ended during its wait gets the warning too.
             standbys.check(statement);
         }

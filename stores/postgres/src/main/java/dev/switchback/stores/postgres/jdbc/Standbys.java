@@ -31,6 +31,7 @@ public final class Standbys {
     private final Set<List<String>> keysInDoubt = ConcurrentHashMap.newKeySet();
     private final Map<Names, Unconfirmed> notes = new ConcurrentHashMap<>();
     private final ReentrantLock confirming = new ReentrantLock();
+    private final ConfirmedReads confirmedReads = new ConfirmedReads();
     private volatile long confirmed;
 
     /** Fails if the statement's commit is on the primary alone. The warning has no code, and its words may be translated. */
@@ -89,6 +90,10 @@ public final class Standbys {
     /** A commit waits only if it has written to the log, and this needs no table for that. */
     static void commitAndWait(Session session) {
         session.texts("SELECT pg_logical_emit_message(true, 'switchback', '')");
+    }
+
+    public ConfirmedReads confirmedReads() {
+        return confirmedReads;
     }
 
     public Unconfirmed notesOf(Names dataset) {

@@ -38,6 +38,10 @@ final class PostgresAuthority implements Authority {
     /** A router's page ends there too. */
     private static final int LIST_BYTES = 1 << 20;
 
+    /** Other requests may be queueing behind the one that waits. */
+    private static final Duration STANDBYS_WAIT = Duration.ofMillis(1_500);
+
+    private static final Set<String> APPLIED = Set.of("CREATED", "UPDATED", "DELETED");
     private static final String MIRRORED = "MIRRORED";
     private static final String UNSETTLED = "UNSETTLED";
 
@@ -78,6 +82,10 @@ final class PostgresAuthority implements Authority {
 
         boolean isResult() {
             return !outcome.equals(MIRRORED) && !outcome.equals(UNSETTLED);
+        }
+
+        boolean isApplied() {
+            return APPLIED.contains(outcome);
         }
 
         RecordResult result() {
@@ -185,7 +193,13 @@ final class PostgresAuthority implements Authority {
     }
 
     private List<Row> call(Supplier<Session> sessions, String sql, @Nullable Object... parameters) {
-        List<Row> rows = call(sessions, session -> session.query(sql, Row::read, parameters));
+        List<Row> rows = call(sessions, session -> {
+            List<Row> found = session.query(sql, Row::read, parameters);
+            if (found.stream().anyMatch(Row::isApplied)) {
+                session.noteCommitWaited();
+            }
+            return found;
+        });
         rows.sort(Comparator.comparingInt(Row::number));
         return rows;
     }
@@ -208,11 +222,24 @@ final class PostgresAuthority implements Authority {
     }
 
     private <T> T callOnce(Supplier<Session> sessions, Function<Session, T> work) {
-        try (Session session = sessions.get()) {
-            T answer = standstill.call(() -> work.apply(session));
+        Session session = sessions.get();
+        T answer;
+        try (session) {
+            answer = standstill.call(() -> work.apply(session));
             session.awaitOtherMoves();
-            return answer;
+        } catch (StoreException e) {
+            if (e.code().equals(Errors.OPERATION_REFUSED)) {
+                awaitStandbys(session);
+            }
+            throw e;
         }
+        awaitStandbys(session);
+        return answer;
+    }
+
+    private void awaitStandbys(Session ended) {
+        ended.seen()
+                .ifPresent(seen -> site.server().standbys().confirmedReads().await(site.server(), seen, STANDBYS_WAIT));
     }
 
     private Answers alone(LoneCalls.Answer answer) {

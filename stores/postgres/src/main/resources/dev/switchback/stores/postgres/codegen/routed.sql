@@ -200,6 +200,9 @@ ${beforeList}
     END LOOP;
     EXIT WHEN _listed > 0 OR _keys = '{}';
   END LOOP;
+  IF current_setting('synchronous_standby_names') <> '' THEN
+    _ignored := ${code}.tell_listed((${code}.keys_of(_after))[1], CASE WHEN _listed > 0 THEN _key END);
+  END IF;
 END $switchback$;
 
 -- name: write_is_stale

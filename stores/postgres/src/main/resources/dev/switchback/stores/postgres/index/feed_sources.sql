@@ -116,11 +116,15 @@ SELECT EXISTS (SELECT FROM ${state}.boot WHERE admitted AND started_at = pg_post
 -- Taking the change back would not take back the documents that were made meanwhile.
 UPDATE ${feed}.layouts SET source = source || '{"stale": true}' WHERE layout = ? RETURNING 1
 
+-- name: run_if_standbys
+CASE WHEN current_setting('synchronous_standby_names') <> '' THEN ${run} END AS run
+
 -- name: take
 -- With the partitions that the layout's source lacks, by the snapshot that the documents were read in.
 SELECT e.*, (SELECT door FROM ${feed}.layouts WHERE layout = ${layout}),
        ARRAY(SELECT p.oid::text FROM (${members}) p, ${feed}.layouts l
-             WHERE l.layout = ${layout} AND p.relkind = 'r' AND jsonb_exists(l.source, 'table ' || p.root) AND NOT jsonb_exists(l.source, 'partition ' || p.oid))
+             WHERE l.layout = ${layout} AND p.relkind = 'r' AND jsonb_exists(l.source, 'table ' || p.root) AND NOT jsonb_exists(l.source, 'partition ' || p.oid)),
+       ${runIfStandbys}
 FROM ${feed}.take(${layout}, ?, ?::text[]) e
 
 -- name: name_of_partition

@@ -8,7 +8,8 @@
 SELECT pg_current_snapshot()::text,
        concat_ws(' ', CASE WHEN ARRAY[${relations}]::regclass[] IS NOT NULL THEN 'now'::timestamptz END,
                  (SELECT sum(hashtext(concat(xmin, ctid))) FROM pg_proc WHERE oid = ANY (${functions}::oid[]))), (extract(epoch FROM pg_conf_load_time()) * 1000000)::bigint,
-       concat_ws(' ', pg_postmaster_start_time(), pg_stat_get_bgwriter_stat_reset_time(), current_database(), current_setting('transaction_read_only'))
+       concat_ws(' ', pg_postmaster_start_time(), pg_stat_get_bgwriter_stat_reset_time(), current_database(), current_setting('transaction_read_only')),
+       ${run}, pg_snapshot_xmin(pg_current_snapshot())::text::bigint, current_setting('synchronous_standby_names') <> ''
 
 -- name: subjects
 -- A row if the facts have been read to the end, and no table is missing.

@@ -1,5 +1,6 @@
 -- A commit whose wait for a synchronous standby is cancelled is visible at once, and only its own session is told. So that session
--- leaves a note here, and nothing that we serve shows the commit until the standbys have it.
+-- leaves a note here, and nothing that we serve shows the commit until the standbys have it. Plain SQL leaves none, so each read also
+-- tells its agent how recent the versions were that it saw. See ConfirmedReads.
 
 -- name: functions
 -- This is stored, but is made here so that a shard of an earlier release gets it with its next functions.
@@ -20,11 +21,31 @@ BEGIN
         AND (u.since IS NULL OR EXISTS (SELECT FROM ${state}.versions t WHERE ${versionMatches} AND age(t.xmin) <= age(u.since) OFFSET 0))));
 END $switchback$;
 
+-- A row's xmin has 32 bits. One that has wrapped around may look recent, which only costs a wait.
+CREATE FUNCTION ${code}.tell_seen(_writers xid[]) RETURNS void LANGUAGE plpgsql STABLE AS $switchback$
+DECLARE
+  _next bigint := pg_snapshot_xmax(pg_current_snapshot())::text::bigint;
+BEGIN
+  IF cardinality(_writers) > 0 THEN
+    RAISE INFO SQLSTATE 'SB203' USING MESSAGE = 'switchback: the newest transaction that was read', HINT = ${run},
+      DETAIL = (SELECT max(_next - ((_next - w::text::bigint) & 4294967295)) FROM unnest(_writers) w);
+  END IF;
+END $switchback$;
+
+-- A page also shows which records are gone.
+CREATE FUNCTION ${code}.tell_listed(_after ${code}.key, _upto ${code}.key) RETURNS void LANGUAGE plpgsql STABLE AS $switchback$
+#variable_conflict use_column
+BEGIN
+  PERFORM ${code}.tell_seen(ARRAY(SELECT writer FROM (${versionsBetween}) t));
+END $switchback$;
+
 CREATE FUNCTION ${code}.require_confirmed(_keys ${code}.key[]) RETURNS void LANGUAGE plpgsql STABLE AS $switchback$
+#variable_conflict use_column
 BEGIN
   IF (CASE WHEN EXISTS (SELECT FROM ${state}.unconfirmed) THEN ${code}.is_unconfirmed(_keys) END) THEN
     RAISE SQLSTATE 'SB428' USING MESSAGE = 'a commit that a synchronous standby may lack has written it';
   END IF;
+  PERFORM ${code}.tell_seen(ARRAY(SELECT v.xmin FROM unnest(_keys) k, LATERAL (SELECT t.xmin FROM ${state}.versions t WHERE ${versionMatches} OFFSET 0) v));
 END $switchback$;
 
 -- The note must not wait for the standbys itself. If one has it, that one has the commit too.
@@ -40,6 +61,14 @@ BEGIN
   PERFORM ${code}.note_unconfirmed(NULL, transaction_id::text::xid8::xid);
 END $switchback$;
 GRANT EXECUTE ON FUNCTION ${sql}.doubt TO PUBLIC;
+
+-- name: run
+extract(epoch FROM pg_postmaster_start_time())::text
+
+-- name: confirm
+-- A session that its agent has given up goes on waiting in the server, and keeps the lock. So no more of them pile up.
+SELECT ${run}, pg_snapshot_xmin(pg_current_snapshot())::text::bigint, pg_logical_emit_message(true, 'switchback', '')
+WHERE pg_try_advisory_xact_lock(?)
 
 -- name: note
 -- A write that may still be waiting is no older than the oldest transaction that is running.
