@@ -154,7 +154,7 @@ public final class Courier {
         }
         notUndone = null;
         if (!first.isEmpty() && !mayBeUndone) {
-            round.answerForKeys(taken);
+            round.answerForKeys(taken, taken.firstCovered());
         }
         if (!taken.more() && !mayBeUndone) {
             round.answerEarly(taken);

@@ -7,6 +7,7 @@ import dev.switchback.stores.api.Parcel;
 import dev.switchback.stores.api.Ranges;
 import dev.switchback.stores.api.Standing;
 import dev.switchback.stores.api.StoreException;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.LinkedHashMap;
@@ -38,8 +39,7 @@ record Drill(Ends ends, Epoch readmit, MigrationOrders.@Nullable RepairSource re
     Map<List<String>, String> differences(@Nullable List<String> from, @Nullable List<String> upto) {
         ends.next().ranges().misfits(from, upto).stream()
                 .gather(Gatherers.windowFixed(MISFITS_AT_ONCE))
-                .forEach(keys ->
-                        ends.next().side().outbox().land(ends.old().ranges().pack(keys)));
+                .forEach(ends::retryMisfits);
         Map<List<String>, Optional<Long>> inOld = ends.old().ranges().hashes(from, upto);
         Map<List<String>, Optional<Long>> inNew = ends.next().ranges().hashes(from, upto);
         List<List<String>> suspects = Stream.concat(inOld.keySet().stream(), inNew.keySet().stream())
@@ -103,7 +103,11 @@ record Drill(Ends ends, Epoch readmit, MigrationOrders.@Nullable RepairSource re
     }
 
     private List<Ranges.Comparison> look(Collection<List<String>> keys) {
-        return ends.next().ranges().compare(ends.old().ranges().pack(keys));
+        List<Ranges.Comparison> compared = new ArrayList<>();
+        for (Parcel parcel : ends.old().ranges().parcels(keys)) {
+            compared.addAll(ends.next().ranges().compare(parcel));
+        }
+        return compared;
     }
 
     /** Only a slice's authority gives versions, so it acts whichever store is taken to be right. */
@@ -115,9 +119,10 @@ record Drill(Ends ends, Epoch readmit, MigrationOrders.@Nullable RepairSource re
             if (isRight) {
                 end.ranges().resend(keys);
             } else {
-                Parcel theirs = ends.other(end).ranges().pack(keys);
-                requireNoReadmit();
-                end.ranges().takeBack(theirs);
+                for (Parcel theirs : ends.other(end).ranges().parcels(keys)) {
+                    requireNoReadmit();
+                    end.ranges().takeBack(theirs);
+                }
             }
         }
     }

@@ -85,4 +85,9 @@ public record Ends(int link, End old, End next) {
                 ? standing.fences().get(bucket).epoch()
                 : Epoch.NONE;
     }
+
+    /** Sends the new store these records again. */
+    void retryMisfits(List<List<String>> keys) {
+        old.ranges().parcels(keys).forEach(parcel -> next.side().outbox().land(parcel));
+    }
 }

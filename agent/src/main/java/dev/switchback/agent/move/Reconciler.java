@@ -6,15 +6,13 @@ import dev.switchback.protocol.Route;
 import dev.switchback.protocol.Version;
 import dev.switchback.stores.api.Journal;
 import dev.switchback.stores.api.Parcel;
+import dev.switchback.stores.api.Ranges;
 import dev.switchback.stores.api.StoreException;
 import java.util.List;
-import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 
 /** Sends each store of a link the records that it lacks, while both are reconciling at one epoch. */
 final class Reconciler {
-    private static final int RECORDS_AT_ONCE = 500;
-
     private final Ends ends;
     private final Epoch epoch;
     private final Suspects suspects;
@@ -33,7 +31,8 @@ final class Reconciler {
                 .map(route -> route.authority().equals(ends.old().layout()))
                 .toList();
         for (List<List<String>> keys = old.unfenced(); !keys.isEmpty(); keys = old.unfenced()) {
-            old.settleUnfenced(epoch, keys, ends.next().side().journal().packRivals(epoch, keys), isAuthority);
+            Ranges.Packed rivals = ends.next().side().journal().packRivals(epoch, keys);
+            old.settleUnfenced(epoch, rivals.keys(), rivals.parcel(), isAuthority);
         }
     }
 
@@ -68,16 +67,13 @@ final class Reconciler {
         End to = ends.other(from);
         for (Parcel page : pages) {
             List<List<String>> lost = to.ranges().behindOn(epoch, page);
-            if (!lost.isEmpty()) {
-                ends.next().ranges().voidVerdict();
+            if (lost.isEmpty()) {
+                continue;
             }
-            for (List<List<String>> keys :
-                    lost.stream().gather(Gatherers.windowFixed(RECORDS_AT_ONCE)).toList()) {
+            ends.next().ranges().voidVerdict();
+            for (Parcel parcel : from.ranges().packToReconcile(epoch, lost)) {
                 takeBack(() -> {
-                    if (to.side()
-                            .outbox()
-                            .land(from.ranges().packToReconcile(epoch, keys))
-                            .isPresent()) {
+                    if (to.side().outbox().land(parcel).isPresent()) {
                         throw StoreException.notReady(to.name() + " refused a record, which the next drain will undo");
                     }
                 });

@@ -95,9 +95,18 @@ public final class Rounds<T> {
 
         /** For a trip that has covered {@link #keys}, though not everything. */
         public void answerForKeys(T result) {
-            members.stream()
-                    .filter(waiter -> !waiter.keys().isEmpty())
-                    .forEach(waiter -> waiter.done().complete(result));
+            answerForKeys(result, Integer.MAX_VALUE);
+        }
+
+        /** For one that has covered only so many of them, from the first. */
+        public void answerForKeys(T result, int covered) {
+            int passed = 0;
+            for (Waiter<T> waiter : members) {
+                passed += waiter.keys().size();
+                if (!waiter.keys().isEmpty() && passed <= covered) {
+                    waiter.done().complete(result);
+                }
+            }
         }
 
         public void answer(T result) {

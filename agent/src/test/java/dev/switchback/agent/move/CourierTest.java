@@ -62,6 +62,20 @@ class CourierTest {
     }
 
     @Test
+    void aWaiterWhoseRecordDidNotFitWaitsForTheNextParcel() throws InterruptedException {
+        var _ = courier.settle(PATIENCE);
+        var first = expect("take []");
+        var fitted = courier.settle(KEY, null, PATIENCE);
+        var leftOut = courier.settle(List.of(List.of("8")), null, PATIENCE);
+        carry(first, taken(true));
+        carry(expect("take [[7], [8]]"), new Outbox.Taken(Epoch.NONE, false, false, List.of(), 0, true, SOME, 1));
+
+        var _ = expect("take [[8]]");
+        assertThat(fitted).isCompleted();
+        assertThat(leftOut).isNotDone();
+    }
+
+    @Test
     void onlyAWaiterWhoseRecordsWereTakenPassesABacklog() throws InterruptedException {
         var ofAll = courier.settle(PATIENCE);
         var first = expect("take []");

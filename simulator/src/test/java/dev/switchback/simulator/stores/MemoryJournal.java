@@ -74,7 +74,7 @@ record MemoryJournal(MemorySide side) implements Journal {
     }
 
     @Override
-    public Parcel packRivals(Epoch readmit, List<List<String>> keys) {
+    public Ranges.Packed packRivals(Epoch readmit, List<List<String>> keys) {
         throw new AssertionError("no write is unfenced");
     }
 

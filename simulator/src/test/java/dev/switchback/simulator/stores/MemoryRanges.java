@@ -118,6 +118,11 @@ record MemoryRanges(MemorySide side) implements Ranges {
     }
 
     @Override
+    public Iterable<Parcel> parcels(Collection<List<String>> keys) {
+        return List.of(pack(keys));
+    }
+
+    @Override
     public Parcel pack(Collection<List<String>> keys) {
         side.validLink();
         return Cargo.pack(side, keys.stream().map(Items::id).toList()).parcel();
@@ -210,9 +215,9 @@ record MemoryRanges(MemorySide side) implements Ranges {
     }
 
     @Override
-    public Parcel packToReconcile(Epoch readmit, List<List<String>> keys) {
+    public Iterable<Parcel> packToReconcile(Epoch readmit, List<List<String>> keys) {
         side.requireReconciling(readmit);
-        return pack(keys);
+        return parcels(keys);
     }
 
     /** The stored range, unless it has moved on. */

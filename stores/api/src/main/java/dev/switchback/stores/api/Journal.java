@@ -52,8 +52,8 @@ public interface Journal {
     /** Some of the keys that plain SQL wrote in the old store, on a disk that knew nothing of the move. None once all are settled. */
     List<List<String>> unfenced();
 
-    /** The new store's records for those keys, where it can tell. */
-    Parcel packRivals(Epoch readmit, List<List<String>> keys);
+    /** The new store's records for the first of those keys, as many as fill a parcel, where it can tell. */
+    Ranges.Packed packRivals(Epoch readmit, List<List<String>> keys);
 
     /**
      * Posts those writes at the readmit's epoch. Where the new store's record has changed too, the authority's stands, and the other

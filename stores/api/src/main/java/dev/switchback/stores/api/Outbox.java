@@ -22,6 +22,7 @@ public interface Outbox {
      * @param admittedAt the epoch since which the server has not restarted
      * @param mark how many writes have been undone
      * @param more the parcel is only a part of the outbox
+     * @param firstCovered how many of the keys that were to go first, from their start, it leaves nothing out for
      */
     record Taken(
             Epoch admittedAt,
@@ -30,12 +31,27 @@ public interface Outbox {
             List<Epoch> epochs,
             long mark,
             boolean more,
-            Parcel parcel) {}
+            Parcel parcel,
+            int firstCovered) {
 
-    /** The old store's own records, for the keys whose new versions it will never take. */
+        public static final int ALL = Integer.MAX_VALUE;
+
+        public Taken(
+                Epoch admittedAt,
+                boolean reconciling,
+                boolean alone,
+                List<Epoch> epochs,
+                long mark,
+                boolean more,
+                Parcel parcel) {
+            this(admittedAt, reconciling, alone, epochs, mark, more, parcel, ALL);
+        }
+    }
+
+    /** The old store's own records, for the keys whose new versions it will never take, or for a parcel's worth of whole transactions. */
     record Rejection(Parcel held, List<String> reasons) {}
 
-    /** Fails unless the fences are valid. Of a backlog, the old store takes the records in {@code first} too. */
+    /** Fails unless the fences are valid. Of a backlog, the old store takes the records in {@code first} too, as far as they fit. */
     Taken take(Collection<List<String>> first);
 
     /** Stores the records that are newer than its own, if its fences are exactly (stamp, mirror). */

@@ -52,6 +52,9 @@ public interface Ranges {
     /** Some records or versions, and the bound that they reach. */
     record Chunk(@Nullable List<String> ends, Parcel parcel) {}
 
+    /** A parcel, and the keys that it answers for. */
+    record Packed(List<List<String>> keys, Parcel parcel) {}
+
     /** A null {@code value} means that the chunk needs a closer look, whatever the other store says. */
     record Digest(
             @Nullable List<String> ends, int size, @Nullable Long value) {}
@@ -93,6 +96,10 @@ public interface Ranges {
 
     List<List<String>> misfitsAfter(@Nullable List<String> key, int most);
 
+    /** Each is read only when it is asked for, and holds no more than an agent has room for. */
+    Iterable<Parcel> parcels(Collection<List<String>> keys);
+
+    /** For one record, or a few that are known to be small. */
     Parcel pack(Collection<List<String>> keys);
 
     List<Comparison> compare(Parcel fromOld);
@@ -122,5 +129,6 @@ public interface Ranges {
     /** The keys for which it holds a lower version. */
     List<List<String>> behindOn(Epoch readmit, Parcel versions);
 
-    Parcel packToReconcile(Epoch readmit, List<List<String>> keys);
+    /** As {@link #parcels}. */
+    Iterable<Parcel> packToReconcile(Epoch readmit, List<List<String>> keys);
 }

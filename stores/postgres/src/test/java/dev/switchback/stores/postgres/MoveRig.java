@@ -470,7 +470,14 @@ final class MoveRig implements AutoCloseable {
 
     /** Commits a patch in the new store, and does not wait for the old one. */
     void writeUnsettled(String key, String body) {
-        Operation write = operation(Operation.Kind.PATCH, List.of(key), body);
+        commitUnsettled(operation(Operation.Kind.PATCH, List.of(key), body));
+    }
+
+    void deleteUnsettled(String key) {
+        commitUnsettled(operation(Operation.Kind.DELETE, List.of(key), null));
+    }
+
+    private void commitUnsettled(Operation write) {
         Rig.served(side(false)
                 .shard()
                 .authority()

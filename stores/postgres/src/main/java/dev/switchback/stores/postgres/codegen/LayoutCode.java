@@ -56,6 +56,7 @@ final class LayoutCode {
         parts.add(scope.render("codegen/keys#functions"));
         parts.add(scope.render("codegen/backfill#cut_keys"));
         parts.add(load("old", old));
+        parts.add(scope.with("loadOne", loadOne(pins.records(old))).render("codegen/fitting#functions"));
         parts.add(scope.with("shown", form.shown(false)).render("codegen/record_form#load_shown"));
         parts.add(new ClockWordsInRecords(blueprint, this).functions());
         parts.add(new Effects(blueprint).functions());

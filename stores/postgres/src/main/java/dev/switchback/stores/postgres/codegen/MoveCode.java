@@ -6,6 +6,7 @@ import dev.switchback.stores.postgres.catalog.MappedTable;
 import dev.switchback.stores.postgres.catalog.Table;
 import dev.switchback.stores.postgres.jdbc.Errors;
 import dev.switchback.stores.postgres.jdbc.OtherMoves;
+import dev.switchback.stores.postgres.jdbc.Parcels;
 import dev.switchback.stores.postgres.model.Move;
 import dev.switchback.stores.postgres.model.Transplant;
 import dev.switchback.stores.postgres.sql.Names;
@@ -18,9 +19,6 @@ import java.util.function.Function;
 public record MoveCode(Blueprint blueprint, Move move, LayoutCode layouts) {
 
     private static final String IN_LINK = " AND link = _link";
-
-    /** An agent holds a parcel for each stream, as text and several times over. */
-    private static final int PARCEL_BYTES = 2 << 20;
 
     /** A write's own parcel is held beside its reply, and no limit on replies counts it. */
     private static final int OWN_PARCEL_BYTES = 32 << 10;
@@ -49,7 +47,7 @@ public record MoveCode(Blueprint blueprint, Move move, LayoutCode layouts) {
                 .with("linkOfK", move.ownLinkOf(placement))
                 .with("buckets", move.links().bucketsPerShard())
                 .with("linksPerShard", move.isOld() ? move.links().linksPerShard() : 1)
-                .with("parcelBytes", PARCEL_BYTES)
+                .with("parcelBytes", Parcels.BYTES)
                 .with("ownBytes", OWN_PARCEL_BYTES)
                 .with("undoneKept", UNDONE_KEPT)
                 .with("wide", WIDE)

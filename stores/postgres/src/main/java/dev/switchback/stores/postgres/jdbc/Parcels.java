@@ -17,6 +17,9 @@ public final class Parcels {
     /** In a statement, stands for the parameters that {@link #parameters} makes of one parcel. */
     public static final String ARGUMENT = "ROW(?::integer, ?, ?, ?, ?, ?, ?, ?, ?, ?)::${code}.parcel";
 
+    /** A parcel ends with the record that passes this. An agent holds one for each stream, as text and several times over. */
+    public static final int BYTES = 2 << 20;
+
     private static final int PARTS = 9;
     private static final int PARTS_OF_VERSIONS = 4;
 

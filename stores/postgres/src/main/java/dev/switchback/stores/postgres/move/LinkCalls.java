@@ -2,17 +2,73 @@ package dev.switchback.stores.postgres.move;
 
 import dev.switchback.stores.api.Parcel;
 import dev.switchback.stores.api.Ranges;
+import dev.switchback.stores.api.StoreException;
 import dev.switchback.stores.postgres.jdbc.Parcels;
 import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.shard.Site;
 import dev.switchback.stores.postgres.sql.Scope;
 import java.time.Duration;
+import java.util.Iterator;
 import java.util.List;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Calls a move's functions for one link, on the sessions for background work. */
 record LinkCalls(Site site, int link) {
     private static final Duration REPLY_LIMIT = Duration.ofMinutes(2);
+    private static final int RECORDS_AT_ONCE = 500;
+    private static final String UNDEFINED_FUNCTION = "42883";
+
+    /** An earlier release's functions lack what the fuller call names. */
+    static <T> T unlessUndefined(boolean wanted, Supplier<T> fuller, Supplier<T> plain) {
+        try {
+            return (wanted ? fuller : plain).get();
+        } catch (StoreException e) {
+            if (wanted && e.code().equals(UNDEFINED_FUNCTION)) {
+                return plain.get();
+            }
+            throw e;
+        }
+    }
+
+    /** As {@link #packFirst}, again and again. It keeps no parcel, and reads none before it is asked for. */
+    Iterable<Parcel> packAll(String function, String arguments, List<List<String>> keys) {
+        return () -> new Iterator<>() {
+            private int done;
+
+            @Override
+            public boolean hasNext() {
+                return done < keys.size();
+            }
+
+            @Override
+            public Parcel next() {
+                Ranges.Packed packed = packFirst(function, arguments, keys.subList(done, keys.size()));
+                done += packed.keys().size();
+                return packed.parcel();
+            }
+        };
+    }
+
+    /** Gives the function its {@code arguments}, and then as many of the keys as fill a parcel. */
+    Ranges.Packed packFirst(String function, String arguments, List<List<String>> keys) {
+        List<List<String>> some = keys.subList(0, Math.min(keys.size(), RECORDS_AT_ONCE));
+        Scope scope = new Scope()
+                .with("code", site.names().code())
+                .with("function", function)
+                .with("arguments", arguments)
+                .with("keyWidth", keys.getFirst().size());
+        Function<String, Ranges.Packed> packing = counted -> call(
+                        scope.with("counted", counted).render("move/move_ranges#pack_first"),
+                        row -> new Ranges.Packed(some.subList(0, row.getInt(1)), Parcels.read(row, 2)),
+                        Parcels.parts(some))
+                .getFirst();
+        return unlessUndefined(
+                true,
+                () -> packing.apply(scope.fill("${code}.keys_in_a_parcel(parts)")),
+                () -> packing.apply("coalesce(" + some.size() + ")"));
+    }
 
     Ranges.Chunk chunk(String function, @Nullable Object... values) {
         return call(

@@ -64,8 +64,8 @@ record PostgresJournal(LinkCalls calls) implements Journal {
     }
 
     @Override
-    public Parcel packRivals(Epoch readmit, List<List<String>> keys) {
-        return calls.parcel("pack_rivals(?, ?, ?::text[])", calls.link(), readmit.value(), Parcels.parts(keys));
+    public Ranges.Packed packRivals(Epoch readmit, List<List<String>> keys) {
+        return calls.packFirst("pack_rivals", calls.link() + ", " + readmit.value(), keys);
     }
 
     @Override

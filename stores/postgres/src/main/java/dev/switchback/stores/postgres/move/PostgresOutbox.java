@@ -18,9 +18,9 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Calls the functions of move_outbox.sql, move_landing.sql and move_own.sql. */
@@ -28,14 +28,13 @@ public final class PostgresOutbox implements Outbox {
 
     private static final int RECORDS_AT_ONCE = 1_000;
     private static final int RECORDS_BESIDE_WAITERS = 400;
-    private static final String UNDEFINED_FUNCTION = "42883";
     private static final Duration VACUUM_LIMIT = Duration.ofMinutes(1);
 
     private final Site site;
     private final int link;
     private final Scope scope;
     private final String take;
-    private final String takeShuffled;
+    private final String takeWithOptions;
     private final String land;
     private final String landInSteps;
     private final String clear;
@@ -48,12 +47,12 @@ public final class PostgresOutbox implements Outbox {
         this.site = site;
         this.link = link;
         this.scope = site.names().scope();
-        // An earlier release's function gives no steps, and the name then finds the outer column.
+        // An earlier release's function gives neither steps nor covered, and those names then find the outer columns.
         String taking =
-                "SELECT taken.* FROM (SELECT NULL::text AS steps) absent, LATERAL (SELECT admitted_at, reconciling, alone,"
-                        + " epochs, mark, more, steps, (parcel).* FROM ${code}.take(?, ?, ?::text[]%s)) taken";
+                "SELECT taken.* FROM (SELECT NULL::text AS steps, NULL::integer AS covered) absent, LATERAL (SELECT admitted_at, reconciling, alone,"
+                        + " epochs, mark, more, steps, covered, (parcel).* FROM ${code}.take(?, ?, ?::text[]%s)) taken";
         take = scope.fill(taking.formatted(""));
-        takeShuffled = scope.fill(taking.formatted(", true"));
+        takeWithOptions = scope.fill(taking.formatted(", ?, true"));
         land = scope.fill("SELECT doubt, reasons, (parcel).* FROM ${code}.land(?, " + Parcels.ARGUMENT + ")");
         landInSteps =
                 scope.fill("SELECT doubt, reasons, (parcel).* FROM ${code}.land(?, " + Parcels.ARGUMENT + ", ?::text)");
@@ -65,11 +64,16 @@ public final class PostgresOutbox implements Outbox {
 
     @Override
     public Taken take(Collection<List<String>> first) {
-        return unlessUndefined(
-                undoingFailed.getAndSet(false), () -> take(takeShuffled, first), () -> take(take, first));
+        boolean shuffled = undoingFailed.getAndSet(false);
+        int limit = first.isEmpty() ? RECORDS_AT_ONCE : RECORDS_BESIDE_WAITERS;
+        List<String> parts = Parcels.parts(first);
+        return LinkCalls.unlessUndefined(
+                shuffled || !first.isEmpty(),
+                () -> taken(takeWithOptions, link, limit, parts, shuffled),
+                () -> taken(take, link, limit, parts));
     }
 
-    private Taken take(String sql, Collection<List<String>> first) {
+    private Taken taken(String sql, @Nullable Object... values) {
         return call(
                         sql,
                         row -> new Taken(
@@ -79,33 +83,20 @@ public final class PostgresOutbox implements Outbox {
                                 Parcels.epochs(row, 4),
                                 row.getLong(5),
                                 row.getBoolean(6),
-                                Parcels.withSteps(Parcels.read(row, 8), row.getString(7))),
-                        link,
-                        first.isEmpty() ? RECORDS_AT_ONCE : RECORDS_BESIDE_WAITERS,
-                        Parcels.parts(first))
+                                Parcels.withSteps(Parcels.read(row, 9), row.getString(7)),
+                                Objects.requireNonNullElse(row.getObject(8, Integer.class), Taken.ALL)),
+                        values)
                 .getFirst();
     }
 
     @Override
     public Optional<Rejection> land(Parcel parcel) {
         Parcel bare = Parcels.withoutSteps(parcel);
-        return unlessUndefined(
+        return LinkCalls.unlessUndefined(
                         bare.parts().size() < parcel.parts().size(),
                         () -> call(landInSteps, PostgresOutbox::rejection, link, parcel),
                         () -> call(land, PostgresOutbox::rejection, link, bare))
                 .getFirst();
-    }
-
-    /** An earlier release's functions lack the last argument of the fuller call. */
-    private static <T> T unlessUndefined(boolean wanted, Supplier<T> fuller, Supplier<T> plain) {
-        try {
-            return (wanted ? fuller : plain).get();
-        } catch (StoreException e) {
-            if (wanted && e.code().equals(UNDEFINED_FUNCTION)) {
-                return plain.get();
-            }
-            throw e;
-        }
     }
 
     private static Optional<Rejection> rejection(ResultSet row) throws SQLException {

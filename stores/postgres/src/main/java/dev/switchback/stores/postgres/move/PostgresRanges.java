@@ -101,6 +101,11 @@ record PostgresRanges(Site site, int link) implements Ranges {
     }
 
     @Override
+    public Iterable<Parcel> parcels(Collection<List<String>> keys) {
+        return calls().packAll("pack_keys", String.valueOf(link), List.copyOf(keys));
+    }
+
+    @Override
     public Parcel pack(Collection<List<String>> keys) {
         return calls().parcel("pack_keys(?, ?::text[])", link, Parcels.parts(keys));
     }
@@ -185,8 +190,8 @@ record PostgresRanges(Site site, int link) implements Ranges {
     }
 
     @Override
-    public Parcel packToReconcile(Epoch readmit, List<List<String>> keys) {
-        return calls().parcel("pack_to_reconcile(?, ?, ?::text[])", link, readmit.value(), Parcels.parts(keys));
+    public Iterable<Parcel> packToReconcile(Epoch readmit, List<List<String>> keys) {
+        return calls().packAll("pack_to_reconcile", link + ", " + readmit.value(), keys);
     }
 
     private LinkCalls calls() {

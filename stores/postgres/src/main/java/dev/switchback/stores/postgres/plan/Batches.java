@@ -154,7 +154,12 @@ sealed interface Batches {
             session.beginSnapshot("READ ONLY", Installed.require(session, real).tables())
                     .execute(SampledRecords.pinFormats());
             Keys.useOwnOperators(session, real, List.of());
-            return Passed.read(session, scope, "shard/misfits#next_records", last, SIZE);
+            return Passed.read(
+                    session,
+                    scope.with("fitting", SampledRecords.fitting(session, real)),
+                    "shard/misfits#next_records",
+                    last,
+                    SIZE);
         }
     }
 }

@@ -141,6 +141,7 @@ record Origin(
                         names.scope()
                                 .with("sample", Rehearsal.SAMPLE)
                                 .with("records", standIn.read(names))
+                                .with("fitting", SampledRecords.fitting(session, names))
                                 .render("plan/survey#sample"),
                         Sample.class)
                 .getFirst();

@@ -6,6 +6,8 @@ import dev.switchback.stores.postgres.catalog.Mapping;
 import dev.switchback.stores.postgres.catalog.Table;
 import dev.switchback.stores.postgres.catalog.Table.Column;
 import dev.switchback.stores.postgres.codegen.RecordForm;
+import dev.switchback.stores.postgres.jdbc.Parcels;
+import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.sql.Names;
 import dev.switchback.stores.postgres.sql.Scope;
 import dev.switchback.stores.postgres.sql.Sql;
@@ -37,6 +39,14 @@ record SampledRecords(RecordForm old, RecordForm form) {
                         ? "r." + field.quoted()
                         : real.code() + ".as_jsonb(r." + field.quoted() + ")");
         return "ARRAY(SELECT ROW(%s) FROM unnest(%s.load_old(keys)) r)::text".formatted(fields, real.code());
+    }
+
+    /** Another: how many of those fill a parcel, or null if they all leave room. An earlier release's functions cannot tell. */
+    static String fitting(Session session, Names real) {
+        String function = real.code() + ".fitting";
+        return session.isTrue("SELECT to_regproc(?) IS NOT NULL", function)
+                ? function + "(keys, " + Parcels.BYTES + ")"
+                : "NULL::integer";
     }
 
     String create() {

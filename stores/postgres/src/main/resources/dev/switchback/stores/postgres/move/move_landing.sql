@@ -294,6 +294,7 @@ LANGUAGE plpgsql ${pinned} SET lock_timeout = '2s' AS $switchback$
 #variable_conflict use_column
 DECLARE
   _refused ${code}.key[];
+  _units bigint[];
   _began timestamptz := clock_timestamp();
   _manner ${code}.manner := ROW(_steps::${code}.step[], false, _parcel.units IS NOT NULL AND _parcel.settled IS NULL);
   _ignored text := ${code}.enter_as_mirror(_link, _parcel.stamps::bigint[]);
@@ -318,6 +319,10 @@ BEGIN
     PERFORM ${code}.note_sequences(_link, _parcel.sequences::bigint[]);
   END IF;
   IF _refused IS NOT NULL THEN
+    -- A small write may have removed a large record. The refusals that do not fit are kept, and so come with a later round.
+    SELECT array_agg(key ORDER BY unit DESC, key), array_agg(unit ORDER BY unit DESC, key) INTO _refused, _units
+    FROM unnest(${code}.unpack(_parcel)) WHERE key IN (SELECT unnest(_refused));
+    _refused := ${code}.parcelful_of_units(_refused, _units, cardinality(_refused));
     reasons := ARRAY(SELECT (SELECT reason FROM ${move}.refused t WHERE ${versionMatches}) FROM unnest(_refused) k);
     parcel := ${code}.pack(_link, _refused, NULL);
   END IF;

@@ -194,35 +194,45 @@ BEGIN
     ORDER BY k.ordinality LIMIT cardinality(_keys));
 END $switchback$;
 
-CREATE FUNCTION ${code}.has_large_values() RETURNS boolean LANGUAGE plpgsql STABLE AS $switchback$
-BEGIN
-  RETURN (SELECT sum(pg_relation_size(reltoastrelid)) > ${parcelBytes} / 8 FROM pg_class WHERE oid = ANY (${tables}) AND reltoastrelid <> 0) IS TRUE;
-END $switchback$;
-
--- How many of these records, from the first, fill a parcel. Null if they all leave room.
+-- How many of these records, from the first, fill a parcel. Null if they all leave room. A misfit travels as it was kept.
 CREATE FUNCTION ${code}.parcelful(_keys ${code}.key[]) RETURNS integer LANGUAGE plpgsql STABLE AS $switchback$
 DECLARE
-  _bytes bigint := 0;
+  _fitting integer := ${code}.fitting(_keys, ${parcelBytes});
 BEGIN
-  FOR _n IN 1 .. cardinality(_keys) LOOP
-    _bytes := _bytes + pg_column_size((${code}.read_out(_keys[_n:_n]))._records);
-    IF _bytes > ${parcelBytes} THEN
-      RETURN _n;
-    END IF;
+  IF NOT ${isOld} AND EXISTS (SELECT FROM ${move}.misfits) THEN
+    RETURN least(_fitting, (
+      SELECT min(n) FROM (SELECT k.ordinality AS n, sum(octet_length(t.record)) OVER (ORDER BY k.ordinality) AS bytes
+                          FROM unnest(_keys) WITH ORDINALITY k, LATERAL (SELECT record FROM ${move}.misfits t WHERE ${versionMatches} OFFSET 0) t) running
+      WHERE bytes > ${parcelBytes}));
+  END IF;
+  RETURN _fitting;
+END $switchback$;
+
+-- The same for keys that are in the order of their _units, with the last unit whole.
+CREATE FUNCTION ${code}.parcelful_of_units(_keys ${code}.key[], _units bigint[], _limit integer) RETURNS ${code}.key[] LANGUAGE plpgsql STABLE AS $switchback$
+DECLARE
+  _last integer := coalesce(${code}.parcelful(_keys[:_limit]), _limit);
+BEGIN
+  WHILE _units[_last + 1] = _units[_last] LOOP
+    _last := _last + 1;
   END LOOP;
-  RETURN NULL;
+  RETURN _keys[:_last];
 END $switchback$;
 
 -- All of the link's outbox, which is whole transactions. A backlog goes in parts. The old store may refuse a transaction, so the
 -- new one sends whole units. The new store refuses nothing, so the old one may send the records in _first ahead of their turn.
-CREATE FUNCTION ${code}.take(_link integer, _limit integer, _first text[], _shuffled boolean DEFAULT false,
-  OUT admitted_at bigint, OUT reconciling boolean, OUT alone boolean, OUT epochs bigint[], OUT mark bigint, OUT more boolean, OUT parcel ${code}.parcel, OUT steps text)
+-- With _cut_first it sends only a parcel of those, and says how many are covered if that leaves some out.
+CREATE FUNCTION ${code}.take(_link integer, _limit integer, _first text[], _shuffled boolean DEFAULT false, _cut_first boolean DEFAULT false,
+  OUT admitted_at bigint, OUT reconciling boolean, OUT alone boolean, OUT epochs bigint[], OUT mark bigint, OUT more boolean, OUT parcel ${code}.parcel, OUT steps text,
+  OUT covered integer)
 LANGUAGE plpgsql STABLE ${pinned} SET lock_timeout = '2s' AS $switchback$
 #variable_conflict use_column
 DECLARE
   _ignored text := pg_advisory_xact_lock_shared(${structureLock});
   _keys ${code}.key[];
   _fitting integer;
+  _awaited ${code}.key[];
+  _places integer[];
   _settled bigint[];
 BEGIN
   SELECT bool_and(f.alone), array_agg(f.epoch ORDER BY f.bucket) INTO alone, epochs FROM ${code}.valid_fences f WHERE link = _link;
@@ -233,14 +243,18 @@ BEGIN
   FROM ${move}.links l WHERE link = _link;
   _keys := ARRAY(SELECT ROW(k.*)::${code}.key FROM (SELECT DISTINCT ${keyNames} FROM ${move}.outbox WHERE link = _link ORDER BY ${keyNames} LIMIT _limit) k);
   more := cardinality(_keys) = _limit;
-  IF cardinality(_keys) > 16 AND ${code}.has_large_values() THEN
+  IF cardinality(_keys) > 1 THEN
     _fitting := coalesce(${code}.parcelful(_keys), cardinality(_keys));
     more := more OR _fitting < cardinality(_keys);
     _keys := _keys[:_fitting];
   END IF;
   IF more AND ${isOld} THEN
-    _keys := ARRAY(SELECT unnest(_keys) UNION SELECT ROW(k.*)::${code}.key FROM unnest(${code}.keys_of(_first)) k
-                   WHERE EXISTS (SELECT FROM ${move}.outbox t WHERE link = _link AND ${versionMatches} OFFSET 0));
+    SELECT array_agg(key ORDER BY place), array_agg(place ORDER BY place) INTO _awaited, _places
+    FROM (SELECT ROW(${keyOfK})::${code}.key AS key, min(k.ordinality) AS place FROM unnest(${code}.keys_of(_first)) WITH ORDINALITY k
+          WHERE EXISTS (SELECT FROM ${move}.outbox t WHERE link = _link AND ${versionMatches} OFFSET 0) GROUP BY 1) unsettled;
+    _fitting := coalesce(CASE WHEN _cut_first THEN ${code}.parcelful(_awaited) END, cardinality(_awaited));
+    covered := _places[_fitting + 1] - 1;
+    _keys := ARRAY(SELECT unnest(_keys) UNION SELECT unnest(_awaited[:_fitting]));
   ELSIF more THEN
     _keys := ${code}.first_units(_link, _limit, _shuffled);
   END IF;

@@ -5,14 +5,16 @@ CREATE FUNCTION ${code}.key_of(_parts text[]) RETURNS ${code}.key LANGUAGE sql S
   SELECT (${code}.keys_of(_parts))[1]
 $switchback$;
 
--- The key that ends a chunk of about _size of a link's records, or null if the range ends first.
-CREATE FUNCTION ${code}.chunk_end(_after ${code}.key, _upto ${code}.key, _size integer) RETURNS ${code}.key LANGUAGE plpgsql STABLE AS $switchback$
+-- The key that ends a chunk of about _size of a link's records, or of as many as fill a parcel. Null if the range ends first.
+CREATE FUNCTION ${code}.chunk_end(_link integer, _after ${code}.key, _upto ${code}.key, _size integer) RETURNS ${code}.key LANGUAGE plpgsql STABLE AS $switchback$
 #variable_conflict use_column
 DECLARE
   _skip bigint := _size::bigint * ${linksPerShard} - 1;
+  _own ${code}.key[] := ARRAY(SELECT ROW(k.*)::${code}.key FROM unnest(${code}.keys_between(_after, _upto, _skip + 1)) k WHERE ${linkOfK} = _link);
+  _fitting integer := ${code}.parcelful(_own);
 BEGIN
-  IF ${code}.has_large_values() THEN
-    _skip := coalesce(${code}.parcelful(${code}.keys_between(_after, _upto, _skip + 1)) - 1, _skip);
+  IF _fitting IS NOT NULL THEN
+    RETURN _own[_fitting];
   END IF;
   RETURN (SELECT ${rootKey} FROM (${rootKeyAfterSkip}) t);
 END $switchback$;
@@ -61,7 +63,7 @@ BEGIN
   IF cardinality(_stamps) < ${buckets} THEN
     RAISE SQLSTATE 'SB503' USING MESSAGE = 'the old store is not open with a mirror';
   END IF;
-  ends := coalesce(${code}.parts_of(${code}.chunk_end(_after, ${code}.key_of(_range_end), _size)), _range_end);
+  ends := coalesce(${code}.parts_of(${code}.chunk_end(_link, _after, ${code}.key_of(_range_end), _size)), _range_end);
   _upto := ${code}.key_of(ends);
   SELECT 0, _stamps || ${code}.amendment()::bigint, coalesce(array_agg(key), '{}'), array_agg(epoch), array_agg(counter) INTO parcel
   FROM unnest(${code}.versions_between(_link, _after, _upto)) WHERE epoch > 0;
@@ -159,7 +161,7 @@ DECLARE
   _upto ${code}.key;
   _records ${code}.record[];
 BEGIN
-  ends := coalesce(CASE WHEN _size > 0 THEN ${code}.parts_of(${code}.chunk_end(_after, ${code}.key_of(_range_end), _size)) END, _range_end);
+  ends := coalesce(CASE WHEN _size > 0 THEN ${code}.parts_of(${code}.chunk_end(_link, _after, ${code}.key_of(_range_end), _size)) END, _range_end);
   _upto := ${code}.key_of(ends);
   size := 0;
   IF ${rowsAreRecords} THEN
@@ -188,6 +190,15 @@ BEGIN
   RETURN QUERY SELECT ${code}.parts_of(ROW(${keyOfR})::${code}.key), hashtextextended(ROW(r.*)::text, 0) FROM unnest(_records) r;
 EXCEPTION WHEN ${dataErrors} THEN
   RETURN QUERY SELECT ${code}.parts_of(ROW(k.*)::${code}.key), NULL::bigint FROM (${everyKey}) k(${keyNames}) WHERE ${linkOfK} = _link;
+END $switchback$;
+
+-- How many of these keys, from the first, go in one parcel.
+CREATE FUNCTION ${code}.keys_in_a_parcel(_parts text[]) RETURNS integer LANGUAGE plpgsql STABLE ${pinned} SET lock_timeout = '2s' AS $switchback$
+DECLARE
+  _ignored text := pg_advisory_xact_lock_shared(${structureLock});
+  _keys ${code}.key[] := ${code}.keys_of(_parts);
+BEGIN
+  RETURN coalesce(${code}.parcelful(_keys), cardinality(_keys));
 END $switchback$;
 
 CREATE FUNCTION ${code}.pack_keys(_link integer, _parts text[]) RETURNS ${code}.parcel LANGUAGE plpgsql STABLE ${pinned} SET lock_timeout = '2s' AS $switchback$
@@ -362,6 +373,10 @@ BEGIN
   PERFORM ${code}.require_reconciling(_link, _epoch);
   RETURN ${code}.pack_keys(_link, _parts);
 END $switchback$;
+
+-- name: pack_first
+-- In one snapshot, so that no record grows between being measured and being packed.
+SELECT passed, parcel.* FROM (SELECT ?::text[] AS parts) given, ${counted} passed, ${code}.${function}(${arguments}, parts[:passed * ${keyWidth}]) parcel
 
 -- name: unfinished
 -- A restore can take the copy back under a round of verification, which must not then go ahead of it.

@@ -103,13 +103,8 @@ DECLARE
   _keys ${code}.key[] := ARRAY(SELECT DISTINCT ROW(${keyNames})::${code}.key FROM ${move}.outbox WHERE link = _link);
   _units bigint[] := ${code}.units(_link, _keys);
   _seed bigint := CASE WHEN _shuffled THEN random() * 1e9 END;
-  _last integer;
 BEGIN
   SELECT array_agg(key ORDER BY turn NULLS FIRST, unit, key), array_agg(unit ORDER BY turn NULLS FIRST, unit, key) INTO _keys, _units
   FROM (SELECT unnest(_keys) AS key, unnest(_units) AS unit) u, coalesce(hashint8extended(unit, _seed), unit % ${wide}) turn;
-  _last := coalesce(${code}.parcelful(_keys[:_limit]), _limit);
-  WHILE _units[_last + 1] = _units[_last] LOOP
-    _last := _last + 1;
-  END LOOP;
-  RETURN _keys[:_last];
+  RETURN ${code}.parcelful_of_units(_keys, _units, _limit);
 END $switchback$;

@@ -135,7 +135,8 @@ UNION SELECT format('the tie of %s to the type %s', t.oid::regclass, t.reloftype
 ORDER BY 1
 
 -- name: sample
-SELECT cardinality(keys) AS size, ${records} AS records FROM ${code}.keys_between(NULL, NULL, ${sample}) keys
+SELECT cardinality(keys) AS size, ${records} AS records
+FROM (SELECT keys[:coalesce(${fitting}, ${sample})] AS keys FROM ${code}.keys_between(NULL, NULL, ${sample}) keys OFFSET 0) sample
 
 -- name: triggers_set_apart
 SELECT format('%I on the partition %s', g.tgname, g.tgrelid::regclass)

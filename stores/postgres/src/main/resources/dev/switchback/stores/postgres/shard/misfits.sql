@@ -9,10 +9,12 @@ INSERT INTO ${shadow} (${columns}) OVERRIDING SYSTEM VALUE
 SELECT ${columnsOfT} FROM unnest(${keys}::${code}.key[]) k JOIN ${table} t ON ${matches};
 
 -- name: next_records
--- Of the next keys, the records that go to one new shard.
+-- Of the next keys, the records that go to one new shard, or as many as fill a parcel.
 SELECT last, cardinality(keys) AS size, ${records} AS records
-FROM (SELECT passed[cardinality(passed)]::text AS last, ARRAY(SELECT k FROM unnest(passed) k WHERE ${goesThere}) AS keys
-      FROM ${code}.keys_between(${after}::${code}.key, NULL, ${size}) passed OFFSET 0) batch
+FROM (SELECT CASE WHEN fitting IS NULL THEN passed[cardinality(passed)]::text ELSE keys[fitting]::text END AS last, keys[:coalesce(fitting, ${size})] AS keys
+      FROM (SELECT *, ${fitting} AS fitting
+            FROM (SELECT passed, ARRAY(SELECT k FROM unnest(passed) k WHERE ${goesThere}) AS keys
+                  FROM ${code}.keys_between(${after}::${code}.key, NULL, ${size}) passed OFFSET 0) bound OFFSET 0) measured OFFSET 0) batch
 
 -- name: try_function
 -- Stores the records that the stand-ins hold, beside those tried before, and returns how many misfits there are by now.

@@ -1,0 +1,105 @@
+package dev.switchback.stores.postgres;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.switchback.protocol.Epoch;
+import dev.switchback.protocol.Json;
+import dev.switchback.stores.api.Outbox;
+import dev.switchback.stores.api.Parcel;
+import dev.switchback.stores.api.Ranges;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Records whose size no catalog shows: the first twenty are tiny, and each other one is 300 kB of child rows that compress well. */
+class ParcelBytesTest {
+    private static final int RECORDS = 50;
+    private static final int MOST_CHARS = 5 << 20;
+    private static final List<String> TABLES = List.of("boxes", "parts");
+    private static final List<List<String>> KEYS = IntStream.rangeClosed(1, RECORDS)
+            .mapToObj(id -> List.of(String.valueOf(id)))
+            .toList();
+
+    private MoveRig rig;
+
+    @BeforeEach
+    void start() throws SQLException {
+        rig = new MoveRig("""
+                CREATE TABLE boxes (id integer PRIMARY KEY, label text);
+                CREATE TABLE parts (box integer NOT NULL, n integer, body text, PRIMARY KEY (box, n));
+                INSERT INTO boxes SELECT generate_series(1, 50);
+                INSERT INTO parts SELECT box, n, repeat('x', 30000) FROM generate_series(21, 50) box, generate_series(1, 10) n;
+                """, Json.MAPPER.readTree("{\"boxes\": [\"id\"], \"parts\": [\"box\"]}")).start();
+    }
+
+    @AfterEach
+    void close() throws SQLException {
+        rig.close();
+    }
+
+    @Test
+    void theCopyAndListsOfKeysGoInParcels() {
+        Ranges old = rig.side(true).ranges();
+        assertThat(chars(old.copyOut(new Ranges.Range(0, null, null, 0, 0, Epoch.NONE), 1000)
+                        .parcel()))
+                .isLessThan(MOST_CHARS);
+
+        List<Parcel> parcels = new ArrayList<>();
+        old.parcels(KEYS).forEach(parcels::add);
+        assertThat(parcels).allMatch(parcel -> chars(parcel) < MOST_CHARS);
+        assertThat(parcels.stream().mapToInt(Parcel::size).sum()).isEqualTo(RECORDS);
+    }
+
+    @Test
+    void theRecordsThatClientsWaitForGoAheadOnlyAsFarAsTheyFit() throws SQLException {
+        rig.stopAgent();
+        rig.old.write("UPDATE boxes SET label = 'new'");
+        Outbox outbox = rig.side(true).outbox();
+
+        assertThat(outbox.take(List.of()))
+                .matches(Outbox.Taken::more)
+                .matches(taken -> chars(taken.parcel()) < MOST_CHARS);
+        Outbox.Taken taken = outbox.take(KEYS.reversed());
+        assertThat(chars(taken.parcel())).isLessThan(MOST_CHARS);
+        assertThat(taken.firstCovered()).isEqualTo(7);
+        assertThat(outbox.take(KEYS.subList(0, 3)).firstCovered()).isGreaterThanOrEqualTo(3);
+    }
+
+    @Test
+    void aCatchUpSendsEveryParcel() throws SQLException {
+        rig.fill().suspend();
+        rig.old.write("UPDATE boxes SET label = 'new'");
+
+        assertThat(rig.catchUp().newRows(TABLES)).containsExactlyInAnyOrderElementsOf(rig.old.rowsOf(TABLES));
+    }
+
+    @Test
+    void refusedDeletesComeBackInParcels() throws SQLException {
+        rig.old.alter("CREATE TABLE pins (box integer REFERENCES boxes); INSERT INTO pins SELECT id FROM boxes");
+        rig.fill().cutOver().stopAgent();
+        KEYS.forEach(key -> rig.deleteUnsettled(key.getFirst()));
+        Outbox next = rig.side(false).outbox();
+
+        int undone = 0;
+        while (undone < RECORDS) {
+            Parcel sent = next.take(List.of()).parcel();
+            Outbox.Rejection rejection = rig.side(true).outbox().land(sent).orElseThrow();
+            assertThat(chars(rejection.held())).isLessThan(MOST_CHARS);
+            next.undo(sent, rejection);
+            undone += rejection.held().size();
+        }
+        assertThat(rig.next.getFirst().rowsOf(TABLES)).containsExactlyInAnyOrderElementsOf(rig.old.rowsOf(TABLES));
+    }
+
+    private static int chars(Parcel parcel) {
+        return parcel.parts().stream()
+                .filter(Objects::nonNull)
+                .mapToInt(String::length)
+                .sum();
+    }
+}
