@@ -69,21 +69,22 @@ record IndexCatchUp(Index index, IndexLayout layout, List<Integer> shards) {
                 !stamps.isEmpty();
                 stamps = next.apply(stamps.getLast().key())) {
             stamps.stream().gather(Gatherers.windowFixed(CHUNK)).forEach(chunk -> {
-                List<Feed.Entry> missing = IndexComparison.atOtherVersions(index, layout, shard, chunk);
-                if (!missing.isEmpty() && !index.courier(shard, layout).send(missing)) {
-                    index.drain(layout, IntStream.of(shard), PATIENCE);
-                }
+                IndexComparison.atOtherVersions(index, layout, shard, chunk, missing -> {
+                    if (!index.courier(shard, layout).send(missing)) {
+                        index.drain(layout, IntStream.of(shard), PATIENCE);
+                    }
+                });
             });
         }
     }
 
     /** The slices of the index only divide the work: each holds documents of every shard. */
     private void mendSlice(int shard, SearchStore.@Nullable Mark since) {
-        IndexComparison comparison =
-                new IndexComparison(index, layout, new IndexSuspects(index, index.feed(shard), layout, true));
         // Until an adopted index has served, only an operator's repair may remove documents that it came with.
         long lowest = index.orders().serving() == null ? layout.design().versionBase() : 0;
         try (SearchStore.Scan scan = index.store().scan(layout, shards.indexOf(shard), shards.size(), since)) {
+            IndexComparison comparison =
+                    new IndexComparison(index, layout, scan, new IndexSuspects(index, index.feed(shard), layout, true));
             while (!scan.ended()) {
                 comparison.compare(scan.next().stream()
                         .filter(document -> document.version() >= lowest)

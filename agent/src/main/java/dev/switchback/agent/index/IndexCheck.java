@@ -5,7 +5,7 @@ import dev.switchback.protocol.search.IndexOrders;
 import dev.switchback.stores.api.Feed;
 import dev.switchback.stores.api.Ranges;
 import dev.switchback.stores.api.SearchStore;
-import dev.switchback.stores.api.SearchStore.Document;
+import dev.switchback.stores.api.SearchStore.Listed;
 import dev.switchback.stores.api.SearchStore.Mark;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
@@ -32,7 +32,7 @@ final class IndexCheck implements AutoCloseable {
     private final IndexSuspects suspects;
     private final IntUnaryOperator records;
     private final SearchStore.Scan scan;
-    private final Deque<Document> unread = new ArrayDeque<>();
+    private final Deque<Listed> unread = new ArrayDeque<>();
 
     private IndexCheck(Index index, int shard, IndexOrders.Attached orders, @Nullable Mark since) {
         Feed feed = index.feed(shard);
@@ -44,7 +44,10 @@ final class IndexCheck implements AutoCloseable {
                 feed,
                 layout.id(),
                 Ranges.Pass.VERIFY,
-                (range, size) -> feed.verification(layout.id()).versions(range, size, since != null),
+                (range, size) -> {
+                    List<Feed.Stamp> stamps = feed.verification(layout.id()).versions(range, size, since != null);
+                    return new IndexPass.Read<>(stamps, stamps.size() >= size);
+                },
                 Feed.Stamp::key,
                 this::findInIndex);
         this.scan = index.store().scan(layout, shard, index.slicing().shards(), since);
@@ -90,16 +93,13 @@ final class IndexCheck implements AutoCloseable {
     }
 
     private void findInIndex(List<Feed.Stamp> stamps) {
-        List<Feed.Entry> others = IndexComparison.atOtherVersions(index, layout, shard, stamps);
-        if (!others.isEmpty()) {
-            suspects.examine(shard, others);
-        }
+        IndexComparison.atOtherVersions(index, layout, shard, stamps, others -> suspects.examine(shard, others));
     }
 
     private int compareChunk(int size) {
-        List<Document> documents = take(size);
+        List<Listed> documents = take(size);
         try {
-            new IndexComparison(index, layout, suspects).compare(documents);
+            new IndexComparison(index, layout, scan, suspects).compare(documents);
             return documents.size();
         } catch (RuntimeException failure) {
             // A chunk that gave way to a lock is run again.
@@ -108,7 +108,7 @@ final class IndexCheck implements AutoCloseable {
         }
     }
 
-    private List<Document> take(int size) {
+    private List<Listed> take(int size) {
         while (true) {
             boolean more = !holds(size) && keep(scan.next());
             if (!more) {
@@ -121,11 +121,11 @@ final class IndexCheck implements AutoCloseable {
         return unread.size() >= size;
     }
 
-    private synchronized boolean keep(List<Document> documents) {
+    private synchronized boolean keep(List<Listed> documents) {
         return unread.addAll(documents);
     }
 
-    private synchronized List<Document> takeHeld(int size) {
+    private synchronized List<Listed> takeHeld(int size) {
         return IntStream.range(0, Math.min(size, unread.size()))
                 .mapToObj(_ -> unread.removeFirst())
                 .toList();

@@ -3,22 +3,26 @@ package dev.switchback.agent.index;
 import dev.switchback.protocol.ProblemException;
 import dev.switchback.protocol.search.IndexLayout;
 import dev.switchback.stores.api.Feed;
-import dev.switchback.stores.api.SearchStore.Document;
+import dev.switchback.stores.api.SearchStore;
+import dev.switchback.stores.api.SearchStore.Listed;
 import dev.switchback.stores.api.StoreException;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /** Compares a layout's documents with their records at first sight, and passes on those that may differ. */
-record IndexComparison(Index index, IndexLayout layout, IndexSuspects suspects) {
+record IndexComparison(Index index, IndexLayout layout, SearchStore.Scan scan, IndexSuspects suspects) {
 
-    /** The documents of those records that the layout does not hold at these versions. */
-    static List<Feed.Entry> atOtherVersions(Index index, IndexLayout layout, int shard, List<Feed.Stamp> stamps) {
+    /** Gives {@code work} the documents of those records that the layout does not hold at these versions, a batch at a time. */
+    static void atOtherVersions(
+            Index index, IndexLayout layout, int shard, List<Feed.Stamp> stamps, Consumer<List<Feed.Entry>> work) {
         List<String> ids =
                 stamps.stream().map(stamp -> Documents.idOf(stamp.key())).toList();
         Map<String, Long> held = index.store().versions(layout, ids);
@@ -28,55 +32,56 @@ record IndexComparison(Index index, IndexLayout layout, IndexSuspects suspects) 
                         Documents.pack(layout, stamps.get(i).version())))
                 .mapToObj(i -> stamps.get(i).key())
                 .toList();
-        return others.isEmpty() ? List.of() : index.feed(shard).documents(layout.id(), others);
+        index.feed(shard).forEachBatch(layout.id(), others, work);
     }
 
-    void compare(List<Document> documents) {
-        Map<String, Document> unclaimed = HashMap.newHashMap(documents.size());
+    /** The records are read first, since their size is the only guide to how many documents may be asked for at once. */
+    void compare(List<Listed> documents) {
+        Set<String> unclaimed = HashSet.newHashSet(documents.size());
         Map<Integer, List<List<String>>> byShard = new TreeMap<>();
-        for (Document document : documents) {
-            unclaimed.put(document.id(), document);
+        for (Listed document : documents) {
+            unclaimed.add(document.id());
             Documents.keyOf(document.id(), index.slicing().keyColumns().size())
                     .ifPresent(key -> ownerOf(key)
                             .ifPresent(owner -> byShard.computeIfAbsent(owner, _ -> new ArrayList<>())
                                     .add(key)));
         }
-        byShard.forEach((owner, keys) -> {
-            List<Feed.Entry> others = new ArrayList<>();
-            for (Feed.Entry entry : documentsOf(index.feed(owner), keys)) {
-                Document held = unclaimed.remove(Documents.idOf(entry.key()));
-                if (held != null && !Objects.equals(held.source(), entry.source())) {
-                    others.add(entry);
-                }
-            }
+        byShard.forEach((owner, keys) -> forEachBatch(index.feed(owner), keys, batch -> {
+            List<Feed.Entry> listed = batch.stream()
+                    .filter(entry -> unclaimed.contains(Documents.idOf(entry.key())))
+                    .toList();
+            List<Feed.Entry> others =
+                    List.copyOf(IndexSuspects.mismatches(listed, scan::read).keySet());
             if (!others.isEmpty()) {
                 suspects.examine(owner, others);
             }
-        });
+            listed.forEach(entry -> unclaimed.remove(Documents.idOf(entry.key())));
+        }));
         // What is left is no key, or is not spelled as its shard spells it.
-        suspects.strangers(List.copyOf(unclaimed.keySet()));
+        suspects.strangers(List.copyOf(unclaimed));
     }
 
-    /** Leaves out those that the shard cannot read as keys. */
-    private List<Feed.Entry> documentsOf(Feed owner, List<List<String>> keys) {
+    /** Leaves out those that the shard cannot read as keys. Some batches may then come twice. */
+    private void forEachBatch(Feed owner, List<List<String>> keys, Consumer<List<Feed.Entry>> work) {
         try {
-            return owner.documents(layout.id(), keys);
+            owner.forEachBatch(layout.id(), keys, work);
         } catch (StoreException e) {
             if (e.kind() != StoreException.Kind.REJECTED) {
                 throw e;
             }
             Map<Integer, Boolean> isKey = owner.absent(keys);
-            return owner.documents(
+            owner.forEachBatch(
                     layout.id(),
                     IntStream.range(0, keys.size())
                             .filter(i -> isKey.getOrDefault(i, true))
                             .mapToObj(keys::get)
-                            .toList());
+                            .toList(),
+                    work);
         }
     }
 
     /** Absent for an id that can be no record's. */
-    Optional<Integer> ownerOf(Document document) {
+    Optional<Integer> ownerOf(Listed document) {
         return Documents.keyOf(document.id(), index.slicing().keyColumns().size())
                 .flatMap(this::ownerOf);
     }

@@ -192,8 +192,15 @@ public final class IndexCourier {
 
     /** A conflict is a success only if the version held is one that the shard has given out. */
     private boolean overcome(Map<List<String>, Long> conflicts, List<Feed.Entry> misfits) {
+        // Each is kept only as the misfit that it may become, which has no document.
+        List<Feed.Entry> current = new ArrayList<>();
+        feed.forEachBatch(
+                layout.id(),
+                List.copyOf(conflicts.keySet()),
+                batch -> batch.forEach(now -> current.add(failed(
+                        now, "someone gave its document a version that is out of reach; delete that document"))));
         boolean landed = true;
-        for (Feed.Entry now : feed.documents(layout.id(), List.copyOf(conflicts.keySet()))) {
+        for (Feed.Entry now : current) {
             Long held = conflicts.get(now.key());
             if (held == null) {
                 // The record's own spelling of a key that it had earlier.
@@ -206,8 +213,7 @@ public final class IndexCourier {
                 landed = false;
             } else {
                 misfits.removeIf(entry -> entry.key().equals(now.key()));
-                misfits.add(
-                        failed(now, "someone gave its document a version that is out of reach; delete that document"));
+                misfits.add(now);
             }
         }
         return landed;
@@ -233,15 +239,21 @@ public final class IndexCourier {
 
     private void carryOutbox(Rounds<Done>.Round round, Satchel.Load load) {
         long began = System.nanoTime();
-        List<List<String>> first = backlog ? round.keys().stream().distinct().toList() : List.of();
-        if (!first.isEmpty()) {
-            List<Feed.Entry> documents = read(() -> feed.documents(layout.id(), first));
-            if (deliver(round, documents)) {
-                round.answerForKeys(new Done());
+        List<List<String>> awaited = backlog ? round.keys() : List.of();
+        List<List<String>> first = awaited.stream().distinct().toList();
+        int done = 0;
+        while (done < first.size()) {
+            List<List<String>> rest = first.subList(done, first.size());
+            Feed.Batch ahead = read(() -> feed.documents(layout.id(), rest));
+            if (!deliver(round, ahead.entries())) {
+                break;
             }
+            done += ahead.passed();
+            round.answerForKeys(new Done(), done < first.size() ? awaited.indexOf(first.get(done)) : awaited.size());
         }
-        List<Feed.Entry> taken = read(() -> feed.take(layout.id(), DOCUMENTS_AT_ONCE, load.held()));
-        backlog = taken.size() >= DOCUMENTS_AT_ONCE;
+        Feed.Batch batch = read(() -> feed.take(layout.id(), DOCUMENTS_AT_ONCE, load.held()));
+        List<Feed.Entry> taken = batch.entries();
+        backlog = batch.more();
         if (!taken.isEmpty()) {
             lastTakenNanos = began;
         }
@@ -276,7 +288,7 @@ public final class IndexCourier {
     }
 
     /** A query that can no longer run is the layout's outage. A shard that is down or locked is not. */
-    private List<Feed.Entry> read(Supplier<List<Feed.Entry>> documents) {
+    private Feed.Batch read(Supplier<Feed.Batch> documents) {
         try {
             return documents.get();
         } catch (StoreException e) {

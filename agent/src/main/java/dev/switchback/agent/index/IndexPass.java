@@ -14,13 +14,19 @@ import java.util.function.IntUnaryOperator;
 final class IndexPass {
     private IndexPass() {}
 
+    /** What a chunk has read. Without {@code more} it has reached the end of its range. */
+    record Read<T>(List<T> records, boolean more) {}
+
     /** It needs no guard of its own: a later write, a delete too, leaves a higher version in the index. */
     static IntUnaryOperator copy(Feed feed, LayoutId layout, IndexCourier courier) {
         return of(
                 feed,
                 layout,
                 Ranges.Pass.COPY,
-                (range, size) -> feed.documents(layout, range, size),
+                (range, size) -> {
+                    Feed.Batch batch = feed.documents(layout, range, size);
+                    return new Read<>(batch.entries(), batch.more());
+                },
                 Feed.Entry::key,
                 courier::send);
     }
@@ -30,17 +36,18 @@ final class IndexPass {
             Feed feed,
             LayoutId layout,
             Ranges.Pass pass,
-            BiFunction<Ranges.Range, Integer, List<T>> read,
+            BiFunction<Ranges.Range, Integer, Read<T>> read,
             Function<T, List<String>> keyOf,
             Consumer<List<T>> work) {
         RangeClaims claims = new RangeClaims(() -> feed.unfinished(layout, pass));
         return usual -> claims.run(range -> {
             int size = pass == Ranges.Pass.VERIFY ? range.chunkSize(usual) : usual;
-            List<T> records = read.apply(range, size);
+            Read<T> chunk = read.apply(range, size);
+            List<T> records = chunk.records();
             if (!records.isEmpty()) {
                 work.accept(records);
             }
-            List<String> ends = records.size() < size ? range.upto() : keyOf.apply(records.getLast());
+            List<String> ends = chunk.more() ? keyOf.apply(records.getLast()) : range.upto();
             return feed.advance(layout, pass, range, ends, records.size())
                     ? new RangeClaims.Step(records.size(), range.after(ends, records.size()))
                     : RangeClaims.Step.OVERTAKEN;

@@ -5,13 +5,18 @@ import dev.switchback.protocol.search.IndexLayout;
 import dev.switchback.stores.api.Feed;
 import dev.switchback.stores.api.SearchStore;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
+import java.util.function.BiFunction;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Takes a closer look at documents that did not match at first sight, and notes or mends those that really differ. */
 final class IndexSuspects {
@@ -46,15 +51,14 @@ final class IndexSuspects {
     }
 
     void examine(int owner, List<Feed.Entry> entries) {
-        List<Feed.Entry> suspects =
-                List.copyOf(mismatches(entries, read(entries)).keySet());
+        List<Feed.Entry> suspects = List.copyOf(mismatches(entries).keySet());
         if (suspects.isEmpty()) {
             return;
         }
         if (repair) {
             index.courier(owner, layout).send(suspects);
             feed.checkpoints(layout.id()).noteRepair();
-            Set<Feed.Entry> unmended = mismatches(suspects, read(suspects)).keySet();
+            Set<Feed.Entry> unmended = mismatches(suspects).keySet();
             index.feed(owner)
                     .noteMisfits(
                             layout.id(),
@@ -75,37 +79,41 @@ final class IndexSuspects {
     private Map<String, String> confirm(int owner, List<Feed.Entry> suspects) {
         List<List<String>> keys = suspects.stream().map(Feed.Entry::key).toList();
         index.drain(layout, IntStream.of(owner), PATIENCE);
-        Map<String, SearchStore.Document> held = read(suspects);
+        Map<Feed.Entry, String> found = mismatches(suspects);
         Set<List<String>> misfits = index.feed(owner).misfits(layout.id(), keys);
-        Map<List<String>, Version> now = index.feed(owner).documents(layout.id(), keys).stream()
-                .collect(Collectors.toMap(Feed.Entry::key, Feed.Entry::version));
-        List<Feed.Entry> unchanged = suspects.stream()
-                .filter(entry -> entry.version().equals(now.get(entry.key())) && !misfits.contains(entry.key()))
-                .toList();
-        return mismatches(unchanged, held).entrySet().stream()
+        Map<List<String>, Version> now = new HashMap<>();
+        index.feed(owner)
+                .forEachBatch(
+                        layout.id(), keys, batch -> batch.forEach(entry -> now.put(entry.key(), entry.version())));
+        found.keySet()
+                .removeIf(entry -> !entry.version().equals(now.get(entry.key())) || misfits.contains(entry.key()));
+        return found.entrySet().stream()
                 .collect(Collectors.toMap(each -> Documents.idOf(each.getKey().key()), Map.Entry::getValue));
     }
 
-    private Map<String, SearchStore.Document> read(List<Feed.Entry> entries) {
-        return index.store()
-                .read(
-                        layout,
-                        entries.stream()
-                                .map(entry -> Documents.idOf(entry.key()))
-                                .toList());
+    private Map<Feed.Entry, String> mismatches(List<Feed.Entry> entries) {
+        return mismatches(entries, (ids, part) -> index.store().read(layout, ids, part));
     }
 
-    /** The index keeps the bytes that it was given, so the texts are compared. */
-    private static Map<Feed.Entry, String> mismatches(
-            List<Feed.Entry> entries, Map<String, SearchStore.Document> held) {
+    /** The index keeps the bytes that it was given, so the texts are compared. None of the index's is held on to. */
+    static Map<Feed.Entry, String> mismatches(
+            List<Feed.Entry> entries,
+            BiFunction<List<String>, Function<SearchStore.Document, Optional<String>>, Map<String, Optional<String>>>
+                    reading) {
+        Map<String, Feed.Entry> byId = new LinkedHashMap<>();
+        entries.forEach(entry -> byId.put(Documents.idOf(entry.key()), entry));
+        Map<String, Optional<String>> held = reading.apply(
+                List.copyOf(byId.keySet()),
+                document -> difference(Objects.requireNonNull(byId.get(document.id())), document.source()));
         Map<Feed.Entry, String> kinds = new LinkedHashMap<>();
-        for (Feed.Entry entry : entries) {
-            SearchStore.Document document = held.get(Documents.idOf(entry.key()));
-            String source = document == null ? null : document.source();
-            if (!Objects.equals(source, entry.source())) {
-                kinds.put(entry, source == null ? "missing" : entry.source() == null ? "extra" : "changed");
-            }
-        }
+        byId.forEach((id, entry) ->
+                held.getOrDefault(id, difference(entry, null)).ifPresent(kind -> kinds.put(entry, kind)));
         return kinds;
+    }
+
+    private static Optional<String> difference(Feed.Entry entry, @Nullable String held) {
+        return Objects.equals(held, entry.source())
+                ? Optional.empty()
+                : Optional.of(held == null ? "missing" : entry.source() == null ? "extra" : "changed");
     }
 }

@@ -93,12 +93,7 @@ public final class Rounds<T> {
             return members.stream().anyMatch(waiter -> !these.contains(waiter.done()));
         }
 
-        /** For a trip that has covered {@link #keys}, though not everything. */
-        public void answerForKeys(T result) {
-            answerForKeys(result, Integer.MAX_VALUE);
-        }
-
-        /** For one that has covered only so many of them, from the first. */
+        /** For a trip that has covered so many of the {@link #keys}, from the first, though not everything. */
         public void answerForKeys(T result, int covered) {
             int passed = 0;
             for (Waiter<T> waiter : members) {

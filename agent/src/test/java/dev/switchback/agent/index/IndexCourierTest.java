@@ -41,6 +41,19 @@ class IndexCourierTest {
             fake(SearchStore.class, Map.of("write", this::send)),
             LAYOUT);
 
+    private volatile int fitting = Integer.MAX_VALUE;
+
+    @Test
+    void aBatchThatWasCutShortIsNotTakenForTheEndOfTheOutbox() {
+        fitting = 1;
+        for (String id : List.of("a", "b", "c")) {
+            outbox.add(new Feed.Entry(List.of(id), new Version(new Epoch(1), 1), "{}", null, OPEN_DOOR));
+        }
+
+        drain().join();
+        assertThat(bulks).containsExactly(List.of("a"), List.of("b"), List.of("c"));
+    }
+
     @Test
     void aHandedDocumentIsSentOnceWithNoTakeAndIsClearedLater() {
         write("a", OPEN_DOOR).join();
@@ -101,10 +114,10 @@ class IndexCourierTest {
     private Object take(Object[] arguments) {
         takes.incrementAndGet();
         List<?> held = (List<?>) arguments[2];
-        return outbox.stream()
-                .filter(entry -> !held.contains(entry.stamp()))
-                .limit((int) arguments[1])
-                .toList();
+        List<Feed.Entry> waiting =
+                outbox.stream().filter(entry -> !held.contains(entry.stamp())).toList();
+        int passed = Math.min(waiting.size(), Math.min((int) arguments[1], fitting));
+        return new Feed.Batch(waiting.subList(0, passed), passed, passed < waiting.size());
     }
 
     private Object clear(Object[] arguments) {

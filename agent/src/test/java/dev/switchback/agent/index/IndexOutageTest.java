@@ -40,7 +40,7 @@ class IndexOutageTest {
     @ValueSource(ints = {404, 412})
     void aRetryLearnsOfItsFirstTryOnlyOnceTheIndexHasThat(int status) {
         CompletableFuture<List<Feed.Entry>> outbox = new CompletableFuture<>();
-        Index index = index(fake(Feed.class, Map.of("take", _ -> outbox.join())));
+        Index index = index(fake(Feed.class, Map.of("take", _ -> new Feed.Batch(outbox.join(), 0, false))));
         DataReply refusal = DataReply.failed(status, "refused", "");
         Pending retry = new Pending(
                 List.of(), List.of(List.of("7")), 0, 0, new CompletableFuture<>(), new CompletableFuture<>());
@@ -75,7 +75,13 @@ class IndexOutageTest {
     private IndexSwitch switchFrom(Feed.Fence fence) {
         return new IndexSwitch(index(fake(
                 Feed.class,
-                Map.of("fence", _ -> fence, "take", _ -> List.of(), "open", values -> opened.add(List.of(values))))));
+                Map.of(
+                        "fence",
+                        _ -> fence,
+                        "take",
+                        _ -> new Feed.Batch(List.of(), 0, false),
+                        "open",
+                        values -> opened.add(List.of(values))))));
     }
 
     private static Index index(Feed feed) {

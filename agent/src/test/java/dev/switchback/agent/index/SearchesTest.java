@@ -172,10 +172,10 @@ class SearchesTest {
         assertThat(searches.search(named).layout()).isEqualTo("new");
     }
 
-    private List<Feed.Entry> takeFromOutbox() {
+    private Feed.Batch takeFromOutbox() {
         List<Feed.Entry> taken = outbox;
         outbox = List.of();
-        return taken;
+        return new Feed.Batch(taken, taken.size(), false);
     }
 
     private Object send() {

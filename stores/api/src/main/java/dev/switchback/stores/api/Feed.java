@@ -11,10 +11,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** One shard's part of a search index: its documents, outbox and progress. Every call may fail with a {@link StoreException}. */
 public interface Feed {
+    int KEYS_AT_ONCE = 1_000;
 
     /** Names one version of one record. */
     sealed interface Versioned {
@@ -41,6 +43,14 @@ public interface Feed {
             return new Stamp(key, version);
         }
     }
+
+    /**
+     * As many documents as an agent has room for at once. A key that has several spellings may have an entry for each.
+     *
+     * @param passed how many of the keys, from the first, they are the documents of
+     * @param more further keys follow, or may
+     */
+    record Batch(List<Entry> entries, int passed, boolean more) {}
 
     /** A record's version, without its document. */
     record Stamp(List<String> key, Version version) implements Versioned {}
@@ -104,13 +114,13 @@ public interface Feed {
     /** Whether the shard holds the dataset, and has applied no orders since the layout was added. */
     boolean predates(LayoutId layout);
 
-    /** The documents of up to {@code limit} of the keys in the layout's outbox. None if it is not attached here. */
+    /** A batch's documents, of up to {@code limit} of the keys in the layout's outbox. None if it is not attached here. */
     default List<Entry> take(LayoutId layout, int limit) {
-        return take(layout, limit, List.of());
+        return take(layout, limit, List.of()).entries();
     }
 
     /** The same, as if the entries of exactly these versions had been cleared. */
-    List<Entry> take(LayoutId layout, int limit, List<Stamp> held);
+    Batch take(LayoutId layout, int limit, List<Stamp> held);
 
     /** Removes the outbox's entries up to these versions. */
     void clear(LayoutId layout, List<? extends Versioned> landed);
@@ -121,10 +131,20 @@ public interface Feed {
     /** Reclaims the space of cleared entries. */
     void compact();
 
-    List<Entry> documents(LayoutId layout, List<List<String>> keys);
+    /** Of the first of these keys. */
+    Batch documents(LayoutId layout, List<List<String>> keys);
 
-    /** The first {@code size} of the range, in order. */
-    List<Entry> documents(LayoutId layout, Ranges.Range range, int size);
+    /** Gives all of their documents to {@code work}, and holds one batch at a time. */
+    default void forEachBatch(LayoutId layout, List<List<String>> keys, Consumer<List<Entry>> work) {
+        for (int done = 0; done < keys.size(); ) {
+            Batch batch = documents(layout, keys.subList(done, Math.min(keys.size(), done + KEYS_AT_ONCE)));
+            work.accept(batch.entries());
+            done += batch.passed();
+        }
+    }
+
+    /** Of up to {@code size} records from the range's start, in order. */
+    Batch documents(LayoutId layout, Ranges.Range range, int size);
 
     /** Records those with a failure as misfits, and forgets that the others were. */
     void noteMisfits(LayoutId layout, List<Entry> entries);

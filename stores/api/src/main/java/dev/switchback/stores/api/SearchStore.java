@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -92,10 +93,16 @@ public interface SearchStore {
         UNKNOWN
     }
 
+    /** A document without its source, whose size nothing tells beforehand. */
+    record Listed(String id, long version) {}
+
     /** One slice of an index's documents, tombstones included. Several threads may read it at once. */
     interface Scan extends AutoCloseable {
         /** Empty if nothing is left but what other threads are reading. A document that is rewritten may come twice. */
-        List<Document> next();
+        List<Listed> next();
+
+        /** As {@link SearchStore#read}, but to be believed only once the scan has {@link #ended}. */
+        <T> Map<String, T> read(List<String> ids, Function<Document, T> part);
 
         /** It fails if a primary has changed since the scan began. */
         boolean ended();
@@ -143,8 +150,13 @@ public interface SearchStore {
 
     Doors doors(IndexLayout layout);
 
-    /** What it holds now, refreshed or not, by id. */
-    Map<String, Document> read(IndexLayout layout, List<String> ids);
+    /** A {@code part} of each that it holds now, refreshed or not, by id. Only a few are in memory at once. */
+    <T> Map<String, T> read(IndexLayout layout, List<String> ids, Function<Document, T> part);
+
+    /** For a few that are known to be small. */
+    default Map<String, Document> read(IndexLayout layout, List<String> ids) {
+        return read(layout, ids, Function.identity());
+    }
 
     /** Like {@link #read}, and several times cheaper. */
     Map<String, Long> versions(IndexLayout layout, List<String> ids);

@@ -124,8 +124,12 @@ final class Adoption {
             for (List<Hit> hits = scroll.next(); !hits.isEmpty(); hits = scroll.next()) {
                 for (Hit hit : hits) {
                     highest = Math.max(highest, hit.version());
-                    fields.compare(hit.document());
                 }
+                List<String> ids = hits.stream().map(Hit::id).toList();
+                cluster.onAny(node -> {
+                    MultiGet.forEach(node, name, ids, fields::compare);
+                    return true;
+                });
             }
         }
         return new Contents(versionBaseAbove(highest), fields.unmatched());

@@ -10,9 +10,6 @@ import tools.jackson.databind.JsonNode;
 record IndexShards(int count, int pageSize, JsonNode statistics) {
     private static final int LARGEST_PAGE = 4000;
 
-    /** As stored, which is compressed. */
-    private static final long PAGE_BYTES = 1 << 20;
-
     /** For dividing the work only. It is empty if the cluster keeps its statistics from us. */
     record Extent(long documents, long lastSequence) {}
 
@@ -23,17 +20,9 @@ record IndexShards(int count, int pageSize, JsonNode statistics) {
                 .path("settings");
         Reply stats = cluster.send(Call.get(Call.path(index, "/_stats/docs,store?level=shards")));
         JsonNode statistics = stats.isOk() ? stats.json().path("indices").path(index) : Reply.JSON.missingNode();
-        JsonNode all = statistics.path("primaries");
-        long documentBytes = all.at("/store/size_in_bytes").asLong(0)
-                / Math.max(1, all.at("/docs/count").asLong(0));
         return new IndexShards(
                 settings.path("index.number_of_shards").asInt(),
-                Math.clamp(
-                        PAGE_BYTES / Math.max(1, documentBytes),
-                        1,
-                        Math.min(
-                                LARGEST_PAGE,
-                                settings.path("index.max_result_window").asInt(LARGEST_PAGE))),
+                Math.min(LARGEST_PAGE, settings.path("index.max_result_window").asInt(LARGEST_PAGE)),
                 statistics.path("shards"));
     }
 

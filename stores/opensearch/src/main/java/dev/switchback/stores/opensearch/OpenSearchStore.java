@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
@@ -92,8 +93,8 @@ final class OpenSearchStore implements SearchStore {
     }
 
     @Override
-    public Map<String, Document> read(IndexLayout layout, List<String> ids) {
-        return MultiGet.read(primaries(layout), ids);
+    public <T> Map<String, T> read(IndexLayout layout, List<String> ids, Function<Document, T> part) {
+        return MultiGet.read(primaries(layout), ids, part);
     }
 
     @Override

@@ -6,7 +6,7 @@ import java.util.List;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
-/** The hits of one search, as they were at the last refresh, in the order in which they are stored. */
+/** The hits of one search, as they were at the last refresh, in the order in which they are stored. They have no sources, which could fill any page. */
 final class Scroll implements AutoCloseable {
     private static final String KEEP = "?scroll=5m";
     private static final Duration PAGE_LIMIT = Duration.ofSeconds(30);
@@ -24,7 +24,10 @@ final class Scroll implements AutoCloseable {
                 Call.path(
                         index,
                         "/_search" + KEEP + "&allow_partial_search_results=false" + Searches.AS_STORED + options),
-                search.put("sort", "_doc").put("version", true).put("track_total_hits", true));
+                search.put("sort", "_doc")
+                        .put("version", true)
+                        .put("_source", false)
+                        .put("track_total_hits", true));
     }
 
     /** Empty at the end. A page whose reply is lost cannot be had again, so the end is believed only if the count is right. */

@@ -2,13 +2,16 @@ package dev.switchback.stores.opensearch;
 
 import dev.switchback.stores.api.SearchStore;
 import dev.switchback.stores.api.SearchStore.Document;
+import dev.switchback.stores.api.SearchStore.Listed;
 import dev.switchback.stores.api.SearchStore.Mark;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -76,7 +79,7 @@ final class SlicedScan implements SearchStore.Scan {
     }
 
     @Override
-    public List<Document> next() {
+    public List<Listed> next() {
         readers.acquireUninterruptibly();
         try {
             while (true) {
@@ -84,12 +87,19 @@ final class SlicedScan implements SearchStore.Scan {
                 List<Hit> hits = (scroll == null ? openNext() : read(scroll))
                         .stream().filter(hit -> !Witnesses.isWitness(hit.id())).toList();
                 if (!hits.isEmpty() || (resting.isEmpty() && unopened.isEmpty())) {
-                    return hits.stream().map(Hit::document).toList();
+                    return hits.stream()
+                            .map(hit -> new Listed(hit.id(), hit.version()))
+                            .toList();
                 }
             }
         } finally {
             readers.release();
         }
+    }
+
+    @Override
+    public <T> Map<String, T> read(List<String> ids, Function<Document, T> part) {
+        return primaries.read((node, current) -> MultiGet.read(node, current, ids, part));
     }
 
     /** One at a time and in order: a document that is rewritten moves to a later stretch, which must then see it. */

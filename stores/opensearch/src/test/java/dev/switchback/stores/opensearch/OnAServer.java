@@ -90,9 +90,14 @@ abstract class OnAServer {
 
     static List<Document> rest(SearchStore.Scan scan) {
         List<Document> documents = new ArrayList<>();
-        for (List<Document> page = scan.next(); !page.isEmpty(); page = scan.next()) {
+        for (List<Document> page = page(scan); !page.isEmpty(); page = page(scan)) {
             documents.addAll(page);
         }
         return documents;
+    }
+
+    static List<Document> page(SearchStore.Scan scan) {
+        List<String> ids = scan.next().stream().map(SearchStore.Listed::id).toList();
+        return new ArrayList<>(scan.read(ids, document -> document).values());
     }
 }

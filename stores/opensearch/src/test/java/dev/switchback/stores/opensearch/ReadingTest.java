@@ -14,7 +14,6 @@ import dev.switchback.stores.api.Doors;
 import dev.switchback.stores.api.SearchStore;
 import dev.switchback.stores.api.SearchStore.Document;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
@@ -76,6 +75,19 @@ class ReadingTest extends OnAServer {
     }
 
     @Test
+    void aReplyThatIsTooLargeIsDroppedAndItsDocumentsAreAskedForAgain() {
+        IndexLayout layout = created("bulky");
+        List<Document> documents = IntStream.range(0, 40)
+                .mapToObj(i -> document("" + i, 1, "{'age':1" + " ".repeat(i < 20 ? 0 : 500_000) + "}"))
+                .toList();
+        store.write(layout, Doors.FIRST, documents);
+
+        List<Document> read = scanned(store, layout, 1, null);
+        assertThat(read.size()).isEqualTo(40);
+        assertThat(read.containsAll(documents)).isTrue();
+    }
+
+    @Test
     void howeverManySlicesThereAreEachDocumentIsInOne() {
         IndexLayout layout = layout(building("sliced", "{'number_of_shards':3}", MAPPINGS), 1);
         store.create(layout, () -> true);
@@ -92,7 +104,7 @@ class ReadingTest extends OnAServer {
         store.write(layout, Doors.FIRST, many(333));
         Queue<Document> read = new ConcurrentLinkedQueue<>();
         try (SearchStore.Scan scan = store.scan(layout, 0, 1, null)) {
-            read.addAll(scan.next());
+            read.addAll(page(scan));
             assertThat(scan.ended()).isFalse();
             try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
                 IntStream.range(0, 4).forEach(_ -> threads.execute(() -> read.addAll(rest(scan))));
@@ -108,7 +120,7 @@ class ReadingTest extends OnAServer {
         store.create(layout, () -> true);
         store.write(layout, Doors.FIRST, many(200));
         try (SearchStore.Scan scan = store.scan(layout, 0, 1, null)) {
-            List<Document> read = new ArrayList<>(scan.next());
+            List<Document> read = page(scan);
             store.write(layout, Doors.FIRST, many(200));
             store.refresh(layout);
             read.addAll(rest(scan));

@@ -22,6 +22,7 @@ import dev.switchback.stores.postgres.sql.Scope;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -52,6 +53,27 @@ class FeedTest {
     @AfterEach
     void close() throws SQLException {
         rig.close();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"500000, 1", "1, 500000"})
+    void aBatchEndsOnceItsRecordsOrItsDocumentsFillIt(String sizes) throws SQLException {
+        String[] chars = sizes.split(", ");
+        Indexed.attach(feed, 1, "SELECT repeat(left(note, 1), " + chars[1] + ") AS note FROM record", LAYOUT);
+        rig.database.write("UPDATE orders SET note = repeat('x', " + chars[0] + ")");
+        List<List<String>> keys = rig.database.texts("SELECT id FROM orders").stream()
+                .map(List::of)
+                .toList();
+
+        assertThat(List.of(
+                        feed.take(LAYOUT, 1000, List.of()),
+                        feed.documents(LAYOUT, keys),
+                        feed.documents(LAYOUT, new Ranges.Range(0, null, null, 0, 0, Epoch.NONE), 1000)))
+                .extracting(batch -> batch.entries().size() + " " + batch.passed() + " " + batch.more())
+                .containsOnly("5 5 true");
+        List<List<String>> given = new ArrayList<>();
+        feed.forEachBatch(LAYOUT, keys, batch -> batch.forEach(entry -> given.add(entry.key())));
+        assertThat(given).isEqualTo(keys);
     }
 
     @Test
@@ -136,7 +158,7 @@ class FeedTest {
         attach(1);
         feed.divide(LAYOUT);
         Ranges.Range range = feed.unfinished(LAYOUT, Ranges.Pass.COPY).getFirst();
-        List<Feed.Entry> entries = feed.documents(LAYOUT, range, 100);
+        List<Feed.Entry> entries = feed.documents(LAYOUT, range, 100).entries();
         assertThat(keysOf(entries)).containsExactly("1", "2", "3", "4", "5");
         assertThat(entries.get(2).failure()).contains("division by zero");
 
@@ -375,15 +397,23 @@ class FeedTest {
         rig.patch("1", "{\"note\": \"first\"}");
         Version held = feed.take(LAYOUT, 10).getFirst().version();
         rig.patch("1", "{\"note\": \"second\"}");
-        Version written =
-                feed.documents(LAYOUT, List.of(List.of("1"))).getFirst().version();
+        Version written = feed.documents(LAYOUT, List.of(List.of("1")))
+                .entries()
+                .getFirst()
+                .version();
 
         assertThat(feed.leap(List.of("1"), held)).isTrue();
-        assertThat(feed.documents(LAYOUT, List.of(List.of("1"))).getFirst().version())
+        assertThat(feed.documents(LAYOUT, List.of(List.of("1")))
+                        .entries()
+                        .getFirst()
+                        .version())
                 .isEqualTo(written);
 
         assertThat(feed.leap(List.of("1"), written)).isTrue();
-        assertThat(feed.documents(LAYOUT, List.of(List.of("1"))).getFirst().version())
+        assertThat(feed.documents(LAYOUT, List.of(List.of("1")))
+                        .entries()
+                        .getFirst()
+                        .version())
                 .isGreaterThan(written);
     }
 

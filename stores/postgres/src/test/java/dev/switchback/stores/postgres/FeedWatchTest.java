@@ -43,7 +43,9 @@ class FeedWatchTest {
                         }))
                         .isFalse();
 
-                assertThat(stirs(() -> feed.noteMisfits(LAYOUT, feed.documents(LAYOUT, List.of(List.of("3"))))))
+                assertThat(stirs(() -> feed.noteMisfits(
+                                LAYOUT,
+                                feed.documents(LAYOUT, List.of(List.of("3"))).entries())))
                         .isTrue();
                 assertThat(stirs(() -> feed.close(feed.fence(), new Epoch(2)))).isTrue();
                 assertThat(stirs(() -> feed.suspensions(LAYOUT).take(new Epoch(3), true)))

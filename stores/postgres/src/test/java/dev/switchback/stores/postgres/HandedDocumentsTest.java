@@ -162,10 +162,10 @@ class HandedDocumentsTest {
             List<Feed.Stamp> held = List.of(
                     write(rig, PATCH, NOTE, "1").get(LAYOUT).stamp(),
                     write(rig, PATCH, NOTE, "2").get(LAYOUT).stamp());
-            assertThat(feed.take(LAYOUT, 10, held)).isEmpty();
+            assertThat(feed.take(LAYOUT, 10, held).entries()).isEmpty();
 
             rig.database.write("UPDATE orders SET note = 'later' WHERE id IN (2, 3)");
-            assertThat(feed.take(LAYOUT, 2, held))
+            assertThat(feed.take(LAYOUT, 2, held).entries())
                     .extracting(Feed.Entry::key)
                     .containsExactly(List.of("2"), List.of("3"));
         }

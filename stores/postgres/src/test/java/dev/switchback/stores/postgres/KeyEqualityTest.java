@@ -111,10 +111,18 @@ class KeyEqualityTest {
         try (Rig rig = new Rig(key.schema(), Json.MAPPER.readTree("{\"items\": [\"id\"]}")).adopt()) {
             Feed feed = Indexed.feed(rig);
             Map<String, String> index = new HashMap<>();
-            send(feed.documents(Indexed.LAYOUT, new Ranges.Range(1, null, null, 0, 1, Epoch.NONE), 10), index);
+            send(
+                    feed.documents(Indexed.LAYOUT, new Ranges.Range(1, null, null, 0, 1, Epoch.NONE), 10)
+                            .entries(),
+                    index);
 
             rig.patch(key.otherwise().get(0), "{\"code\": \"patched\"}");
-            send(feed.documents(Indexed.LAYOUT, List.of(List.of(key.otherwise().get(0)))), index);
+            send(
+                    feed.documents(
+                                    Indexed.LAYOUT,
+                                    List.of(List.of(key.otherwise().get(0))))
+                            .entries(),
+                    index);
             assertHolds(index, rig);
             rig.put(key.otherwise().get(0), "{\"code\": \"put\"}");
             assertThat(rig.database.texts("SELECT id::text FROM items WHERE code = 'put'"))
@@ -125,7 +133,12 @@ class KeyEqualityTest {
             rig.patch(key.keys().get(1), "{}");
             Rig.served(
                     rig.batch(rig.operation(Kind.DELETE, List.of(key.otherwise().get(2)), null)));
-            send(feed.documents(Indexed.LAYOUT, List.of(List.of(key.otherwise().get(2)))), index);
+            send(
+                    feed.documents(
+                                    Indexed.LAYOUT,
+                                    List.of(List.of(key.otherwise().get(2))))
+                            .entries(),
+                    index);
             assertThat(index).hasSize(5);
             rig.put(key.otherwise().get(2), "{\"code\": \"again\"}");
             feed.thin(Indexed.LAYOUT);

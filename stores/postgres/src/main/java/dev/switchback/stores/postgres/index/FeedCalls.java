@@ -41,6 +41,13 @@ final class FeedCalls {
         }
     }
 
+    /** For work that may come before any traffic or look has brought the schema up to date. */
+    void upgradeOnce() {
+        if (!installed) {
+            ifInstalled(_ -> List.of());
+        }
+    }
+
     /** For calls that clients wait for. */
     <T> List<T> promptly(String sql, Session.Row<T> reader, @Nullable Object... values) {
         try (Session session = site.server().foreground()) {

@@ -125,8 +125,10 @@ public record FeedInstaller(Site site) {
         long began = System.nanoTime();
         try {
             List<Feed.Entry> entries = session.query(
-                    scope.fill("SELECT *, 0 AS door FROM ${feed}.documents_" + REHEARSED + "(NULL, NULL, NULL, ?)"),
+                    PostgresFeed.reading(scope, REHEARSED, PostgresFeed.BATCH_OF_RANGE),
                     PostgresFeed::entry,
+                    null,
+                    null,
                     SAMPLE);
             return new Feed.Sample(
                     Table.require(session, installed.tables().getFirst()).rows(),

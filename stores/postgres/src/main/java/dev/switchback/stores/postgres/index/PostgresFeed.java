@@ -1,5 +1,7 @@
 package dev.switchback.stores.postgres.index;
 
+import java.time.Duration;
+import dev.switchback.stores.postgres.jdbc.ConfirmedReads;
 import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.LayoutId;
 import dev.switchback.protocol.Route;
@@ -16,7 +18,6 @@ import dev.switchback.stores.api.Verification;
 import dev.switchback.stores.api.Watch;
 import dev.switchback.stores.postgres.catalog.Keys;
 import dev.switchback.stores.postgres.codegen.Partitions;
-import dev.switchback.stores.postgres.jdbc.ConfirmedReads;
 import dev.switchback.stores.postgres.jdbc.Parcels;
 import dev.switchback.stores.postgres.jdbc.Pulse;
 import dev.switchback.stores.postgres.jdbc.Session;
@@ -29,7 +30,7 @@ import dev.switchback.stores.postgres.sql.Scope;
 import dev.switchback.stores.postgres.sql.Sql;
 import java.sql.ResultSet;
 import java.sql.SQLException;
-import java.time.Duration;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -41,6 +42,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Calls the functions of feed.sql. */
 public final class PostgresFeed implements Feed {
+
+    static final String BATCH_OF_RANGE = "batch_of_range(%s, ?::text[], ?::text[], ?)";
 
     private static final Duration STANDBYS_WAIT = Duration.ofSeconds(4);
     private static final String RUN_IF_STANDBYS =
@@ -56,13 +59,9 @@ public final class PostgresFeed implements Feed {
     private final Map<LayoutId, String> takes = new ConcurrentHashMap<>();
 
     /** {@code run} is null on a server that has no synchronous standbys. */
-    private record Read(Entry entry, @Nullable String run) {
-        static Read of(ResultSet row) throws SQLException {
-            return new Read(PostgresFeed.entry(row), row.getString("run"));
-        }
-    }
+    private record BatchRow(Entry entry, int passed, int asked, @Nullable String run) {}
 
-    private record Taken(Read read, List<String> unknownPartitions) {}
+    private record Taken(BatchRow row, List<String> unknownPartitions) {}
 
     public PostgresFeed(Site site, Pulse pulse, String index) {
         this.site = site;
@@ -115,7 +114,7 @@ public final class PostgresFeed implements Feed {
     }
 
     @Override
-    public List<Entry> take(LayoutId layout, int limit, List<Stamp> held) {
+    public Batch take(LayoutId layout, int limit, List<Stamp> held) {
         String[] flat = held.stream()
                 .flatMap(stamp -> Stream.concat(
                         stamp.key().stream(),
@@ -126,33 +125,22 @@ public final class PostgresFeed implements Feed {
                 .toArray(String[]::new);
         String take = takes.computeIfAbsent(
                 layout,
-                _ -> Partitions.installed(scope.with("layout", layout).with("runIfStandbys", RUN_IF_STANDBYS))
+                _ -> Partitions.installed(scope.with("layout", layout)
+                                .with("read", reading(scope, layout, "batch_of_outbox(%s, ?, ?::text[])")))
                         .render("index/feed_sources#take"));
-        return confirmed(calls.ifInstalled(session -> {
+        return batchOf(limit, calls.ifInstalled(session -> {
             List<Taken> taken = session.query(
                     take,
                     row -> new Taken(
-                            Read.of(row), List.of((String[]) row.getArray(7).getArray())),
+                            batchRow(row), List.of((String[]) row.getArray(10).getArray())),
                     limit,
                     flat);
             if (!taken.isEmpty()) {
                 new PostgresSource(calls, site, layout)
                         .notePartitions(session, taken.getFirst().unknownPartitions());
             }
-            return taken.stream().map(Taken::read).toList();
+            return taken.stream().map(Taken::row).toList();
         }));
-    }
-
-    /** No document enters an index while a failover could take its record back. */
-    private List<Entry> confirmed(List<Read> documents) {
-        String run = documents.isEmpty() ? null : documents.getFirst().run();
-        if (run != null) {
-            site.server()
-                    .standbys()
-                    .confirmedReads()
-                    .await(site.server(), ConfirmedReads.Seen.anything(run), STANDBYS_WAIT);
-        }
-        return documents.stream().map(Read::entry).toList();
     }
 
     @Override
@@ -187,21 +175,27 @@ public final class PostgresFeed implements Feed {
     }
 
     @Override
-    public List<Entry> documents(LayoutId layout, List<List<String>> keys) {
-        return confirmed(calls.patiently(
-                withDoor(layout) + "documents_" + layout + "(?::text[], NULL, NULL, 0)",
-                Read::of,
-                Parcels.parts(keys)));
+    public Batch documents(LayoutId layout, List<List<String>> keys) {
+        calls.upgradeOnce();
+        return batchOf(
+                Integer.MAX_VALUE,
+                calls.patiently(
+                        reading(scope, layout, "batch_of_keys(%s, ?::text[])"),
+                        PostgresFeed::batchRow,
+                        Parcels.parts(keys)));
     }
 
     @Override
-    public List<Entry> documents(LayoutId layout, Ranges.Range range, int size) {
-        return confirmed(calls.patiently(
-                withDoor(layout) + "documents_" + layout + "(NULL, ?::text[], ?::text[], ?)",
-                Read::of,
-                range.from(),
-                range.upto(),
-                size));
+    public Batch documents(LayoutId layout, Ranges.Range range, int size) {
+        calls.upgradeOnce();
+        return batchOf(
+                size,
+                calls.patiently(
+                        reading(scope, layout, BATCH_OF_RANGE),
+                        PostgresFeed::batchRow,
+                        range.from(),
+                        range.upto(),
+                        size));
     }
 
     @Override
@@ -345,10 +339,32 @@ public final class PostgresFeed implements Feed {
         return shard;
     }
 
-    /** In one statement, so that no document is older than its door. The name of a function comes next. */
-    private static String withDoor(LayoutId layout) {
-        return "SELECT *, (SELECT door FROM ${feed}.layouts WHERE layout = " + layout + "), " + RUN_IF_STANDBYS
-                + " FROM ${feed}.";
+    /** The query for one of the calls of feed_batches.sql, in which {@code %s} stands for the layout. */
+    static String reading(Scope scope, LayoutId layout, String call) {
+        return scope.with("layout", layout)
+                .with("runIfStandbys", RUN_IF_STANDBYS).with("batch", call.formatted(layout))
+                .render("index/feed_batches#read");
+    }
+
+    private static BatchRow batchRow(ResultSet row) throws SQLException {
+        return new BatchRow(entry(row), row.getInt(7), row.getInt(8), row.getString("run"));
+    }
+
+    /** Two spellings of a key, which were read apart, give the same entries. */
+    private Batch batchOf(int limit, List<BatchRow> rows) {
+        if (rows.isEmpty()) {
+            return new Batch(List.of(), 0, false);
+        }
+        String run = rows.getFirst().run();
+        if (run != null) {
+            // No document enters an index while a failover could take its record back.
+            site.server().standbys().confirmedReads().await(site.server(), ConfirmedReads.Seen.anything(run), STANDBYS_WAIT);
+        }
+        Map<List<String>, Entry> entries = new LinkedHashMap<>();
+        rows.forEach(row -> entries.putIfAbsent(row.entry().key(), row.entry()));
+        BatchRow last = rows.getLast();
+        return new Batch(
+                List.copyOf(entries.values()), last.passed(), last.passed() < last.asked() || last.asked() >= limit);
     }
 
     private Scope of(Ranges.Pass pass) {

@@ -4,6 +4,7 @@ import dev.switchback.stores.postgres.catalog.Keys;
 import dev.switchback.stores.postgres.codegen.Blueprint;
 import dev.switchback.stores.postgres.codegen.LatePosts;
 import dev.switchback.stores.postgres.codegen.Partitions;
+import dev.switchback.stores.postgres.jdbc.Parcels;
 import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.model.Installed;
 import dev.switchback.stores.postgres.sql.Names;
@@ -50,12 +51,20 @@ public final class FeedFormat {
                     .render("index/feed_suspensions#to_format_4"));
         }
         Installed.requireFormat(session, names.feed(), "format", CURRENT);
+        if (!session.isTrue(names.scope().render("index/feed_batches#are_there"))) {
+            Scope scope = Keys.installed(session, names, site.slicing()).scope();
+            session.execute(scope.with("pinned", Blueprint.PINNED)
+                    .with("batchBytes", Parcels.BYTES)
+                    .with("waiting", scope.render("index/feed_writes#waiting"))
+                    .render("index/feed_batches#add_if_missing"));
+        }
     }
 
     private static String writes(Scope scope, Keys keys) {
         String feed = keys.names().feed();
         return LatePosts.added(scope, feed, feed, "NEW")
                 .with("keyOfNew", Sql.columns("NEW.", keys.parts()))
+                .with("waiting", scope.render("index/feed_writes#waiting"))
                 .with("postedMore", HandedDocuments.POSTED_MORE)
                 .with("queryOfP", scope.render("codegen/reach#query_of_p"))
                 .with(

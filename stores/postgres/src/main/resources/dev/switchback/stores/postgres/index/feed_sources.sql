@@ -121,11 +121,12 @@ CASE WHEN current_setting('synchronous_standby_names') <> '' THEN ${run} END AS 
 
 -- name: take
 -- With the partitions that the layout's source lacks, by the snapshot that the documents were read in.
-SELECT e.*, (SELECT door FROM ${feed}.layouts WHERE layout = ${layout}),
+SELECT e.*,
        ARRAY(SELECT p.oid::text FROM (${members}) p, ${feed}.layouts l
-             WHERE l.layout = ${layout} AND p.relkind = 'r' AND jsonb_exists(l.source, 'table ' || p.root) AND NOT jsonb_exists(l.source, 'partition ' || p.oid)),
-       ${runIfStandbys}
-FROM ${feed}.take(${layout}, ?, ?::text[]) e
+             WHERE l.layout = ${layout} AND p.relkind = 'r' AND jsonb_exists(l.source, 'table ' || p.root) AND NOT jsonb_exists(l.source, 'partition ' || p.oid))
+FROM (
+${read}
+) e
 
 -- name: name_of_partition
 SELECT oid::regclass::text FROM pg_class WHERE oid = ?::oid

@@ -47,17 +47,13 @@ BEGIN
   RETURN NULL;
 END $writes$;
 
--- _held has the key parts, epoch and counter of each entry whose document the courier has already.
+-- For the agents of an earlier release. Later ones call feed_batches.sql.
 DROP FUNCTION IF EXISTS ${feed}.take;
 CREATE FUNCTION ${feed}.take(_layout bigint, _limit integer, _held text[] DEFAULT '{}')
 RETURNS SETOF ${feed}.entry LANGUAGE plpgsql STABLE ${pinned} SET lock_timeout = '2s' AS $writes$
 DECLARE
   _ignored text := pg_advisory_xact_lock_shared(${structureLock});
-  _parts text[] := ARRAY(SELECT unnest(ARRAY[${keyAsParts}]) FROM (
-    SELECT DISTINCT ${keyNames} FROM ${feed}.outbox k
-    WHERE layout = _layout AND ARRAY[${keyAsParts}, epoch::text, counter::text] COLLATE "C" NOT IN (
-      SELECT _held[i:i + ${keyWidth} + 1] FROM generate_series(1, cardinality(_held), ${keyWidth} + 2) i)
-    ORDER BY ${keyNames} LIMIT _limit) k);
+  _parts text[] := ${waiting};
 BEGIN
   IF _parts <> '{}' THEN
     RETURN QUERY EXECUTE format('SELECT * FROM %s.documents_%s($1, NULL, NULL, 0)', ${feedName}, _layout) USING _parts;
@@ -91,6 +87,14 @@ END $one$, ${queryOfP}, ${feedName}, _layout))
 END $writes$;
 
 PERFORM ${feed}.follow_layouts();
+
+-- name: waiting
+-- The parts of the outbox's first keys. _held has the key parts, epoch and counter of each entry whose document the courier has already.
+ARRAY(SELECT unnest(ARRAY[${keyAsParts}]) FROM (
+    SELECT DISTINCT ${keyNames} FROM ${feed}.outbox k
+    WHERE layout = _layout AND ARRAY[${keyAsParts}, epoch::text, counter::text] COLLATE "C" NOT IN (
+      SELECT _held[i:i + ${keyWidth} + 1] FROM generate_series(1, cardinality(_held), ${keyWidth} + 2) i)
+    ORDER BY ${keyNames} LIMIT _limit) k)
 
 -- name: hand_over
 -- The key's parts, and then each layout with its door and document. On any failure the courier reads them, and finds out why.

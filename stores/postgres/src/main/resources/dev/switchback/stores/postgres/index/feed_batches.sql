@@ -1,0 +1,70 @@
+-- Documents come in batches that are bounded in bytes, so that an agent has room for them.
+
+-- name: add_if_missing
+-- An earlier release calls none of these, so they need no format of their own.
+DO $adding$
+BEGIN
+PERFORM set_config('lock_timeout', '2s', true);
+PERFORM FROM ${feed}.format FOR UPDATE;
+
+-- The documents of the first of these keys. Each row says how many keys have been passed, and how many were asked for.
+-- A _size of -1 takes the keys as they are spelled. The records are measured first, since the server must hold them too.
+CREATE OR REPLACE FUNCTION ${feed}.batch_of_keys(_layout bigint, _parts text[], _size integer DEFAULT 0)
+RETURNS TABLE (entry ${feed}.entry, passed integer, asked integer) LANGUAGE plpgsql STABLE ${pinned} SET lock_timeout = '2s' AS $batches$
+DECLARE
+  _ignored text := pg_advisory_xact_lock_shared(${structureLock});
+  _fitting integer;
+  _step integer := 1;
+  _bytes bigint := 0;
+BEGIN
+  asked := cardinality(_parts) / ${keyWidth};
+  passed := 0;
+  IF asked > 1 THEN
+    BEGIN
+      _fitting := ${code}.fitting(${code}.keys_of(_parts), ${batchBytes});
+    EXCEPTION WHEN lock_not_available THEN
+      RAISE;
+    WHEN OTHERS THEN
+      NULL; -- An earlier release's functions cannot measure. Any other cause will show below.
+    END;
+  END IF;
+  _fitting := coalesce(_fitting, asked);
+  -- A document may be far larger than its record, so they are made a few at a time.
+  WHILE passed < _fitting AND _bytes <= ${batchBytes} LOOP
+    passed := passed + _step;
+    FOR entry IN EXECUTE format('SELECT * FROM %s.documents_%s($1, NULL, NULL, $2)', ${feedName}, _layout)
+                 USING _parts[(passed - _step) * ${keyWidth} + 1:passed * ${keyWidth}], _size LOOP
+      _bytes := _bytes + coalesce(octet_length(entry.source), 0);
+      RETURN NEXT;
+    END LOOP;
+    _step := least(_fitting - passed, 100, (${batchBytes} - _bytes) * passed / (_bytes + 1) + 1);
+  END LOOP;
+END $batches$;
+
+CREATE OR REPLACE FUNCTION ${feed}.batch_of_range(_layout bigint, _from text[], _upto text[], _size integer)
+RETURNS TABLE (entry ${feed}.entry, passed integer, asked integer) LANGUAGE plpgsql STABLE ${pinned} SET lock_timeout = '2s' AS $batches$
+DECLARE
+  _ignored text := pg_advisory_xact_lock_shared(${structureLock});
+BEGIN
+  RETURN QUERY SELECT * FROM ${feed}.batch_of_keys(_layout, ARRAY(
+    SELECT unnest(ARRAY[${keyAsParts}]) FROM unnest(${code}.keys_between((${code}.keys_of(_from))[1], (${code}.keys_of(_upto))[1], _size)) k), -1);
+END $batches$;
+
+CREATE OR REPLACE FUNCTION ${feed}.batch_of_outbox(_layout bigint, _limit integer, _held text[])
+RETURNS TABLE (entry ${feed}.entry, passed integer, asked integer) LANGUAGE plpgsql STABLE ${pinned} SET lock_timeout = '2s' AS $batches$
+DECLARE
+  _ignored text := pg_advisory_xact_lock_shared(${structureLock});
+  _parts text[] := ${waiting};
+BEGIN
+  IF _parts <> '{}' THEN
+    RETURN QUERY SELECT * FROM ${feed}.batch_of_keys(_layout, _parts);
+  END IF;
+END $batches$;
+END $adding$
+
+-- name: are_there
+SELECT to_regproc(${feedName} || '.batch_of_outbox') IS NOT NULL
+
+-- name: read
+-- In one statement, so that no document is older than its door.
+SELECT (entry).*, (SELECT door FROM ${feed}.layouts WHERE layout = ${layout}), passed, asked, ${runIfStandbys} FROM ${feed}.${batch}
