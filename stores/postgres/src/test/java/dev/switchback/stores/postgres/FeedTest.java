@@ -1,5 +1,6 @@
 package dev.switchback.stores.postgres;
 
+import dev.switchback.protocol.Json;
 import static dev.switchback.stores.postgres.Indexed.LAYOUT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -59,8 +60,10 @@ class FeedTest {
     @ValueSource(strings = {"500000, 1", "1, 500000"})
     void aBatchEndsOnceItsRecordsOrItsDocumentsFillIt(String sizes) throws SQLException {
         String[] chars = sizes.split(", ");
-        Indexed.attach(feed, 1, "SELECT repeat(left(note, 1), " + chars[1] + ") AS note FROM record", LAYOUT);
-        rig.database.write("UPDATE orders SET note = repeat('x', " + chars[0] + ")");
+        rig.close();
+        rig = new Rig("CREATE TABLE orders (id integer PRIMARY KEY, note text)", Json.MAPPER.readTree("{\"orders\": [\"id\"]}"));
+        feed = Indexed.feed(rig.adopt(), "SELECT repeat(left(note, 1), " + chars[1] + ") AS note FROM record");
+        rig.database.write("INSERT INTO orders SELECT generate_series(1, 12), repeat('x', " + chars[0] + ")");
         List<List<String>> keys = rig.database.texts("SELECT id FROM orders").stream()
                 .map(List::of)
                 .toList();
