@@ -1,6 +1,5 @@
 package dev.switchback.stores.postgres;
 
-import dev.switchback.protocol.Json;
 import static dev.switchback.stores.postgres.Indexed.LAYOUT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -8,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 
 import dev.switchback.protocol.Blocker;
 import dev.switchback.protocol.Epoch;
+import dev.switchback.protocol.Json;
 import dev.switchback.protocol.LayoutId;
 import dev.switchback.protocol.Route;
 import dev.switchback.protocol.Version;
@@ -61,7 +61,9 @@ class FeedTest {
     void aBatchEndsOnceItsRecordsOrItsDocumentsFillIt(String sizes) throws SQLException {
         String[] chars = sizes.split(", ");
         rig.close();
-        rig = new Rig("CREATE TABLE orders (id integer PRIMARY KEY, note text)", Json.MAPPER.readTree("{\"orders\": [\"id\"]}"));
+        rig = new Rig(
+                "CREATE TABLE orders (id integer PRIMARY KEY, note text)",
+                Json.MAPPER.readTree("{\"orders\": [\"id\"]}"));
         feed = Indexed.feed(rig.adopt(), "SELECT repeat(left(note, 1), " + chars[1] + ") AS note FROM record");
         rig.database.write("INSERT INTO orders SELECT generate_series(1, 12), repeat('x', " + chars[0] + ")");
         List<List<String>> keys = rig.database.texts("SELECT id FROM orders").stream()

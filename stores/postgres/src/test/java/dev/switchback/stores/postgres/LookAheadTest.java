@@ -124,6 +124,18 @@ class LookAheadTest {
     }
 
     @Test
+    void largeRecordsComeAFewAtATimeAndNoneIsPassedOver() throws SQLException {
+        ObjectNode spec = Json.MAPPER.createObjectNode().put("new_shards", 2).put("schema", """
+                CREATE TABLE papers (id integer PRIMARY KEY, body text);
+                INSERT INTO papers SELECT generate_series(1, 24), repeat('x', 500000)""");
+        spec.set("dataset", Json.MAPPER.readTree("{\"papers\": [\"id\"]}"));
+        try (PlanningRig rig = new PlanningRig(spec)) {
+            assertThat(rig.plan().sampledRecords()).isEqualTo(5);
+            assertThat(rig.lookAhead(ENOUGH).triedRecords()).isEqualTo(24);
+        }
+    }
+
+    @Test
     void itSaysSoWhenTheTimeRunsOut() throws SQLException {
         try (PlanningRig rig = rig(0, "")) {
             Misfits found = rig.lookAhead(Duration.ZERO);

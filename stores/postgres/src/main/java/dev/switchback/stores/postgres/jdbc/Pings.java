@@ -25,6 +25,18 @@ final class Pings implements AutoCloseable {
         }
     }
 
+    /** For one quick question. */
+    Session session() throws SQLException {
+        Connection connection = pool.connection();
+        try {
+            return new Session(connection, SessionSettings.of(connection));
+        } catch (SQLException | RuntimeException e) {
+            try (connection) {
+                throw e;
+            }
+        }
+    }
+
     private void ask() {
         try (Connection connection = pool.connection();
                 Statement statement = connection.createStatement()) {

@@ -15,6 +15,7 @@ import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
+import org.postgresql.PGConnection;
 
 /** One connection, with failures as {@link StoreException}s. */
 public final class Session implements AutoCloseable {
@@ -28,6 +29,7 @@ public final class Session implements AutoCloseable {
     private final OtherMoves otherMoves = new OtherMoves();
     private ConfirmedReads.@Nullable Seen seen;
     private boolean began;
+    private @Nullable LostCalls watcher;
     private Runnable afterClose = () -> {};
     private Runnable afterBreak = () -> {};
 
@@ -177,7 +179,7 @@ public final class Session implements AutoCloseable {
     /** Behind a pooler, lone statements go out in a transaction that carries our settings, still in one round trip. */
     private <T> T run(String sql, Call<T> call) {
         boolean wrapped = needsTransaction(sql);
-        try {
+        try (var _ = watched()) {
             return call.with(wrapped ? opening("") + sql + "\n;COMMIT" : sql);
         } catch (SQLException e) {
             if (wrapped) {
@@ -220,7 +222,8 @@ public final class Session implements AutoCloseable {
     }
 
     private void rollBackAfter(Exception failure) {
-        try (Statement statement = connection.createStatement()) {
+        try (var _ = watched();
+                Statement statement = connection.createStatement()) {
             statement.execute("ROLLBACK");
         } catch (SQLException broken) {
             failure.addSuppressed(broken);
@@ -264,6 +267,24 @@ public final class Session implements AutoCloseable {
             }
             return all;
         }
+    }
+
+    Session watchedBy(LostCalls lostCalls) {
+        watcher = lostCalls;
+        return this;
+    }
+
+    private LostCalls.@Nullable Wait watched() {
+        return watcher == null ? null : watcher.begin(this);
+    }
+
+    int processId() throws SQLException {
+        return connection.unwrap(PGConnection.class).getBackendPID();
+    }
+
+    /** From any thread. The call under way fails. */
+    void abort() throws SQLException {
+        ((Connection) connection.unwrap(PGConnection.class)).abort(Runnable::run);
     }
 
     Session afterClose(Runnable step) {
