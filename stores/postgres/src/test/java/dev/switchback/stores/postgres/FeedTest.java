@@ -33,6 +33,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class FeedTest {
@@ -57,15 +58,14 @@ class FeedTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"500000, 1", "1, 500000"})
-    void aBatchEndsOnceItsRecordsOrItsDocumentsFillIt(String sizes) throws SQLException {
-        String[] chars = sizes.split(", ");
+    @CsvSource({"500000, 1", "1, 500000"})
+    void aBatchEndsOnceItsRecordsOrItsDocumentsFillIt(int recordChars, int documentChars) throws SQLException {
         rig.close();
         rig = new Rig(
                 "CREATE TABLE orders (id integer PRIMARY KEY, note text)",
                 Json.MAPPER.readTree("{\"orders\": [\"id\"]}"));
-        feed = Indexed.feed(rig.adopt(), "SELECT repeat(left(note, 1), " + chars[1] + ") AS note FROM record");
-        rig.database.write("INSERT INTO orders SELECT generate_series(1, 12), repeat('x', " + chars[0] + ")");
+        feed = Indexed.feed(rig.adopt(), "SELECT repeat(left(note, 1), " + documentChars + ") AS note FROM record");
+        rig.database.write("INSERT INTO orders SELECT generate_series(1, 12), repeat('x', " + recordChars + ")");
         List<List<String>> keys = rig.database.texts("SELECT id FROM orders").stream()
                 .map(List::of)
                 .toList();

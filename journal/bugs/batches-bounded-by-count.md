@@ -1,0 +1,34 @@
+# Batches were bounded by count, so large records ran every agent out of memory
+Status: partly fixed. Row: H2. Checks: `stall-plan-sample-heap` `stall-catch-up-heap` `move-catch-up-memory` `stall-parcel-of-child-rows` `admitted-readmit-kills-agents` `search-large-documents`
+
+## Who found it
+Independent testers (models) of stalls, moves and search, and one who tried the limits that the manual admitted.
+
+## How it showed
+500 records of 1 MB ended both agents in a catch-up or a readmit, and again at each restart. So did `plan` of a table with records of 600 kB,
+one `UPDATE` of 1,000 records made of narrow child rows, and 1,000 documents of 400 kB that waited for an index.
+
+## Cause
+Nearly every path took a fixed number of records. The copy and `take` did count bytes, but only if a TOAST table was large, and by
+`pg_column_size`, which gives the compressed size. An index's scan sized its pages by the compressed size too.
+
+## Fix
+- `fitting` measures the text of records, one at a time, and says how many fill 2 MiB. Every path of a move cuts its keys by it, in the snapshot
+  that it packs them in: the copy, verification, `take`, a catch-up, a readmit, the rivals of unfenced writes, misfits, a repair, `plan`'s sample and its look ahead.
+- The records that clients wait for go ahead of a backlog only as far as they fit, and only those clients are answered.
+- Refused writes come back a parcel of whole transactions at a time.
+- `feed_batches.sql` does the same for an index, and also counts the documents as it makes them. A batch says whether more follow, since its length no longer does.
+  The functions are added beside the old ones, so the feed keeps format 4 and earlier agents go on.
+- A scan lists ids only. Verification reads the records first, and then asks the index for that batch's documents. A reply of over 8 MiB is dropped, and asked for in smaller parts.
+- The driver refuses a reply of over 15% of the heap, so the call fails and the agent lives.
+
+## Test
+`ParcelBytesTest`, `CourierTest.aWaiterWhoseRecordDidNotFitWaitsForTheNextParcel`, `LookAheadTest.largeRecordsComeAFewAtATimeAndNoneIsPassedOver`,
+`FeedTest.aBatchEndsOnceItsRecordsOrItsDocumentsFillIt`, `IndexCourierTest.aBatchThatWasCutShortIsNotTakenForTheEndOfTheOutbox` and
+`ReadingTest.aReplyThatIsTooLargeIsDroppedAndItsDocumentsAreAskedForAgain`.
+
+## Cost
+The shard reads each record once more, for the copy, for verification and for an index. An index's verification fetches documents by id and no longer in a scroll.
+
+## What failed on the way
+Nothing that was run. Measuring in doubling steps was dropped on paper: after 400 small records the next step would load 400 large ones into one array.
