@@ -40,7 +40,7 @@ class LostCallsTest {
                         },
                         Duration.ofMillis(10));
                 Connection connection = DriverManager.getConnection(
-                        forgetful.login().getJdbcUrl() + "?ApplicationName=switchback",
+                        forgetful.login().getJdbcUrl() + "&ApplicationName=switchback",
                         forgetful.login().getUsername(),
                         null);
                 Session work =
