@@ -1,7 +1,5 @@
 package dev.switchback.stores.postgres.index;
 
-import java.time.Duration;
-import dev.switchback.stores.postgres.jdbc.ConfirmedReads;
 import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.LayoutId;
 import dev.switchback.protocol.Route;
@@ -18,6 +16,7 @@ import dev.switchback.stores.api.Verification;
 import dev.switchback.stores.api.Watch;
 import dev.switchback.stores.postgres.catalog.Keys;
 import dev.switchback.stores.postgres.codegen.Partitions;
+import dev.switchback.stores.postgres.jdbc.ConfirmedReads;
 import dev.switchback.stores.postgres.jdbc.Parcels;
 import dev.switchback.stores.postgres.jdbc.Pulse;
 import dev.switchback.stores.postgres.jdbc.Session;
@@ -30,6 +29,7 @@ import dev.switchback.stores.postgres.sql.Scope;
 import dev.switchback.stores.postgres.sql.Sql;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -59,7 +59,8 @@ public final class PostgresFeed implements Feed {
     private final Map<LayoutId, String> takes = new ConcurrentHashMap<>();
 
     /** {@code run} is null on a server that has no synchronous standbys. */
-    private record BatchRow(Entry entry, int passed, int asked, @Nullable String run) {}
+    private record BatchRow(
+            Entry entry, int passed, int asked, @Nullable String run) {}
 
     private record Taken(BatchRow row, List<String> unknownPartitions) {}
 
@@ -342,7 +343,8 @@ public final class PostgresFeed implements Feed {
     /** The query for one of the calls of feed_batches.sql, in which {@code %s} stands for the layout. */
     static String reading(Scope scope, LayoutId layout, String call) {
         return scope.with("layout", layout)
-                .with("runIfStandbys", RUN_IF_STANDBYS).with("batch", call.formatted(layout))
+                .with("runIfStandbys", RUN_IF_STANDBYS)
+                .with("batch", call.formatted(layout))
                 .render("index/feed_batches#read");
     }
 
@@ -358,7 +360,10 @@ public final class PostgresFeed implements Feed {
         String run = rows.getFirst().run();
         if (run != null) {
             // No document enters an index while a failover could take its record back.
-            site.server().standbys().confirmedReads().await(site.server(), ConfirmedReads.Seen.anything(run), STANDBYS_WAIT);
+            site.server()
+                    .standbys()
+                    .confirmedReads()
+                    .await(site.server(), ConfirmedReads.Seen.anything(run), STANDBYS_WAIT);
         }
         Map<List<String>, Entry> entries = new LinkedHashMap<>();
         rows.forEach(row -> entries.putIfAbsent(row.entry().key(), row.entry()));

@@ -1,6 +1,5 @@
 package dev.switchback.stores.postgres.jdbc;
 
-import dev.switchback.stores.api.StoreException;
 import dev.switchback.stores.postgres.sql.Scope;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -100,7 +99,7 @@ public final class LostCalls implements AutoCloseable {
                         "gave up a call that its server is not working on; the network may have dropped its connection");
                 wait.session.abort();
             }
-        } catch (SQLException | StoreException e) {
+        } catch (SQLException | RuntimeException e) {
             // If the server is gone, Connections breaks them all.
             LOG.debug("could not ask after a call", e);
         }

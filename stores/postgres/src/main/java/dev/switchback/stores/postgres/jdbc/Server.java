@@ -35,6 +35,7 @@ public final class Server implements AutoCloseable {
     private static final Pattern LIBPQ_URL =
             Pattern.compile("postgres(?:ql)?://(?:([^@/]*)@)?([^/?]+)(/[^?]*)?(?:\\?(.*))?");
     private static final String DEFAULT_PORT = "5432";
+    private static final String LARGEST_REPLY = "15percent";
     private static final int FOREGROUND_CONNECTIONS = 12;
     private static final int BACKGROUND_CONNECTIONS = 16;
     private static final int COURIER_CONNECTIONS = 8;
@@ -57,6 +58,7 @@ public final class Server implements AutoCloseable {
     private final Pool background;
     private final Pings pings;
     private final SilentSessions silentSessions;
+    private final LostCalls lostCalls;
     private final WorkQueue looks;
     private final WorkQueue steps;
     private final Connections connections;
@@ -87,6 +89,7 @@ public final class Server implements AutoCloseable {
         background = pool(url, BACKGROUND_CONNECTIONS, Duration.ZERO, Duration.ofSeconds(30));
         pings = new Pings(pool(url, PING_CONNECTIONS, Duration.ofSeconds(10), Duration.ofMinutes(10)));
         silentSessions = new SilentSessions(this::briefUnconfirmed);
+        lostCalls = new LostCalls(pings::session, Duration.ofSeconds(1));
     }
 
     private Server(Server whole, Standstill standstill, @Nullable Place place) {
@@ -98,6 +101,7 @@ public final class Server implements AutoCloseable {
         background = whole.background;
         pings = whole.pings;
         silentSessions = whole.silentSessions;
+        lostCalls = whole.lostCalls;
         looks = whole.looks;
         steps = whole.steps;
         connections = whole.connections;
@@ -201,7 +205,7 @@ public final class Server implements AutoCloseable {
     private Session borrowUnconfirmed(Pool pool) {
         // No request waits for background work.
         if (pool.equals(background)) {
-            return connect(pool);
+            return lostCalls.watch(connect(pool));
         }
         Object dataset = place == null ? this : Objects.requireNonNull(byDataset.get(place.names()));
         if (!pool.takeTurn(dataset, WAIT_FOR_A_TURN)) {
@@ -355,6 +359,8 @@ public final class Server implements AutoCloseable {
                     hosts,
                     Objects.requireNonNullElse(parts.group(3), "/").substring(1));
         }
+        // The last guard of the heap, for one record that SQL has made huge. The call fails, and the agent lives.
+        config.addDataSourceProperty("maxResultBuffer", LARGEST_REPLY);
         config.addDataSourceProperty("tcpKeepAlive", "true");
         config.addDataSourceProperty("logServerErrorDetail", "false");
         // Until SessionSettings knows that no pooler is in between.
@@ -401,6 +407,7 @@ public final class Server implements AutoCloseable {
     @Override
     public void close() {
         silentSessions.close();
+        lostCalls.close();
         foreground.close();
         courier.close();
         background.close();
