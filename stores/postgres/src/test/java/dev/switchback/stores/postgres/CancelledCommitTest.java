@@ -171,7 +171,7 @@ class CancelledCommitTest {
 
                 waitForStandby(rig.database, false);
                 assertThat(rig.get("2").record()).contains("new");
-                assertThat(feed.take(Indexed.LAYOUT, 10, List.of())).hasSize(3);
+                assertThat(feed.take(Indexed.LAYOUT, 10, List.of()).entries()).hasSize(3);
             }
         });
     }
