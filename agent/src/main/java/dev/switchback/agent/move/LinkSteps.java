@@ -64,16 +64,19 @@ final class LinkSteps {
             handOver(next, ofOld);
         }
         if (contracting) {
-            contract(ofOld);
+            contract(!orders.readmit() && orders.epoch().isAfter(ofOld.highestEpoch()));
         }
     }
 
-    private void contract(Standing ofOld) {
-        // An agent that stopped half way has left nothing served.
-        LockAttempt locks = orders.epoch().isAfter(ofOld.highestEpoch()) ? attempt : attempt.insisting();
-        try (Fences.Hold held = next.fences().hold(locks)) {
+    /** @param served false after a readmit, and where an agent has stopped half way */
+    private void contract(boolean served) {
+        if (served) {
+            old.side().outwaitReaders(attempt);
+        }
+        try (Fences.Hold held = next.fences().hold(served ? attempt : attempt.insisting())) {
             // Once the old store has passed the epoch, it vouches for no read and serves no list.
             requireAt(old.fences().close(everySlice(), attempt), everySlice());
+            old.side().shutOutReaders();
             held.fences().contract(orders.epoch(), attempt);
         }
     }
@@ -153,6 +156,9 @@ final class LinkSteps {
         }
         ofNew = next.fences().endReadmit(epoch, ofOld);
         ofOld = old.fences().endReadmit(epoch, ofNew);
+        if (contracting) {
+            old.side().shutOutReaders();
+        }
         open(next.fences(), owedTo(next, ofNew), contracting ? Fences.Occasion.CONTRACT : Fences.Occasion.READMIT);
         open(old.fences(), owedTo(old, ofOld), Fences.Occasion.READMIT);
     }

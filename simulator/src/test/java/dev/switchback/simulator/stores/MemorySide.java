@@ -128,6 +128,12 @@ record MemorySide(MemoryServer server, int shardIndex, int number, boolean isOld
     }
 
     @Override
+    public void outwaitReaders(LockAttempt attempt) {}
+
+    @Override
+    public void shutOutReaders() {}
+
+    @Override
     public Basis basis() {
         disk();
         return new Basis(fingerprint());

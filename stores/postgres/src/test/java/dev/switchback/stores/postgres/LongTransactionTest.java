@@ -1,6 +1,7 @@
 package dev.switchback.stores.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.switchback.protocol.Json;
 import dev.switchback.stores.api.Standing;
@@ -62,6 +63,30 @@ class LongTransactionTest {
     void norDoesContract() throws SQLException {
         rig.cutOver();
         changesNothingWhileHeldUp(rig.next.getFirst(), rig::beginContract);
+    }
+
+    @Test
+    void contractKeepsTheOldTablesWrittenWhileAReaderWouldKeepThemFromBeingDropped() throws SQLException {
+        rig.cutOver();
+        List<List<Standing.Fence>> before = fences();
+        try (Connection dump = rig.old.connectApplication()) {
+            dump.setAutoCommit(false);
+            Database.execute(dump, "SET application_name = 'dump'; SELECT FROM boxes");
+            rig.beginContract().awaitWaiting("(application, dump)");
+            assertThat(fences()).isEqualTo(before);
+        }
+        rig.awaitFacts(facts -> facts.move().alone());
+    }
+
+    @Test
+    void theOldTablesCannotBeReadOnceTheNewStoreServesAlone() throws SQLException {
+        rig.old.alter("GRANT SELECT (note) ON boxes TO PUBLIC");
+        rig.amend().cutOver().beginContract().awaitFacts(facts -> facts.move().alone());
+
+        assertThatThrownBy(() -> rig.old.write("SELECT note FROM boxes")).hasMessageContaining("permission denied");
+        assertThat(rig.old.texts(Names.of(Fixtures.DATASET).scope().fill("SELECT ${code}.shape()")))
+                .as("what would stop the drop")
+                .containsExactly("");
     }
 
     @Test

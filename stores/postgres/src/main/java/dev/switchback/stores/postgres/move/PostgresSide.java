@@ -91,6 +91,16 @@ public record PostgresSide(Site site, Move move, int link) implements Side {
     }
 
     @Override
+    public void outwaitReaders(LockAttempt attempt) {
+        new OldReaders(site).outwait(attempt);
+    }
+
+    @Override
+    public void shutOutReaders() {
+        new OldReaders(site).shutOut();
+    }
+
+    @Override
     public Basis basis() {
         try (Session session = site.server().foreground()) {
             return new Basis(session.texts(site.names().scope().render("move/move_fences#basis"))

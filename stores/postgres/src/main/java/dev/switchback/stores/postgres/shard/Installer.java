@@ -10,6 +10,7 @@ import dev.switchback.protocol.spec.Plan;
 import dev.switchback.protocol.spec.TableSpec;
 import dev.switchback.stores.api.LockAttempt;
 import dev.switchback.stores.api.StoreException;
+import dev.switchback.stores.postgres.catalog.CatalogChange;
 import dev.switchback.stores.postgres.catalog.Doomed;
 import dev.switchback.stores.postgres.catalog.Field;
 import dev.switchback.stores.postgres.catalog.InUse;
@@ -258,6 +259,11 @@ public final class Installer {
     }
 
     private void startMirroring(Installed installed, Expansion expansion, MigrationOrders migration) {
+        site.stepFrom(
+                installed,
+                List.of(),
+                LockMode.WRITERS,
+                session -> session.commit(Shelf.ifAllowed(scope.render("shard/shard#make_ballast"))));
         site.stepFrom(installed, installed.tables(), LockMode.WRITERS, session -> {
             boolean keysFirst = Partitions.needKeysBeforeCopy(
                     expansion.newTables().stream().map(name -> Table.require(session, name)), expansion);
@@ -285,6 +291,9 @@ public final class Installer {
         if (!isCutOverTo(next)) {
             // A restore has undone the cutover. The fences decline again unless the shard has a verdict by now.
             raiseFences(installed, "");
+        }
+        if (!expansion.replacements().isEmpty()) {
+            OlderSnapshots.requireNone(site, installed);
         }
         List<String> locked = Handover.toLock(site, installed.tables(), expansion);
         site.stepFrom(installed, locked, LockMode.EVERYONE, session -> {
@@ -338,6 +347,8 @@ public final class Installer {
     }
 
     private void discard(Installed before, Expansion expansion, Layout old) {
+        // In a transaction of its own, because only the commit frees the space.
+        site.step(List.of(), LockMode.WRITERS, session -> session.begin("").commit(dropBallast()));
         // The way back comes first, and must not wait for whatever holds up the removal.
         raiseFences(before, "");
         removeExpansion(before, expansion, old, "");
@@ -417,6 +428,13 @@ public final class Installer {
     }
 
     private String forgetMirror(Layout remaining) {
-        return "\n" + scope.with("layout", remaining.id()).render("shard/shard#forget_mirror");
+        return dropBallast() + scope.with("layout", remaining.id()).render("shard/shard#forget_mirror");
+    }
+
+    private String dropBallast() {
+        String ballast = site.names().state() + ".ballast";
+        return Shelf.dropObjects(
+                "DROP MATERIALIZED VIEW IF EXISTS " + ballast + ";",
+                List.of(new CatalogChange.Added("materialized view", ballast)));
     }
 }

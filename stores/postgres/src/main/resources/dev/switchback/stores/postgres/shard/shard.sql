@@ -63,6 +63,14 @@ ALTER TABLE ${state}.boot SET UNLOGGED;
 -- name: unlog_writers
 ALTER TABLE ${move}.writers SET UNLOGGED;
 
+-- name: make_ballast
+-- Space for the way back: a rollback makes the old layout's functions before it can drop a copy that has filled the disk. It is a
+-- materialized view, which no publication sends and no dump holds the rows of. It lies with the catalog, and is no larger than the tables.
+SET LOCAL default_tablespace = '';
+EXECUTE format('CREATE MATERIALIZED VIEW IF NOT EXISTS %s.ballast AS SELECT repeat(''x'', 1000) AS weight FROM generate_series(1, %s)', ${stateName}, (
+  SELECT least(4000, coalesce(sum(pg_total_relation_size(coalesce(relid, to_regclass(name)))), 0) / 1000)::integer
+  FROM ${state}.state, unnest(tables) name LEFT JOIN pg_partition_tree(to_regclass(name)) ON true));
+
 -- name: forget_mirror
 DELETE FROM ${state}.mirror;
 DELETE FROM ${state}.ranges;

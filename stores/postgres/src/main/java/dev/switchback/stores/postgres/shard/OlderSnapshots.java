@@ -1,0 +1,38 @@
+package dev.switchback.stores.postgres.shard;
+
+import dev.switchback.stores.api.Holder;
+import dev.switchback.stores.api.StoreException;
+import dev.switchback.stores.postgres.jdbc.Session;
+import dev.switchback.stores.postgres.model.Installed;
+import dev.switchback.stores.postgres.sql.Scope;
+import java.util.List;
+
+/**
+ * A table's name is looked up as it is now, and its rows as of the snapshot. So a transaction that began before the copy or a
+ * repair would miss rows in a table that has taken an old one's name, and it need hold no lock that shows it.
+ */
+final class OlderSnapshots {
+    private OlderSnapshots() {}
+
+    /** Fails as contended while a transaction has a snapshot from before the verdict. */
+    static void requireNone(Site site, Installed installed) {
+        Scope names = site.names().scope();
+        String older = names.render("shard/snapshots#older");
+        Scope scope = names.with("older", older);
+        try (Session session = site.server().brief()) {
+            if (session.records(older, Holder.class).isEmpty() || !site.beginFrom(installed, session)) {
+                return;
+            }
+            session.commit(scope.render("shard/snapshots#note"));
+            List<Holder> holders = session.records(scope.render("shard/snapshots#noted"), Holder.class);
+            if (!holders.isEmpty()) {
+                throw new StoreException(
+                                StoreException.Kind.CONTENDED,
+                                "contended",
+                                "a transaction has a snapshot from before the verdict",
+                                null)
+                        .heldUpBy(holders);
+            }
+        }
+    }
+}

@@ -1,0 +1,31 @@
+-- The end of plain SQL's reads in a move's old store.
+
+-- name: shut_out
+-- REVOKE waits for no reader. The owner keeps its right, because foreign keys are checked with it, and other links may still land records.
+DECLARE
+  _changed json;
+  _revoke text;
+BEGIN
+  PERFORM pg_advisory_xact_lock_shared(${structureLock});
+  IF to_regclass(${codeName} || '.redefined') IS NULL OR to_regnamespace(${moveName}) IS NULL THEN
+    RETURN;
+  END IF;
+  -- The server's links take turns.
+  PERFORM FROM ${move}.move FOR UPDATE;
+  FOR _revoke IN
+    SELECT DISTINCT format('REVOKE SELECT ON %s FROM %s CASCADE', c.oid::regclass, CASE x.grantee WHEN 0 THEN 'PUBLIC' ELSE x.grantee::regrole::text END)
+    FROM ${state}.state s, unnest(s.tables) name,
+         LATERAL (SELECT to_regclass(name) UNION SELECT relid FROM pg_partition_tree(to_regclass(name))) t(id) JOIN pg_class c ON c.oid = t.id,
+         LATERAL (SELECT c.relacl UNION ALL SELECT attacl FROM pg_attribute WHERE attrelid = c.oid AND NOT attisdropped) held(acl), aclexplode(held.acl) x
+    WHERE x.privilege_type = 'SELECT' AND x.grantee NOT IN (c.relowner, quote_ident(current_user)::regrole) AND pg_has_role(c.relowner, 'USAGE')
+  LOOP
+    _changed := coalesce(_changed, (SELECT coalesce(json_agg(r), '[]') FROM (SELECT holder, kind, name FROM ${code}.redefined) r));
+    EXECUTE _revoke;
+  END LOOP;
+  -- Any other change that the new store lacks must still stop the drop.
+  IF _changed IS NOT NULL THEN
+    PERFORM ${code}.agree(json_agg(r))
+    FROM (SELECT holder, kind, name FROM ${code}.redefined WHERE kind = 'rights for'
+          EXCEPT SELECT * FROM json_to_recordset(_changed) k(holder text, kind text, name text)) r;
+  END IF;
+END;

@@ -1,0 +1,50 @@
+package dev.switchback.stores.postgres;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.switchback.protocol.Json;
+import dev.switchback.stores.api.Holder;
+import dev.switchback.stores.api.StoreException;
+import java.sql.Connection;
+import java.sql.SQLException;
+import org.junit.jupiter.api.Test;
+
+/** A transaction that has touched none of the tables, while a copy of one takes its name. */
+class OlderSnapshotsTest {
+
+    @Test
+    void contractWaitsForASnapshotFromBeforeTheCopyAndForNoLaterOne() throws SQLException {
+        try (Rig rig = new Rig("""
+                        CREATE TABLE orders (id integer PRIMARY KEY, total integer);
+                        INSERT INTO orders VALUES (1, 1), (2, 2)""", Json.MAPPER.readTree("{\"orders\": [\"id\"]}"));
+                Database other = rig.database.emptySibling();
+                Connection writer = other.connectApplication();
+                Connection report = rig.adopt().database.connectApplication();
+                Connection later = rig.database.connectApplication()) {
+            // It makes every snapshot on the server look old.
+            Database.execute(writer, "BEGIN; SELECT pg_current_xact_id()");
+            Database.execute(report, "SET application_name = 'report'");
+            Database.execute(report, "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1");
+            rig.expand(rig.draft("ALTER TABLE orders ALTER total TYPE bigint"))
+                    .copy()
+                    .verify()
+                    .cutOver()
+                    .verify();
+
+            assertThatThrownBy(rig::contract)
+                    .isInstanceOfSatisfying(
+                            StoreException.class,
+                            held -> assertThat(held.holders())
+                                    .extracting(Holder::description)
+                                    .singleElement()
+                                    .asString()
+                                    .contains("report"));
+            Database.execute(later, "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1");
+            Database.execute(report, "COMMIT");
+            rig.contract();
+
+            Database.execute(later, "SELECT 1 / (count(*) = 2)::integer FROM orders");
+        }
+    }
+}
