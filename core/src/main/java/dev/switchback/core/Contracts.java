@@ -1,11 +1,14 @@
 package dev.switchback.core;
 
 import dev.switchback.core.state.Dataset;
+import dev.switchback.core.state.EndedMigration;
+import dev.switchback.core.state.Event;
 import dev.switchback.core.state.Shard;
 import dev.switchback.protocol.Blocker;
 import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.LayoutId;
 import dev.switchback.protocol.Route;
+import dev.switchback.protocol.orders.DatasetOrders;
 import dev.switchback.protocol.orders.MigrationOrders;
 import dev.switchback.protocol.orders.MirrorFacts;
 import dev.switchback.protocol.orders.ShardFacts;
@@ -15,6 +18,36 @@ import java.util.function.Predicate;
 /** The ways on for a committed contract that a restored or lost shard cannot follow. There is no way back by then. */
 final class Contracts {
     private Contracts() {}
+
+    /** A shard that is restored after the end, to the middle of the migration, needs its orders again to copy and verify. */
+    static void resumeForRestored(Draft draft, Dataset dataset) {
+        LayoutId layout = dataset.layout().id();
+        List<String> names = dataset.namesOf(shard -> {
+            ShardFacts facts = shard.seen().facts();
+            return facts != null
+                    && facts.mirror() != null
+                    && facts.mirror().layout().equals(layout);
+        });
+        if (names.isEmpty() || dataset.migration() != null || dataset.stage() != DatasetOrders.Stage.ACTIVE) {
+            return;
+        }
+        for (EndedMigration ended : draft.state().ended().values()) {
+            EndedMigration.Contract contract = ended.contract();
+            if (contract != null
+                    && ended.plan().dataset().equals(dataset.name())
+                    && contract.migration().layoutId().equals(layout)) {
+                // An end is the one event that sets a dataset's layout, and the next takes the end back.
+                draft.emit(new Event.MigrationEnded(ended, contract.dropped()));
+                draft.emit(new Event.MigrationSet(contract.migration()));
+                draft.audit(
+                        Draft.CONTROLLER,
+                        "contract_resumed",
+                        ended.plan().migration(),
+                        dataset.epoch(),
+                        ShardBlockers.names(names) + " went back to before it");
+            }
+        }
+    }
 
     /** A shard that was restored to before its verdict declines the new authority. With a verdict it is asked again. */
     static void repeatDeclined(Draft draft, Dataset dataset) {

@@ -131,8 +131,13 @@ final class Milestones {
     static void end(Draft draft, Dataset dataset, boolean contracted) {
         MigrationOrders orders = dataset.running().orders();
         Layout remaining = contracted ? orders.layout() : dataset.layout();
-        EndedMigration ended =
-                new EndedMigration(orders.plan(), contracted, dataset.epoch(), dataset.slices(), orders.throttle());
+        EndedMigration ended = new EndedMigration(
+                orders.plan(),
+                contracted,
+                dataset.epoch(),
+                dataset.slices(),
+                orders.throttle(),
+                contracted ? new EndedMigration.Contract(dataset.layout(), dataset.running()) : null);
         draft.emit(new Event.MigrationEnded(ended, remaining));
         noteEnd(draft, draft.state().dataset(dataset.name()), ended);
     }

@@ -193,7 +193,8 @@ final class Moves {
                         contracted,
                         epoch,
                         dataset.slices(),
-                        migration.orders().throttle()),
+                        migration.orders().throttle(),
+                        null),
                 kept));
         Leftovers leftovers = migration.detach() != null && migration.detach().then() == Migration.Detach.Then.ABANDON
                 ? null

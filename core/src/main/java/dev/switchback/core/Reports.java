@@ -40,6 +40,7 @@ final class Reports {
                 continue;
             }
             if (!draft.state().dataset(before.name()).logIsBehind()) {
+                Contracts.resumeForRestored(draft, draft.state().dataset(before.name()));
                 acceptDeclines(draft, draft.state().dataset(before.name()));
                 Suspensions.advance(draft, before.name());
                 readmit(draft, draft.state().dataset(before.name()));

@@ -12,6 +12,7 @@ import dev.switchback.core.state.State;
 import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.Route;
 import dev.switchback.protocol.operator.MigrationStatus;
+import dev.switchback.protocol.orders.DatasetOrders;
 import dev.switchback.protocol.orders.ShardOrders;
 import dev.switchback.protocol.orders.ShardReport;
 import dev.switchback.protocol.routing.DatasetRoutes;
@@ -116,5 +117,24 @@ class ReportsTest {
 
         scenario.input(new Input.Observe(List.of(), Map.of("c", false)));
         assertThat(scenario.routes().shards().getFirst().agents()).containsExactly("http://a", "http://b", "http://c");
+    }
+
+    @Test
+    void aContractThatHasEndedIsTakenUpAgainForAShardThatWentBackToBeforeIt() {
+        Scenario scenario = Scenario.approved().run(Scenario.CONTRACT);
+        DatasetOrders contracting = scenario.orders();
+        ModelShard shard = scenario.settle().shards.getFirst();
+        assertThat(scenario.status().phase()).isEqualTo(MigrationStatus.Phase.CONTRACTED);
+
+        shard.mirror = shard.layout;
+        shard.layout = contracting.layout().id();
+        shard.restart();
+        scenario.report(0);
+
+        assertThat(scenario.orders().layout()).isEqualTo(contracting.layout());
+        assertThat(scenario.orders().migration()).isEqualTo(contracting.migration());
+        assertThat(scenario.refusal(Scenario.ROLLBACK_ALL)).containsExactly("contracted");
+        assertThat(scenario.settle().status().phase()).isEqualTo(MigrationStatus.Phase.CONTRACTED);
+        assertThat(shard.mirror).isNull();
     }
 }

@@ -157,6 +157,27 @@ class RedefinitionTest {
     }
 
     @Test
+    void aStoreThatMissedSeveralAmendmentsOfAnEnumGoesThroughEach() throws SQLException {
+        try (MoveRig rig = moving()) {
+            Database.Backup backup = rig.backUp(rig.old);
+            for (String change : List.of(
+                    "RENAME VALUE 'calm' TO 'still'",
+                    "ADD VALUE 'calm' BEFORE 'still'",
+                    "RENAME VALUE 'wild' TO '$amendment3$'")) {
+                rig.old.alter("ALTER TYPE mood " + change);
+                assertThat(rig.amend().faults()).isEmpty();
+            }
+            Rig.served(rig.send(Operation.Kind.PATCH, "1", "{\"mood\": \"calm\"}"));
+            String moods = "SELECT concat(enum_range(NULL::mood), string_agg(mood::text, ' ' ORDER BY id)) FROM boxes";
+            List<String> expected = List.of("{calm,still,$amendment3$}calm still still still still");
+
+            assertThat(rig.restore(backup).old.texts(moods)).isEqualTo(expected);
+            assertThat(rig.detach().attachAgain().fill().next.getFirst().texts(moods))
+                    .isEqualTo(expected);
+        }
+    }
+
+    @Test
     void afterCutoverOnlyTheWriteWithANewEnumValueIsRefused() throws SQLException {
         try (MoveRig rig = moving().cutOver()) {
             rig.next.getFirst().alter("ALTER TYPE mood ADD VALUE 'sad'");

@@ -1,5 +1,7 @@
 package dev.switchback.stores.postgres.model;
 
+import dev.switchback.stores.postgres.sql.Scope;
+import dev.switchback.stores.postgres.sql.Sql;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
@@ -50,14 +52,49 @@ public record Redefinition(
             "rights for",
             "comment on");
 
-    /** Each after what it may use. An enum, whose definition is an array, comes before a domain over it. */
+    /** Each after what it may use. An enum comes before a domain over it. */
     public static final Comparator<Redefinition> IN_ORDER = Comparator.<Redefinition>comparingInt(
                     each -> ORDER.indexOf(each.key().kind()))
-            .thenComparing(each -> !Objects.toString(each.definition(), "").startsWith("{"))
+            .thenComparing(each -> !each.isEnum())
             .thenComparing(each -> each.key().holder());
 
     public boolean isInPlaceOf(Redefinition other) {
         return inOldStore == other.inOldStore && key.equals(other.key);
+    }
+
+    /** This one, as it takes the earlier one's place for shards that may have had neither. */
+    public Redefinition following(Redefinition earlier) {
+        if (!makesEnum() || !earlier.makesEnum()) {
+            return this;
+        }
+        String block = new Scope()
+                .with("type", Sql.literal(key.holder()))
+                .with("earlier", Sql.literal(Objects.requireNonNull(earlier.definition)))
+                .with("wanted", Sql.literal(Objects.requireNonNull(definition)))
+                .with("makeEarlier", Objects.requireNonNull(earlier.make))
+                .render("model/enums#if_behind");
+        // The blocks nest, and quotes that were doubled would double again with each amendment.
+        String tag = "$amendment" + amendment;
+        while (block.contains(tag)) {
+            tag += "_";
+        }
+        return new Redefinition(
+                amendment,
+                inOldStore,
+                key,
+                root,
+                definition,
+                "DO " + tag + "$" + block + " " + tag + "$;" + make,
+                isNew);
+    }
+
+    /** Its definition is an array. */
+    private boolean isEnum() {
+        return Objects.toString(definition, "").startsWith("{");
+    }
+
+    private boolean makesEnum() {
+        return key.kind().equals("type") && isEnum() && make != null && !make.isEmpty();
     }
 
     /** Whether the store is to lose the constraint or index that it was planned with under this name. */

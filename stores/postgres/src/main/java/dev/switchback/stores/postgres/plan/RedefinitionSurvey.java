@@ -63,10 +63,15 @@ final class RedefinitionSurvey {
 
     /** With the earlier amendments' too, for a shard that was restored or has yet to be amended. */
     List<Redefinition> all() {
+        List<Redefinition> before = Alteration.of(request.earlier()).redefinitions();
         return Stream.concat(
-                        Alteration.of(request.earlier()).redefinitions().stream()
-                                .filter(earlier -> fresh.stream().noneMatch(earlier::isInPlaceOf)),
-                        fresh.stream())
+                        before.stream().filter(earlier -> fresh.stream().noneMatch(earlier::isInPlaceOf)),
+                        fresh.stream()
+                                .map(each -> before.stream()
+                                        .filter(each::isInPlaceOf)
+                                        .findAny()
+                                        .map(each::following)
+                                        .orElse(each)))
                 .toList();
     }
 
