@@ -1,5 +1,6 @@
 # A write could not be undone, because a later one had taken its unique value
-Status: partly fixed: `move-freed-value-taken-above-read-committed` still fails, as Cost says. Row: none, found in this round. Checks: `core-undo-meets-other-link`
+Status: fixed, but for what Cost says. Row: none, found in this round. Checks: `core-undo-meets-other-link` `move-freed-value-taken-above-read-committed`
+`core-undo-meets-new-rule` `core-undo-meets-landing`
 
 ## Who found it
 An independent tester (a model) of the core. The case within one link came from reading the fix for L10.
@@ -10,24 +11,36 @@ address, and was acknowledged. The undoing then failed with 23505 for ever, the 
 
 Within one link, the same happened if the first write filled a parcel by itself. It was sent again and again, and the later one never got its turn to be refused.
 
+The first fix left three ways in, of which a second tester found the last two: a writer above READ COMMITTED, a rule that only the new store has, and a record
+that lands from another old shard in a canary.
+
 ## Cause
-A unique rule of the new shard spans its links, and each link is judged by an old shard that knows only its own records.
+A write is judged by an old shard, which knows only its own records and its own rules. A unique rule of the new shard may reach further.
 
 ## Fix
-On a new shard with several links, a row trigger keeps each row as it was before a write, for as long as its record has an entry (move_freed.sql). A write that would clash with
-such a row of another link, under any unique or exclusion rule, fails with 40001, and the agent tries a routed one again. Within a link, once an undoing has failed, a backlog's
-transactions are taken in random order, so the one in the way is refused too.
+On every new shard, a row trigger keeps each row that gives up a value under a unique or exclusion rule, for as long as its record has an entry (move_freed.sql). A write
+of another record that would clash with it fails with 40001, and the agent tries a routed one again. A landing that would becomes a misfit, and is tried again as those are.
+
+A transaction above READ COMMITTED cannot read what was given up after its snapshot, but a constraint can see it. So each kept row has a point, made of the value's hash
+and its transaction's id, under an exclusion constraint. The taker inserts the ranges of all the ids that its snapshot does not show, and takes that back. A violation means
+that the value is not free. Those who give values up never meet each other there.
+
+Once an undoing has failed, a backlog's transactions are still taken in random order, so that one in the way is refused too.
 
 ## Test
-`MergingMoveTest.aValueThatOneLinkHasGivenUp...` and `WholeTransactionTest.soIsOneWhoseUniqueValueALaterTransactionHasTaken`. Both fail without their fix.
+`MergingMoveTest`: `aValueThatOneLinkHasGivenUp...` and the three that begin with `nor`. Each fails without its fix.
+`WholeTransactionTest.soIsOneWhoseUniqueValueALaterTransactionHasTaken` now empties the kept rows between its writes, since the second would otherwise never commit.
 
 ## Cost
-From cutover until contract of a move that merges shards: a catalog query for each written row, and, where a unique rule lacks the placement column, a copy of the row and a
-comparison. Not measured. A wrapped transaction above READ COMMITTED does not see what was given up after its snapshot, and a deferred rule is checked after our trigger, so both
-can still slip through. `rollback --detach` then ends the move, with every acknowledged write.
+From cutover until contract of any move: a catalog query for each written row. Where a unique rule lacks a column of the record's key, also two small queries for each rule,
+and a copy of the row if its value changes. Not measured. Where a rule is an exclusion constraint, or its type has no hash, all values count as one, so a
+transaction above READ COMMITTED is failed, or kept waiting, by any that gives one up.
+
+From reading, these can still stop an undoing: a value that is taken under a deferred rule before its holder gives it up, or across a replacement of our functions, and a
+foreign key between records that only the new store has. `rollback --detach` then ends the move, with every acknowledged write.
 
 ## What failed on the way
 Having each write wait for the other links' entries needs no values, but one old shard's outage would then stop them all.
 
-For a writer above READ COMMITTED no small cure was found, and none was built. A row that each freeing write updates would fail such a writer in time, but makes all of a link's writes
-queue on it. Refusing every such write that takes a unique value would stop ordinary inserts from cutover until contract.
+A row that each freeing write updates would fail a writer above READ COMMITTED in time, but makes all of a link's writes queue on it. Letting the undone record become
+a misfit would always end, but the new store is the authority then, and its lists and SQL would lack the record.

@@ -7,7 +7,10 @@ import dev.switchback.protocol.Json;
 import dev.switchback.protocol.data.SqlTicket;
 import dev.switchback.protocol.spec.Placement;
 import dev.switchback.stores.postgres.sql.Names;
+import dev.switchback.stores.postgres.sql.Scope;
+import java.sql.Connection;
 import java.sql.SQLException;
+import java.sql.Statement;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -17,6 +20,9 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** Two old shards move into one. Once that is cut over the agent stops, so every write stays unsettled. */
 class MergingMoveTest {
+    private static final String BEGIN =
+            SqlTicket.beginStatement(Fixtures.DATASET).replace("?", "NULL");
+
     private MoveRig rig;
     private Database next;
 
@@ -69,8 +75,59 @@ class MergingMoveTest {
         assertThat(next.texts("SELECT id FROM people WHERE " + taking)).containsExactly("1");
     }
 
+    @Test
+    void norIsItFreeToItsOwnLinkWhoseOldShardMayLackTheRule() throws SQLException {
+        cutOver("ALTER TABLE people ADD UNIQUE (mail)");
+        write("UPDATE people SET mail = 'new' WHERE id = 2");
+
+        assertThatThrownBy(() -> write("INSERT INTO people VALUES (4, 'm2')"))
+                .hasFieldOrPropertyWithValue("SQLState", "40001");
+        write("UPDATE people SET mail = 'm2' WHERE id = 2");
+        write("DELETE FROM people WHERE id = 1; INSERT INTO people VALUES (3, 'm1')");
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            quoteCharacter = '"',
+            value = {
+                "CREATE UNIQUE INDEX ON people (lower(mail)) | mail = 'M2' | mail = 'M9'",
+                "CREATE UNIQUE INDEX ON people ((length(mail) * lower(stay))) | stay = '[2,9]' | stay = '[7,9]'",
+                "ALTER TABLE people ADD EXCLUDE USING gist (stay WITH &&) | stay = '[1,5]' | mail = 'm2'"
+            })
+    void norToATransactionWhoseSnapshotIsOlder(String rule, String taking, String harmless) throws SQLException {
+        cutOver(rule);
+        try (Connection early = next.connectApplication();
+                Statement statement = early.createStatement()) {
+            statement.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; " + BEGIN + "; SAVEPOINT taking");
+            write("DELETE FROM people WHERE id = 2");
+
+            assertThatThrownBy(() -> statement.execute("UPDATE people SET " + taking + " WHERE id = 1"))
+                    .hasFieldOrPropertyWithValue("SQLState", "40001");
+            statement.execute("ROLLBACK TO taking; UPDATE people SET " + harmless + " WHERE id = 1; COMMIT");
+        }
+    }
+
+    @Test
+    void norToARecordThatLandsFromTheOldStore() throws SQLException {
+        cutOver("ALTER TABLE people ADD UNIQUE (mail)");
+        write("DELETE FROM people WHERE id = 2");
+        Scope names = Names.of(Fixtures.DATASET).scope();
+        // As in a canary, the old store serves the other link.
+        next.alter(names.fill("UPDATE ${move}.fences SET authority = false WHERE link = 1"));
+
+        next.alter(names.fill("""
+                SELECT ${code}.land(1, ROW(1, stamps, keys, epochs, '{9}', replace(records, 'm1', 'm2'), unfit, NULL, NULL, NULL)::${code}.parcel)
+                FROM ${code}.pack(1, '{(1)}', NULL)"""));
+
+        assertThat(next.texts("SELECT mail FROM people")).doesNotContain("m2");
+        assertThat(next.texts(names.fill("SELECT record FROM ${move}.misfits")))
+                .singleElement()
+                .asString()
+                .contains("m2");
+    }
+
     private void write(String sql) throws SQLException {
-        next.write("ROLLBACK; BEGIN; "
-                + SqlTicket.beginStatement(Fixtures.DATASET).replace("?", "NULL") + ";" + sql + "; COMMIT");
+        next.write("ROLLBACK; BEGIN; " + BEGIN + ";" + sql + "; COMMIT");
     }
 }

@@ -73,6 +73,8 @@ class WholeTransactionTest {
         next.alter(names.fill("BEGIN; SELECT FROM ${move}.move FOR UPDATE"));
         String begin = "BEGIN; " + SqlTicket.beginStatement(Fixtures.DATASET).replace("?", "NULL");
         next.write(begin + "; UPDATE accounts SET name = NULL, branch = 99 WHERE id < 1200; COMMIT");
+        // As when the functions are replaced between the two. Otherwise the second would be told to retry.
+        next.alterAsSuperuser(names.fill("DELETE FROM ${code}.freed"));
         next.write(begin + "; UPDATE accounts SET name = 'ann' WHERE id = 1200; COMMIT");
 
         next.alter("COMMIT");

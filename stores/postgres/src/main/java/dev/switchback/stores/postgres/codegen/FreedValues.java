@@ -10,10 +10,10 @@ import java.util.List;
 record FreedValues(Blueprint blueprint) {
     private static final String TEMPLATES = "move/move_freed#";
 
-    /** Those that need the trigger: all, on a new shard with several links. */
+    /** Those that need the trigger: all, on a new shard. */
     List<MappedTable> tables() {
         Move move = blueprint.move();
-        return move == null || move.isOld() || move.ownLinks().size() == 1 ? List.of() : blueprint.tables();
+        return move == null || move.isOld() ? List.of() : blueprint.tables();
     }
 
     String functions(Scope scope) {
@@ -38,9 +38,7 @@ record FreedValues(Blueprint blueprint) {
                 .with("key", blueprint.keys().of("t.", table.key()))
                 .with("oldRow", blueprint.pins().rows(table, "(SELECT OLD.*)"))
                 .with("newRow", blueprint.pins().rows(table, "(SELECT NEW.*)"))
-                .with(
-                        "placement",
-                        Sql.literal(table.key().get(blueprint.keys().slicing().column())))
+                .with("keyColumns", Sql.textArray(table.key()))
                 .render(TEMPLATES + "trigger_function");
     }
 }

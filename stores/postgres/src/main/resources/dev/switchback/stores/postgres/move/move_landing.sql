@@ -10,6 +10,9 @@ BEGIN
     PERFORM ${code}.require_valid(_link);
     RAISE SQLSTATE 'SB503' USING MESSAGE = 'its fence is at another epoch';
   END IF;
+  IF NOT ${isOld} THEN
+    PERFORM ${code}.guard_landing();
+  END IF;
 END $switchback$;
 
 -- Whoever changes the mirror's versions holds this until commit.

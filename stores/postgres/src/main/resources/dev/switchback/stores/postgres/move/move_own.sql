@@ -41,6 +41,9 @@ BEGIN
   IF _amendment::integer <> ${code}.amendment() OR ${code}.owes() THEN
     RETURN false;
   END IF;
+  IF NOT ${isOld} THEN
+    _ignored := ${code}.guard_landing();
+  END IF;
   k := _key;
   _given := _written;
   _ignored := ${code}.lock_link(_link);
