@@ -5,6 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.switchback.fleet.LonePooler;
 import dev.switchback.protocol.Json;
 import dev.switchback.protocol.data.Operation;
+import dev.switchback.stores.api.Outbox;
+import dev.switchback.stores.postgres.jdbc.Server;
+import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.sql.Names;
 import java.sql.Connection;
 import java.sql.DriverManager;
@@ -12,7 +15,10 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -25,6 +31,10 @@ class ManagedServerTest {
             CREATE TABLE notes (id int PRIMARY KEY, body text);
             CREATE INDEX notes_by_body ON notes (body);
             INSERT INTO notes SELECT i, 'note' FROM generate_series(1, 50) i""";
+
+    private static final String WAITERS = """
+            SELECT pid FROM pg_locks WHERE locktype = 'advisory' AND objid = 1 AND NOT granted
+              AND database = (SELECT oid FROM pg_database WHERE datname = current_database())""";
 
     @ParameterizedTest(name = "{0} {1}")
     @CsvSource({
@@ -79,6 +89,43 @@ class ManagedServerTest {
                         .containsExactly("t");
                 assertThat(leftInTheAgentsPool(rig.old)).isEmpty();
                 assertThat(leftInTheAgentsPool(next)).isEmpty();
+            }
+        });
+    }
+
+    @Test
+    @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    void theCourierGoesOnThoughOthersWantEverySessionOfThePool() throws Throwable {
+        Hosting.POOLED.run(() -> {
+            try (MoveRig rig = new MoveRig(SCHEMA, NOTES)) {
+                rig.start().fill().cutOver().stopAgent();
+                rig.writeUnsettled("1", "{\"body\": \"awaited\"}");
+                Outbox outbox = rig.side(false).outbox();
+                Database next = rig.next.getFirst();
+                outbox.take(List.of());
+                outbox.take(List.of());
+
+                next.alter("SELECT pg_advisory_lock(1)");
+                try (Server neighbours = new Server(next.url());
+                        ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
+                    for (int i = 0; i < LonePooler.POOL_SIZE; i++) {
+                        threads.execute(() -> {
+                            try (Session session = neighbours.background()) {
+                                session.execute("SELECT pg_advisory_xact_lock_shared(1)");
+                            }
+                        });
+                    }
+                    try {
+                        int takesOnceFull = 0;
+                        while (takesOnceFull < 50) {
+                            assertThat(outbox.take(List.of()).parcel().size()).isOne();
+                            int waiting = next.texts(WAITERS).size();
+                            takesOnceFull += waiting >= LonePooler.POOL_SIZE - 1 ? 1 : 0;
+                        }
+                    } finally {
+                        next.alter("SELECT pg_advisory_unlock(1)");
+                    }
+                }
             }
         });
     }

@@ -98,8 +98,13 @@ final class MoveRig implements AutoCloseable {
 
     /** With an old shard for each schema. {@link #old} is the first. */
     MoveRig(List<String> schemas, JsonNode tables, Placement placement) throws SQLException {
+        this(schemas, tables, placement, "");
+    }
+
+    /** The options are those of CREATE DATABASE, for the old shards. */
+    MoveRig(List<String> schemas, JsonNode tables, Placement placement, String options) throws SQLException {
         for (String schema : schemas) {
-            oldShards.add(new Database(schema));
+            oldShards.add(new Database(schema, options));
         }
         old = oldShards.getFirst();
         store = new StoreSpec("main", oldShards.stream().map(Database::url).toList());

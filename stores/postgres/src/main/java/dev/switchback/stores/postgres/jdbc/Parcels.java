@@ -2,6 +2,7 @@ package dev.switchback.stores.postgres.jdbc;
 
 import dev.switchback.protocol.Epoch;
 import dev.switchback.stores.api.Parcel;
+import dev.switchback.stores.postgres.sql.Scope;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -14,8 +15,19 @@ import org.jspecify.annotations.Nullable;
 /** How parcels, keys and epochs pass through JDBC. A parcel's parts are those of the SQL type, after its size. */
 public final class Parcels {
 
+    /** In a statement, stands for a text that came {@link #wrapped}. */
+    public static final String TEXT = new Scope().render("jdbc/parcels#unwrapped");
+
     /** In a statement, stands for the parameters that {@link #parameters} makes of one parcel. */
-    public static final String ARGUMENT = "ROW(?::integer, ?, ?, ?, ?, ?, ?, ?, ?, ?)::${code}.parcel";
+    public static final String ARGUMENT =
+            "ROW(?::integer, ?, " + TEXT + ", ?, ?, " + TEXT + ", " + TEXT + ", ?, ?, ?)::${code}.parcel";
+
+    /** In a query that has a {@code parcel}, the columns that {@link #read} takes. */
+    public static final String COLUMNS = new Scope()
+            .with("keys", wrapped("(parcel).keys"))
+            .with("records", wrapped("(parcel).records"))
+            .with("unfit", wrapped("(parcel).unfit"))
+            .render("jdbc/parcels#columns");
 
     /** A parcel ends with the record that passes this. An agent holds one for each stream, as text and several times over. */
     public static final int BYTES = 2 << 20;
@@ -24,6 +36,11 @@ public final class Parcels {
     private static final int PARTS_OF_VERSIONS = 4;
 
     private Parcels() {}
+
+    /** SQL for the text of an array or a record, in a form that reaches the agent whatever its bytes. */
+    public static String wrapped(String text) {
+        return new Scope().with("text", text).render("jdbc/parcels#wrapped");
+    }
 
     public static Parcel read(ResultSet row, int firstColumn) throws SQLException {
         List<@Nullable String> parts = new ArrayList<>(PARTS);

@@ -59,6 +59,7 @@ public final class Server implements AutoCloseable {
     private final Pings pings;
     private final SilentSessions silentSessions;
     private final LostCalls lostCalls;
+    private final Foothold foothold;
     private final WorkQueue looks;
     private final WorkQueue steps;
     private final Connections connections;
@@ -89,6 +90,7 @@ public final class Server implements AutoCloseable {
         background = pool(url, BACKGROUND_CONNECTIONS, Duration.ZERO, Duration.ofSeconds(30));
         pings = new Pings(pool(url, PING_CONNECTIONS, Duration.ofSeconds(10), Duration.ofMinutes(10)));
         silentSessions = new SilentSessions(this::briefUnconfirmed);
+        foothold = new Foothold(courier);
         lostCalls = new LostCalls(pings::session, Duration.ofSeconds(1));
     }
 
@@ -102,6 +104,7 @@ public final class Server implements AutoCloseable {
         pings = whole.pings;
         silentSessions = whole.silentSessions;
         lostCalls = whole.lostCalls;
+        foothold = whole.foothold;
         looks = whole.looks;
         steps = whole.steps;
         connections = whole.connections;
@@ -140,6 +143,18 @@ public final class Server implements AutoCloseable {
     /** For carrying a move's writes to the other store. */
     public Session courier() {
         return borrow(courier);
+    }
+
+    /** The same behind a pooler, for the calls that wrapped transactions wait for. See {@link Foothold}. */
+    public Session awaitedCourier() {
+        return standbys.isOwed()
+                ? courier()
+                : foothold.enter(connection -> open(connection, false).afterBreak(connections::broke))
+                        .orElseGet(this::courier);
+    }
+
+    public void noteWritesOnTheirWay() {
+        foothold.noteNeeded();
     }
 
     public Session background() {

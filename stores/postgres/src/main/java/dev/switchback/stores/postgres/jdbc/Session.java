@@ -16,6 +16,8 @@ import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.PGConnection;
+import org.postgresql.core.BaseConnection;
+import org.postgresql.core.TransactionState;
 
 /** One connection, with failures as {@link StoreException}s. */
 public final class Session implements AutoCloseable {
@@ -29,6 +31,7 @@ public final class Session implements AutoCloseable {
     private final OtherMoves otherMoves = new OtherMoves();
     private ConfirmedReads.@Nullable Seen seen;
     private boolean began;
+    private boolean keepsItsPlace;
     private @Nullable LostCalls watcher;
     private Runnable afterClose = () -> {};
     private Runnable afterBreak = () -> {};
@@ -180,7 +183,7 @@ public final class Session implements AutoCloseable {
     private <T> T run(String sql, Call<T> call) {
         boolean wrapped = needsTransaction(sql);
         try (var _ = watched()) {
-            return call.with(wrapped ? opening("") + sql + "\n;COMMIT" : sql);
+            return call.with(wrapped ? inATransaction(sql) : sql);
         } catch (SQLException e) {
             if (wrapped) {
                 rollBackAfter(e);
@@ -188,6 +191,19 @@ public final class Session implements AutoCloseable {
             Optional<String> lock = began ? Optional.empty() : Errors.lockAfter(e);
             return runAfter(lock.orElseThrow(() -> Errors.translate(e)), sql, call);
         }
+    }
+
+    /** A foothold's open transaction is ended first, since its time would be that of the last call. */
+    private String inATransaction(String sql) throws SQLException {
+        return (keepsItsPlace && isInTransaction(connection)
+                        ? "ROLLBACK AND CHAIN;\n" + settings.eachTransaction()
+                        : opening(""))
+                + sql
+                + (keepsItsPlace ? "\n;COMMIT AND CHAIN" : "\n;COMMIT");
+    }
+
+    static boolean isInTransaction(Connection connection) throws SQLException {
+        return connection.unwrap(BaseConnection.class).getTransactionState() != TransactionState.IDLE;
     }
 
     private <T> T runAfter(String lock, String sql, Call<T> call) {
@@ -287,6 +303,12 @@ public final class Session implements AutoCloseable {
         ((Connection) connection.unwrap(PGConnection.class)).abort(Runnable::run);
     }
 
+    /** For a {@link Foothold}, whose connection outlasts this session. */
+    Session keepingItsPlace() {
+        keepsItsPlace = true;
+        return this;
+    }
+
     Session afterClose(Runnable step) {
         afterClose = step;
         return this;
@@ -303,7 +325,7 @@ public final class Session implements AutoCloseable {
         Runnable broken = afterBreak;
         afterClose = () -> {};
         afterBreak = () -> {};
-        try (connection) {
+        try (var _ = keepsItsPlace ? null : connection) {
             if (connection.isClosed()) {
                 broken.run();
             } else if (began) {

@@ -56,6 +56,7 @@ record LinkCalls(Site site, int link) {
         List<List<String>> some = keys.subList(0, Math.min(keys.size(), RECORDS_AT_ONCE));
         Scope scope = new Scope()
                 .with("code", site.names().code())
+                .with("columns", Parcels.COLUMNS)
                 .with("function", function)
                 .with("arguments", arguments)
                 .with("keyWidth", keys.getFirst().size());
@@ -72,14 +73,17 @@ record LinkCalls(Site site, int link) {
 
     Ranges.Chunk chunk(String function, @Nullable Object... values) {
         return call(
-                        "SELECT ends, (parcel).* FROM ${code}." + function,
+                        "SELECT ends, " + Parcels.COLUMNS + " FROM ${code}." + function,
                         row -> new Ranges.Chunk(Parcels.texts(row, 1), Parcels.read(row, 2)),
                         values)
                 .getFirst();
     }
 
     Parcel parcel(String function, @Nullable Object... values) {
-        return call("SELECT * FROM ${code}." + function, row -> Parcels.read(row, 1), values)
+        return call(
+                        "SELECT " + Parcels.COLUMNS + " FROM ${code}." + function + " parcel",
+                        row -> Parcels.read(row, 1),
+                        values)
                 .getFirst();
     }
 

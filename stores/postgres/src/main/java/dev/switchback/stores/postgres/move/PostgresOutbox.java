@@ -42,6 +42,7 @@ public final class PostgresOutbox implements Outbox {
     private final String clearOwn;
     private final String holdsTransactions;
     private final AtomicBoolean undoingFailed = new AtomicBoolean();
+    private volatile boolean awaitedBehindPooler;
 
     public PostgresOutbox(Site site, int link) {
         this.site = site;
@@ -50,13 +51,15 @@ public final class PostgresOutbox implements Outbox {
         // An earlier release's function gives neither steps nor covered, and those names then find the outer columns.
         String taking =
                 "SELECT taken.* FROM (SELECT NULL::text AS steps, NULL::integer AS covered) absent, LATERAL (SELECT admitted_at, reconciling, alone,"
-                        + " epochs, mark, more, steps, covered, (parcel).* FROM ${code}.take(?, ?, ?::text[]%s)) taken";
+                        + " epochs, mark, more, " + Parcels.wrapped("steps") + ", covered, " + Parcels.COLUMNS
+                        + " FROM ${code}.take(?, ?, ?::text[]%s)) taken";
         take = scope.fill(taking.formatted(""));
         takeWithOptions = scope.fill(taking.formatted(", ?, true"));
-        land = scope.fill("SELECT doubt, reasons, (parcel).* FROM ${code}.land(?, " + Parcels.ARGUMENT + ")");
-        landInSteps =
-                scope.fill("SELECT doubt, reasons, (parcel).* FROM ${code}.land(?, " + Parcels.ARGUMENT + ", ?::text)");
-        clear = scope.fill("SELECT ${code}.clear(?, ?, ?, ?, ?)");
+        land = scope.fill(
+                "SELECT doubt, reasons, " + Parcels.COLUMNS + " FROM ${code}.land(?, " + Parcels.ARGUMENT + ")");
+        landInSteps = scope.fill("SELECT doubt, reasons, " + Parcels.COLUMNS + " FROM ${code}.land(?, "
+                + Parcels.ARGUMENT + ", " + Parcels.TEXT + ")");
+        clear = scope.fill("SELECT ${code}.clear(?, ?, " + Parcels.TEXT + ", ?, ?)");
         landOwn = scope.fill("${code}.land_own(?, ?, ?, ?, ?, ?, ?)");
         clearOwn = scope.fill("SELECT ${code}.clear_own(?, ?::text[], ?, ?)");
         holdsTransactions = scope.fill("SELECT ${code}.holds_transactions(?)");
@@ -67,10 +70,14 @@ public final class PostgresOutbox implements Outbox {
         boolean shuffled = undoingFailed.getAndSet(false);
         int limit = first.isEmpty() ? RECORDS_AT_ONCE : RECORDS_BESIDE_WAITERS;
         List<String> parts = Parcels.parts(first);
-        return LinkCalls.unlessUndefined(
+        Taken taken = LinkCalls.unlessUndefined(
                 shuffled || !first.isEmpty(),
                 () -> taken(takeWithOptions, link, limit, parts, shuffled),
                 () -> taken(take, link, limit, parts));
+        if (taken.parcel().size() > 0) {
+            site.server().noteWritesOnTheirWay();
+        }
+        return taken;
     }
 
     private Taken taken(String sql, @Nullable Object... values) {
@@ -138,6 +145,7 @@ public final class PostgresOutbox implements Outbox {
 
     @Override
     public boolean clearOwn(Map<List<String>, Version> landed) {
+        site.server().noteWritesOnTheirWay();
         return ask(
                 clearOwn,
                 false,
@@ -216,9 +224,15 @@ public final class PostgresOutbox implements Outbox {
     }
 
     private <T> List<T> call(String sql, Session.Row<T> reader, @Nullable Object... values) {
-        try (Session session = site.server().courier()) {
+        try (Session session = awaitedBehindPooler && !sql.equals(land)
+                ? site.server().awaitedCourier()
+                : site.server().courier()) {
             List<T> rows = session.query(sql, reader, Parcels.parameters(values));
             session.awaitOtherMoves();
+            if (session.isPooled() && !awaitedBehindPooler && sql.equals(take)) {
+                // From before the cutover, since by the first write after it the pool may be full.
+                awaitedBehindPooler = session.isTrue(scope.fill("SELECT built AND NOT is_old FROM ${move}.move"));
+            }
             return rows;
         }
     }

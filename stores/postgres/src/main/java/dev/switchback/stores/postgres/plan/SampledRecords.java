@@ -38,7 +38,8 @@ record SampledRecords(RecordForm old, RecordForm form) {
                 field -> old.tableOf(field.name()).equals(form.tableOf(field.name()))
                         ? "r." + field.quoted()
                         : real.code() + ".as_jsonb(r." + field.quoted() + ")");
-        return "ARRAY(SELECT ROW(%s) FROM unnest(%s.load_old(keys)) r)::text".formatted(fields, real.code());
+        return Parcels.wrapped(
+                "ARRAY(SELECT ROW(%s) FROM unnest(%s.load_old(keys)) r)::text".formatted(fields, real.code()));
     }
 
     /** Another: how many of those fill a parcel, or null if they all leave room. An earlier release's functions cannot tell. */
@@ -84,7 +85,7 @@ record SampledRecords(RecordForm old, RecordForm form) {
     String add(String records) {
         return pinMoney()
                 + "WITH record AS (SELECT * FROM unnest(%s::%s.sampled[]))"
-                        .formatted(Sql.literal(records), form.schema())
+                        .formatted(Parcels.TEXT.replace("?", Sql.literal(records)), form.schema())
                 + Sql.each("", form.whole().size(), i -> {
                     MappedTable table = form.whole().get(i);
                     List<Column> all = table.table().columns();

@@ -34,6 +34,14 @@ BEGIN
     passed := passed + _step;
     FOR entry IN EXECUTE format('SELECT * FROM %s.documents_%s($1, NULL, NULL, $2)', ${feedName}, _layout)
                  USING _parts[(passed - _step) * ${keyWidth} + 1:passed * ${keyWidth}], _size LOOP
+      IF getdatabaseencoding() <> 'UTF8' THEN
+        BEGIN
+          PERFORM convert_to(entry.source, 'UTF8');
+        EXCEPTION WHEN data_exception THEN
+          entry.source := NULL;
+          entry.failure := 'its document has bytes that are no text in UTF-8';
+        END;
+      END IF;
       _bytes := _bytes + coalesce(octet_length(entry.source), 0);
       RETURN NEXT;
     END LOOP;

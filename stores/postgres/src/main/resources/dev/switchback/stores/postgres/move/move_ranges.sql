@@ -97,10 +97,14 @@ BEGIN
   END IF;
 
   SELECT * INTO _records, _unread FROM ${code}.read_records(_written);
+  -- A row that SQL has put on the wrong old shard has the key of another link's record. It stays out, and verification names it.
+  IF EXISTS (SELECT FROM unnest(_records) r, LATERAL (SELECT ${keyOfR}) k(${keyNames}) WHERE ${linkOfK} <> _link) THEN
+    _records := ARRAY(SELECT ROW(r.*)::${code}.record FROM unnest(_records) r, LATERAL (SELECT ${keyOfR}) k(${keyNames}) WHERE ${linkOfK} = _link);
+  END IF;
   _held := ${code}.versions_between(_link, _after, _upto);
   _versions := ARRAY(SELECT ROW(key, epoch, counter, NULL, 0, false)::${code}.item
                      FROM (SELECT unnest(_parcel.keys::${code}.key[]) AS key, unnest(_parcel.epochs::bigint[]) AS epoch, unnest(_parcel.counters::bigint[]) AS counter) v
-                     WHERE key NOT IN (SELECT key FROM unnest(_held)));
+                     WHERE key NOT IN (SELECT key FROM unnest(_held)) AND (SELECT ${linkOfK} FROM (SELECT (v.key).*) k) = _link);
   IF cardinality(_held) > 0 THEN
     _records := ARRAY(WITH held AS (SELECT (key).* FROM unnest(_held))
                       SELECT ROW(r.*)::${code}.record FROM unnest(_records) r WHERE (${keyOfR}) NOT IN (TABLE held));
@@ -236,7 +240,12 @@ BEGIN
   RETURN QUERY
     SELECT ${code}.parts_of(i.key), concat(i.epoch, '.', i.counter), concat(coalesce(v.epoch, 0), '.', coalesce(v.counter, 0)), ${code}.diagnose(i)
     FROM unnest(${code}.unpack(_parcel)) i CROSS JOIN LATERAL (SELECT (i.key).*) k
-    LEFT JOIN LATERAL (SELECT epoch, counter FROM ${state}.versions t WHERE ${versionMatches} OFFSET 0) v ON true;
+    LEFT JOIN LATERAL (SELECT epoch, counter FROM ${state}.versions t WHERE ${versionMatches} OFFSET 0) v ON true
+    WHERE ${linkOfK} = _link
+    UNION ALL
+    SELECT ${code}.parts_of(ROW(k.*)::${code}.key), '0.0', '0.0',
+           'misplaced, for its placement names another old shard; no repair helps, so run rollback --all, move or delete it, and start again'
+    FROM unnest(_parcel.keys::${code}.key[]) k WHERE ${linkOfK} <> _link;
 END $switchback$;
 
 CREATE FUNCTION ${code}.save_rows(_parts text[]) RETURNS void LANGUAGE plpgsql ${pinned} SET lock_timeout = '2s' AS $switchback$
@@ -365,7 +374,7 @@ BEGIN
     SELECT ${code}.parts_of(ROW(${keyOfK})::${code}.key)
     FROM unnest(_parcel.keys::${code}.key[], _parcel.epochs::bigint[], _parcel.counters::bigint[]) k(${keyNames}, epoch, counter)
     WHERE NOT EXISTS (SELECT FROM ${state}.versions t WHERE ${versionMatches} AND (t.epoch, t.counter) >= (k.epoch, k.counter) OFFSET 0)
-      AND NOT ${code}.is_spent(ROW(${keyOfK}), k.epoch, k.counter);
+      AND NOT ${code}.is_spent(ROW(${keyOfK}), k.epoch, k.counter) AND ${linkOfK} = _link;
 END $switchback$;
 
 CREATE FUNCTION ${code}.pack_to_reconcile(_link integer, _epoch bigint, _parts text[]) RETURNS ${code}.parcel LANGUAGE plpgsql STABLE AS $switchback$
@@ -376,7 +385,8 @@ END $switchback$;
 
 -- name: pack_first
 -- In one snapshot, so that no record grows between being measured and being packed.
-SELECT passed, parcel.* FROM (SELECT ?::text[] AS parts) given, ${counted} passed, ${code}.${function}(${arguments}, parts[:passed * ${keyWidth}]) parcel
+SELECT passed, ${columns}
+FROM (SELECT ?::text[] AS parts) given, ${counted} passed, ${code}.${function}(${arguments}, parts[:passed * ${keyWidth}]) parcel
 
 -- name: unfinished
 -- A restore can take the copy back under a round of verification, which must not then go ahead of it.
