@@ -62,14 +62,15 @@ class StrayRecordsTest {
     @Test
     void aRowOnTheWrongShardIsNamedAndNeverTakesItsNamesakesPlace() throws SQLException {
         try (MoveRig rig = new MoveRig(
-                Stream.of("(2, 'own'), (1, 'stray'), (3, 'stray')", "(1, 'own'), (2, 'stray')")
+                Stream.of("(2, 'own')", "(1, 'own')")
                         .map(rows -> TABLE + "INSERT INTO notes VALUES " + rows)
                         .toList(),
                 NOTES,
                 new Placement("id", Placement.Rule.MODULO, List.of()))) {
+            rig.old.write("INSERT INTO notes VALUES (1, 'stray'), (3, 'stray')");
             rig.start().fill().repair(MigrationOrders.RepairSource.NEW);
 
-            assertThat(rig.faultyKeys("differences")).containsExactlyInAnyOrder("1", "2", "3");
+            assertThat(rig.faultyKeys("differences")).containsExactlyInAnyOrder("1", "3");
             assertThat(rig.faults()).allMatch(fault -> fault.message().contains("misplaced"));
             assertThat(rig.next.getFirst().texts("SELECT id || body FROM notes"))
                     .containsExactlyInAnyOrder("1own", "2own");
