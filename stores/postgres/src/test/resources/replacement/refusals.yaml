@@ -70,3 +70,23 @@ refusals:
   - says: the check positive on public.orders does not fit the new table
     setup: ALTER TABLE orders ADD CONSTRAINT positive CHECK (total > 0) NOT VALID
     alter: ALTER TABLE orders ALTER total TYPE text
+  - says: the rights on public.orders
+    create: CREATE TABLE orders (LIKE orders INCLUDING ALL); DO $$ BEGIN REVOKE DELETE ON orders FROM application; END $$
+  - says: the rights on public.orders
+    create: CREATE TABLE orders (LIKE orders INCLUDING ALL); DO $$ BEGIN EXECUTE format('REVOKE DELETE ON %I FROM application', 'ord' || 'ers'); END $$
+  - says: the row-level security of public.orders
+    setup: ALTER TABLE orders ENABLE ROW LEVEL SECURITY
+    create: CREATE TABLE orders (LIKE orders INCLUDING ALL); ALTER TABLE orders DISABLE ROW LEVEL SECURITY
+  - says: the view public.v casts total to bigint
+    setup: CREATE VIEW v AS SELECT coalesce(total * 2, count(*) OVER ()) AS due FROM orders
+    alter: ALTER TABLE orders ALTER total TYPE numeric(12, 2)
+  - says: the view public.above casts total to bigint
+    setup: CREATE VIEW v AS SELECT total FROM orders; CREATE VIEW above AS SELECT greatest(total, count(*) OVER ()) FROM v
+    alter: ALTER TABLE orders ALTER total TYPE numeric(12, 2)
+  - says: the policy mine on public.orders casts code to text
+    setup: CREATE EXTENSION citext; CREATE POLICY mine ON orders USING (code = 'Kim')
+    alter: ALTER TABLE orders ALTER code TYPE citext
+  - says: public.orders is partitioned
+    setup: >-
+      DROP TABLE orders; CREATE TABLE orders (id integer PRIMARY KEY) PARTITION BY HASH (id);
+      CREATE TABLE every_order PARTITION OF orders FOR VALUES WITH (MODULUS 1, REMAINDER 0)

@@ -9,6 +9,7 @@ import dev.switchback.protocol.ProblemException;
 import dev.switchback.protocol.orders.MigrationOrders.RepairSource;
 import dev.switchback.stores.api.Parcel;
 import dev.switchback.stores.postgres.model.Staging;
+import dev.switchback.stores.postgres.model.Stamp;
 import dev.switchback.stores.postgres.sql.Names;
 import dev.switchback.stores.postgres.sql.Scope;
 import dev.switchback.stores.postgres.sql.Sql;
@@ -22,6 +23,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** What {@code amend} carries, and what it refuses. */
 class AmendTest {
     private static final String TABLES = "{\"boxes\": [\"id\"], \"parts\": [\"box\"]}";
+    private static final String AS_THE_THIRD_RELEASE =
+            Names.of(Fixtures.DATASET).scope().fill("COMMENT ON SCHEMA ${code} IS '{\"format\": 3}';");
     private static final String BOXES = """
             CREATE TABLE boxes (id integer PRIMARY KEY, label text, weight integer);
             CREATE TABLE parts (box integer NOT NULL, n integer, size integer, PRIMARY KEY (box, n));
@@ -360,6 +363,56 @@ class AmendTest {
                     VALUES ('public.boxes', 'setting of', 'id: pg_attver', '(pg_attver = ''1'')', 'public.boxes');
                     COMMENT ON SCHEMA ${code} IS '{"format": 3}'"""));
             assertThat(rig.refit().verify().mirror().faults()).isEmpty();
+        }
+    }
+
+    @Test
+    void anUpgradeDoesNotWaitForAmendAndHidesNoChange() throws SQLException {
+        try (Rig rig = replacingBoxes()) {
+            rig.database.alter(AS_THE_THIRD_RELEASE + """
+                    ALTER TABLE boxes ADD colour text, ALTER label SET DEFAULT 'new'; ALTER TABLE parts ADD grade integer;
+                    UPDATE boxes SET colour = 'red' WHERE id = 1; UPDATE parts SET grade = 7 WHERE box = 1""");
+            List<Blocker> faults = rig.mirror().faults();
+
+            assertThat(formatOf(rig.refit().database)).isEqualTo(Stamp.FORMAT);
+
+            assertThat(rig.mirror().faults()).isEqualTo(faults).hasSize(1);
+            rig.put("1", "{\"weight\": 9, \"parts\": [{\"n\": 1, \"size\": 2}]}");
+            rig.database.write("UPDATE boxes SET weight = 3 WHERE id = 2");
+            assertThat(rig.amend().verify().contract().get("1").record()).contains("red", "\"grade\":7");
+        }
+    }
+
+    @Test
+    void norDoesItInAMove() throws SQLException {
+        try (MoveRig rig = moving()) {
+            rig.old.alter(AS_THE_THIRD_RELEASE + """
+                    ALTER TABLE parts ADD grade integer; UPDATE parts SET grade = 7 WHERE box = 1; CREATE INDEX by_label ON boxes (label)""");
+
+            rig.awaitUntil(() -> formatOf(rig.old) == Stamp.FORMAT);
+
+            rig.old.write("UPDATE parts SET size = 8");
+            assertThat(rig.awaitFault("schema_changed").faults().toString()).contains("grade", "by_label");
+            assertThat(rig.amend().cutOver().newRows(List.of("parts")))
+                    .containsExactlyInAnyOrderElementsOf(rig.old.rowsOf(List.of("parts")));
+        }
+    }
+
+    @Test
+    void butItWaitsWhereAColumnWasRenamed() throws SQLException {
+        try (Rig rig = replacingBoxes()) {
+            rig.database.alter(AS_THE_THIRD_RELEASE + "ALTER TABLE boxes RENAME label TO title");
+            assertThat(formatOf(rig.refit().database)).isEqualTo(3);
+        }
+    }
+
+    private static int formatOf(Database shard) {
+        Names names = Names.of(Fixtures.DATASET);
+        try {
+            return Stamp.parse(shard.texts(Stamp.query(names)).getFirst(), names)
+                    .format();
+        } catch (SQLException e) {
+            throw new IllegalStateException(e);
         }
     }
 

@@ -1,16 +1,25 @@
 package dev.switchback.stores.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.switchback.protocol.Blocker;
 import dev.switchback.protocol.Json;
 import dev.switchback.protocol.Remedies;
+import dev.switchback.protocol.data.Operation;
 import dev.switchback.protocol.orders.MigrationOrders.RepairSource;
+import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The layout that was written past our triggers has the only copy of those writes, so the advised repair starts from it. */
 class BypassTest {
@@ -47,6 +56,52 @@ class BypassTest {
         writePastOurTriggers("tasks", 2);
 
         assertThat(advice(rig.verify())).containsExactly(Remedies.REPAIR_FROM_EITHER);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"jobs, tasks, OLD", "tasks, jobs, NEW"})
+    void aLoadedRecordTakesNoWriteThroughTheOtherLayoutUntilItIsRepaired(
+            String loaded, String other, RepairSource source) throws SQLException {
+        rig.database.write("UPDATE " + other + " SET tries = tries + 1");
+        rig.patch("2", "{\"tries\": 2}");
+        writePastOurTriggers(loaded, 1);
+
+        List<ThrowingCallable> writes = List.of(
+                () -> rig.database.write("UPDATE " + other + " SET tries = tries + 1"),
+                () -> rig.database.write("DELETE FROM " + other + " WHERE id = 1"),
+                () -> rig.put("1", "{\"tries\": 2}"),
+                () -> rig.batch(rig.operation(Operation.Kind.DELETE, List.of("1"), null)));
+        writes.forEach(write -> assertThatThrownBy(write).hasMessageContaining("repair"));
+        rig.database.write(
+                "UPDATE " + other + " SET tries = tries + 1 WHERE id = 2; INSERT INTO " + other + " VALUES (3, 0)");
+        rig.patch("3", "{\"tries\": 1}");
+
+        rig.repair(source).database.write("UPDATE " + other + " SET tries = tries + 1 WHERE id = 1");
+        assertThat(rig.database.texts("SELECT tries FROM " + loaded + " ORDER BY id"))
+                .containsExactly("8", "3", "1");
+    }
+
+    @Test
+    void aWriteThatHasWaitedForTheLoadDoesNotReplaceIt() throws Exception {
+        try (Connection application = rig.database.connectApplication();
+                ExecutorService writer = Executors.newSingleThreadExecutor()) {
+            rig.database.alter("BEGIN; ALTER TABLE jobs DISABLE TRIGGER USER; UPDATE jobs SET tries = 7");
+            Future<?> write = writer.submit(() -> {
+                Database.execute(application, "UPDATE tasks SET tries = tries + 1");
+                return null;
+            });
+            while (!write.isDone()
+                    && rig.database
+                            .texts(
+                                    "SELECT pid FROM pg_locks WHERE relation = 'jobs'::regclass AND pg_backend_pid() = ANY (pg_blocking_pids(pid))")
+                            .isEmpty()) {
+                Thread.onSpinWait();
+            }
+            rig.database.alter("ALTER TABLE jobs ENABLE TRIGGER USER; COMMIT");
+
+            assertThatThrownBy(write::get).hasMessageContaining("switchback");
+            assertThat(rig.database.texts("SELECT tries FROM jobs")).containsOnly("7");
+        }
     }
 
     private void writePastOurTriggers(String table, int id) throws SQLException {

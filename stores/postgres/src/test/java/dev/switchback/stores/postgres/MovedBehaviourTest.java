@@ -66,6 +66,9 @@ class MovedBehaviourTest {
     @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
             current_setting('shop.region', true)        | shop.region                | 'north'
             to_tsvector('Wohnungen')::text              | default_text_search_config | 'pg_catalog.german'
+            current_date::text                          | timezone                   | 'Asia/Tokyo'
+            '03/04/25'::text::date::text                | DateStyle                  | 'ISO, DMY'
+            current_schema()                            | search_path                | sales, public
             """)
     void aSettingThatTheTablesReadMustBeTheSame(String expression, String setting, String value) throws SQLException {
         String giving =
@@ -76,6 +79,37 @@ class MovedBehaviourTest {
             assertThatThrownBy(rig::plan).hasMessageContaining("SET " + setting + " = " + value);
 
             rig.next.getFirst().alterAsSuperuser(giving);
+
+            assertThat(rig.plan().warnings()).isEmpty();
+        }
+    }
+
+    @Test
+    void aSequenceThatOnlyTheApplicationCallsIsNamedUntilAColumnOwnsIt() throws SQLException {
+        try (PlanningRig rig = rig(
+                "CREATE SEQUENCE things_seq INCREMENT 50; SELECT nextval('things_seq'); CREATE TABLE other (id serial); INSERT INTO other DEFAULT VALUES")) {
+            assertThat(rig.plan().warnings())
+                    .singleElement()
+                    .satisfies(warning -> assertThat(warning.message()).contains("public.things_seq"))
+                    .satisfies(warning -> assertThat(warning.next()).contains("OWNED BY"));
+
+            rig.old.getFirst().alter("ALTER SEQUENCE things_seq OWNED BY public.things.id");
+
+            assertThat(rig.plan().warnings()).isEmpty();
+            rig.expand();
+            assertThat(rig.next.getFirst().texts("SELECT nextval('things_seq') > 1000"))
+                    .containsExactly("t");
+        }
+    }
+
+    @Test
+    void theNewStoreMustHaveTheHistoryOfASchemaTool() throws SQLException {
+        String history =
+                "CREATE TABLE flyway_schema_history (version text); INSERT INTO flyway_schema_history VALUES ('1')";
+        try (PlanningRig rig = rig(history)) {
+            assertThatThrownBy(rig::plan).hasMessageContainingAll("public.flyway_schema_history", "pg_dump");
+
+            rig.next.getFirst().alter(history);
 
             assertThat(rig.plan().warnings()).isEmpty();
         }

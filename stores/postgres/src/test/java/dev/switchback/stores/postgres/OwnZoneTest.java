@@ -1,6 +1,7 @@
 package dev.switchback.stores.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.switchback.protocol.Json;
 import dev.switchback.protocol.data.Operation;
@@ -91,14 +92,14 @@ class OwnZoneTest {
     }
 
     @Test
-    void planWarnsOfANewStoreInAnotherZone() throws SQLException {
+    void planRefusesANewStoreInAnotherZone() throws SQLException {
         Plan plan = Fixtures.plan(Json.MAPPER.readTree("{\"keep\": [\"visits\", \"stops\"]}"));
         try (Rig rig = new Rig(SCHEMA + zoned("DATABASE", "Asia/Tokyo"), TABLES).adopt();
                 Database next = Database.newStore()) {
             next.alter(zoned("DATABASE", "Europe/Oslo"));
-            assertThat(rig.rehearseMove(plan, next).warnings().toString()).contains("SET timezone = 'Asia/Tokyo'");
+            assertThatThrownBy(() -> rig.rehearseMove(plan, next)).hasMessageContaining("SET timezone = 'Asia/Tokyo'");
             next.alter(zoned("DATABASE", "Asia/Tokyo"));
-            assertThat(rig.rehearseMove(plan, next).warnings().toString()).doesNotContain("time_zone");
+            assertThat(rig.rehearseMove(plan, next).warnings()).isEmpty();
         }
     }
 

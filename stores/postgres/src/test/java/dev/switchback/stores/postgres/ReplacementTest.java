@@ -234,6 +234,57 @@ class ReplacementTest {
         }
     }
 
+    @Test
+    void aViewsCastsStandInTheWayOnlyIfTheyWouldChangeItsAnswers() throws SQLException {
+        try (Rig rig = plain("""
+                ALTER TABLE orders ALTER code TYPE varchar(8);
+                CREATE VIEW v AS SELECT id + 0.5 AS half, total::text FROM orders WHERE code = '1'""")) {
+            rig.adopt()
+                    .migrate(
+                            rig.draft(
+                                    "ALTER TABLE orders ALTER id TYPE bigint, ALTER code TYPE varchar(20), ALTER total TYPE numeric"));
+            rig.database.alter("CREATE VIEW late AS SELECT coalesce(total, count(*) OVER ()) FROM orders");
+            assertThatThrownBy(rig::contract).hasMessageContaining("the view public.late casts total to bigint");
+        }
+    }
+
+    @Test
+    void extendedStatisticsAreGatheredAgain() throws SQLException {
+        try (Rig rig = plain("""
+                INSERT INTO orders (code, total) SELECT n % 5, n % 5 FROM generate_series(1, 100) n;
+                CREATE STATISTICS alike ON code, total FROM orders; ANALYZE orders""")) {
+            rig.adopt().migrate(rig.draft(WIDEN)).contract();
+            assertThat(rig.database.texts("SELECT statistics_name FROM pg_stats_ext WHERE dependencies IS NOT NULL"))
+                    .containsExactly("alike");
+        }
+    }
+
+    @Test
+    void aValueThatTheNewTypeOnlySpellsOtherwiseFits() throws SQLException {
+        try (Rig rig = new Rig("""
+                CREATE TABLE orders (id integer PRIMARY KEY, doc json, total numeric);
+                CREATE TABLE lines (order_id integer, n integer, doc json, total numeric, PRIMARY KEY (order_id, n));
+                INSERT INTO orders VALUES (1, '{"b":1,"a":1}', 1.5); INSERT INTO lines VALUES (1, 1, '[1,2]', 2)""", Json.MAPPER.readTree("{\"orders\": [\"id\"], \"lines\": [\"order_id\"]}"))) {
+            String retype = "ALTER TABLE %s ALTER doc TYPE jsonb, ALTER total TYPE numeric(12, 2);";
+            rig.adopt().migrate(rig.draft(retype.formatted("orders") + retype.formatted("lines")));
+
+            for (String table : List.of("orders", "lines")) {
+                rig.database.write("UPDATE " + table + " SET doc = '{\"a\":2}', total = 3");
+                assertThatThrownBy(() -> rig.database.write("UPDATE " + table + " SET total = 3.456"))
+                        .hasMessageContaining("does not fit");
+            }
+            rig.put("2", "{\"doc\": {\"a\":3}, \"total\": 4, \"lines\": [{\"n\": 1, \"total\": 5}]}");
+
+            assertThat(rig.verify().mirror().faults()).isEmpty();
+            assertThat(
+                            rig.contract()
+                                    .database
+                                    .texts(
+                                            "SELECT concat(doc, total) FROM (SELECT doc, total FROM orders UNION ALL SELECT doc, total FROM lines) t"))
+                    .containsExactlyInAnyOrder("{\"a\": 2}3.00", "{\"a\": 2}3.00", "{\"a\": 3}4.00", "5.00");
+        }
+    }
+
     static Stream<JsonNode> refusals() {
         return REFUSALS.get("refusals").valueStream();
     }

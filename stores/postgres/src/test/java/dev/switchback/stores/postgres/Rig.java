@@ -27,6 +27,7 @@ import dev.switchback.protocol.spec.Plan;
 import dev.switchback.protocol.spec.Slicing;
 import dev.switchback.protocol.spec.StoreSpec;
 import dev.switchback.stores.api.LockAttempt;
+import dev.switchback.stores.api.Look;
 import dev.switchback.stores.api.Mirror;
 import dev.switchback.stores.api.Shard;
 import dev.switchback.stores.postgres.model.Stamp;
@@ -249,8 +250,13 @@ final class Rig implements AutoCloseable {
 
     /** What an agent does when a look says that the tables have changed. */
     void follow() {
-        assertThat(shard.look(orders).orElseThrow().outdated()).isTrue();
-        shard.apply(orders, PATIENT);
+        Look look = shard.look(orders).orElseThrow();
+        assertThat(look.outdated()).isTrue();
+        if (look.facts().admitted()) {
+            shard.apply(orders, PATIENT);
+        } else {
+            readmit();
+        }
     }
 
     DatasetOrders orders() {

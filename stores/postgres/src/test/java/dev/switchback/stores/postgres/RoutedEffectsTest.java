@@ -244,6 +244,47 @@ class RoutedEffectsTest {
         }
     }
 
+    @Test
+    void theReplyShowsWhatAnotherTablesDeferredTriggerWrote() throws SQLException {
+        try (Rig rig = orders("""
+                CREATE TABLE events (order_id int);
+                CREATE FUNCTION log() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN INSERT INTO events VALUES (NEW.id); RETURN NULL; END';
+                CREATE TRIGGER log AFTER UPDATE OF note ON orders FOR EACH ROW EXECUTE FUNCTION log();
+                CREATE FUNCTION tally() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN UPDATE orders SET total = total + 1 WHERE id = NEW.order_id; RETURN NULL; END';
+                CREATE CONSTRAINT TRIGGER veto AFTER DELETE ON events INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION veto();
+                ALTER TABLE lines ADD CONSTRAINT veto CHECK (n > 0)""")) {
+            rig.patch("1", "{\"note\": \"planned\"}");
+            rig.database.alter(
+                    "CREATE CONSTRAINT TRIGGER tally AFTER INSERT ON events INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION tally()");
+            assertThat(rig.patch("1", "{\"note\": \"c\"}")).matches(reply -> isAsStored(reply, rig.get("1")));
+            assertThat(Rig.served(rig.batch(write(rig, PATCH, 1, "{\"note\": \"d\"}"))))
+                    .allMatch(reply -> isAsStored(reply, rig.get("1")));
+
+            rig.database.alter("DROP TRIGGER tally ON events");
+            assertThat(rig.patch("1", "{\"note\": \"e\"}").record()).contains("\"total\":32");
+        }
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void renumberingAListNeitherTakesNorRepointsAnotherTablesRows(Form form) throws SQLException {
+        try (Rig rig = orders("""
+                ALTER TABLE lines ADD UNIQUE (place);
+                CREATE TABLE parcels (place int REFERENCES lines (place) ON DELETE CASCADE ON UPDATE CASCADE, label text)""")) {
+            String renumbered = "{\"lines\": [{\"n\": 1, \"price\": 20, \"place\": 2}]}";
+            for (int place : List.of(1, 2)) {
+                rig.database.alter("DELETE FROM parcels; INSERT INTO parcels VALUES (" + place + ", 'kept')");
+                assertThatThrownBy(() -> form.patch(rig, renumbered)).hasMessageContaining("parcels_place_fkey");
+            }
+
+            form.patch(rig, "{\"lines\": [{\"n\": 2, \"price\": 20, \"place\": 7}]}");
+            assertThat(rig.database.texts("SELECT place || label FROM parcels")).containsExactly("7kept");
+
+            rig.database.alter("DELETE FROM parcels");
+            form.patch(rig, "{\"lines\": [{\"n\": 1, \"price\": 20, \"place\": 7}]}");
+        }
+    }
+
     private static boolean isAsStored(RecordResult reply, RecordResult read) {
         return reply.version().equals(read.version()) && reply.record().equals(read.record());
     }

@@ -50,6 +50,31 @@ class RoutedValuesTest {
         }
     }
 
+    @ParameterizedTest
+    @EnumSource
+    void soDoesThatOfADomainInAnArray(Form form) throws SQLException {
+        try (Rig rig = items(
+                NEW_YORK + "CREATE DOMAIN office AS timestamptz CHECK (extract(hour FROM VALUE) BETWEEN 9 AND 17);",
+                "at office[]")) {
+            String late = "\"at\": [\"2026-03-02T16:00:00-05:00\"]";
+            rig.put("1", "{" + late + ", \"parts\": [{\"k\": 1, " + late + "}]}");
+            form.patch(rig, "{\"n\": 1, \"parts\": [{\"k\": 1, \"n\": 1, " + late + "}]}");
+            assertThatThrownBy(() -> form.patch(rig, "{\"at\": [\"2026-03-02T05:00:00-05:00\"]}"))
+                    .hasMessageContaining("office_check");
+        }
+    }
+
+    @Test
+    void tablesWithArraysOfDomainsCanBeRetyped() throws SQLException {
+        try (Rig rig = items("CREATE DOMAIN price AS numeric(6, 2) CHECK (VALUE > 0);", "prices price[]")) {
+            rig.put("1", "{\"prices\": [1.5], \"parts\": [{\"k\": 1, \"prices\": [2]}]}");
+            rig.migrate(rig.draft("ALTER TABLE items ALTER n TYPE bigint; ALTER TABLE parts ALTER n TYPE bigint"));
+            rig.database.write("UPDATE parts SET prices = '{3}'; UPDATE items SET n = 1");
+            rig.put("2", "{\"prices\": [1]}");
+            assertThat(rig.verify().contract().get("1").record()).contains("[1.50]", "[3.00]");
+        }
+    }
+
     @Test
     void tablesWithDomainsCanBeRetyped() throws SQLException {
         try (Rig rig = items("CREATE DOMAIN price AS numeric(6, 2) NOT NULL CHECK (VALUE > 0);", "price price")) {

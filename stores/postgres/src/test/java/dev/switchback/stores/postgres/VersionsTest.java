@@ -3,11 +3,14 @@ package dev.switchback.stores.postgres;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.switchback.protocol.Json;
 import dev.switchback.protocol.Version;
 import dev.switchback.protocol.data.DataReply;
 import dev.switchback.protocol.data.Operation;
+import dev.switchback.stores.api.StoreException;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -87,6 +90,80 @@ class VersionsTest {
                             .epoch())
                     .isGreaterThan(before.epoch());
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "TRUNCATE lines",
+                "TRUNCATE early_lines",
+                "ALTER TABLE orders ALTER total TYPE bigint USING total * 100",
+                "ALTER TABLE orders ALTER total TYPE integer USING total * 100",
+                "ALTER TABLE lines ALTER price TYPE integer USING price * 100",
+                "ALTER TABLE orders DROP total, ADD total integer"
+            })
+    void aStatementThatChangesRecordsPastTheTriggersGivesNewVersions(String statement) throws SQLException {
+        try (Rig rig = orders()) {
+            Version untouched = rig.get("1").version();
+            Version written = rig.patch("2", "{\"total\": 6}").version();
+
+            rig.database.alter(statement);
+
+            assertThatThrownBy(() -> rig.get("1")).isInstanceOf(StoreException.class);
+            assertThatThrownBy(() -> deleteIfAt(rig, untouched)).isInstanceOf(StoreException.class);
+            assertThat(rig.readmit().get("1").version()).isGreaterThan(untouched);
+            assertThat(rig.get("2").version()).isGreaterThan(written);
+            assertThat(deleteIfAt(rig, untouched)).isInstanceOf(DataReply.Failed.class);
+
+            Version since = rig.get("1").version();
+            rig.migrate(rig.draft("ALTER TABLE orders ALTER id TYPE bigint")).contract();
+            assertThat(rig.lookUnder(rig.orders()).admitted()).isTrue();
+            assertThat(Rig.served(deleteIfAt(rig, since)).getFirst().version()).isGreaterThan(since);
+        }
+    }
+
+    @Test
+    void oneThatChangesNoValueLeavesThem() throws SQLException {
+        try (Rig rig = orders()) {
+            Version before = rig.get("1").version();
+            for (String statement : List.of(
+                    "VACUUM FULL orders",
+                    "ALTER TABLE orders ALTER total SET NOT NULL",
+                    "CLUSTER orders USING orders_pkey",
+                    "CREATE TABLE late_lines PARTITION OF lines DEFAULT")) {
+                rig.database.alter(statement);
+                assertThat(rig.get("1").version()).isEqualTo(before);
+                assertThat(rig.lookUnder(rig.orders()).admitted()).isTrue();
+            }
+            rig.database.alter("TRUNCATE orders, lines");
+            assertThat(rig.put("1", "{\"total\": 1}").version()).isGreaterThan(before);
+        }
+    }
+
+    @Test
+    void bothStoresOfAMoveShowSuchVersions() throws SQLException {
+        try (MoveRig rig = new MoveRig(
+                "CREATE TABLE orders (id integer PRIMARY KEY); INSERT INTO orders VALUES (1)",
+                Json.MAPPER.readTree("{\"orders\": [\"id\"]}"))) {
+            rig.old.alter("UPDATE switchback_things.least_epoch SET epoch = 1");
+            Supplier<Version> version = () -> Rig.served(rig.send(Operation.Kind.GET, "1", null))
+                    .getFirst()
+                    .version();
+            rig.start().fill();
+            assertThat(version.get()).hasToString("1.0");
+            rig.cutOver();
+            assertThat(version.get()).hasToString("1.0");
+            rig.verify().contract();
+            assertThat(version.get()).hasToString("1.0");
+        }
+    }
+
+    private static Rig orders() throws SQLException {
+        return new Rig("""
+                CREATE TABLE orders (id integer PRIMARY KEY, total integer);
+                CREATE TABLE lines (order_id integer, n integer, price integer, PRIMARY KEY (order_id, n)) PARTITION BY RANGE (n);
+                CREATE TABLE early_lines PARTITION OF lines FOR VALUES FROM (0) TO (9);
+                INSERT INTO orders VALUES (1, 5), (2, 5); INSERT INTO lines VALUES (1, 1, 1), (2, 1, 1)""", Json.MAPPER.readTree("{\"orders\": [\"id\"], \"lines\": [\"order_id\"]}")).adopt();
     }
 
     private static DataReply deleteIfAt(Rig rig, Version version) {

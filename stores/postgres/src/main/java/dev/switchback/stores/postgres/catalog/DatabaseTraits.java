@@ -8,11 +8,18 @@ import dev.switchback.stores.postgres.sql.Scope;
  *
  * @param identity equal only for two connections to one database
  * @param collation the default one
+ * @param ordering differs if that collation sorts ordinary text in another way, whatever its name and version
  * @param release the server's major version
  */
-public record DatabaseTraits(String identity, String encoding, String collation, String collationVersion, int release) {
+public record DatabaseTraits(
+        String identity, String encoding, String collation, String collationVersion, String ordering, int release) {
     public static DatabaseTraits read(Session session) {
-        return session.records(new Scope().render("plan/survey#database"), DatabaseTraits.class)
+        return session.records(
+                        new Scope()
+                                .with("database", new Scope().render("plan/survey#database"))
+                                .with("ordering", new Scope().render("plan/surroundings#ordering"))
+                                .fill("SELECT *, (\n${ordering}\n) AS ordering FROM (\n${database}\n) d"),
+                        DatabaseTraits.class)
                 .getFirst();
     }
 }

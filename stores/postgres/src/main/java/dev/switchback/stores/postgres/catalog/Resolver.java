@@ -34,7 +34,9 @@ public record Resolver(
 
     /** {@code record} gives the record's fields where they are another layout's; otherwise this layout defines them. */
     public Mapping resolve(Layout layout, @Nullable List<Column> record) {
-        List<Found> found = layout.tables().stream().map(this::find).toList();
+        List<Doomed> unseen = UnseenColumns.in(session);
+        List<Found> found =
+                layout.tables().stream().map(spec -> find(spec, unseen)).toList();
         Keys.useOwnOperators(
                 session, names, found.stream().map(each -> each.table().name()).toList());
         Found root = found.stream()
@@ -86,8 +88,8 @@ public record Resolver(
                 .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue));
     }
 
-    private Found find(TableSpec spec) {
-        Table table = Table.require(session, spec.name()).without(doomed);
+    private Found find(TableSpec spec, List<Doomed> unseen) {
+        Table table = Table.require(session, spec.name()).without(doomed).without(unseen);
         Table.Flaw flaw = table.unsupported();
         if (flaw != null) {
             throw ProblemException.refused("unsupported_table", table.shortName() + " " + flaw.why(), flaw.next());

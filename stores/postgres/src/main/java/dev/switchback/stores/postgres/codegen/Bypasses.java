@@ -2,9 +2,12 @@ package dev.switchback.stores.postgres.codegen;
 
 import dev.switchback.protocol.Blocker;
 import dev.switchback.protocol.Remedies;
+import dev.switchback.stores.postgres.catalog.MappedTable;
 import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.sql.Names;
+import dev.switchback.stores.postgres.sql.Scope;
 import dev.switchback.stores.postgres.sql.Sql;
+import java.util.ArrayList;
 import java.util.List;
 
 /** Fills in bypasses.sql, which tells within one database which layout was written past our triggers. */
@@ -13,6 +16,44 @@ public record Bypasses(Blueprint blueprint) {
 
     String table() {
         return blueprint.scope().render("codegen/bypasses#table");
+    }
+
+    /** Only for two layouts in one database. */
+    String functions() {
+        List<String> parts = new ArrayList<>(List.of(blueprint.scope().render("codegen/bypasses#functions")));
+        for (MappedTable table : blueprint.tables()) {
+            List<String> others = blueprint.old().has(table.name())
+                    ? blueprint.newTables().stream().map(MappedTable::name).toList()
+                    : blueprint.old().tableNames();
+            for (Event event : Event.values()) {
+                parts.add(asking(blueprint.scope())
+                        .with("function", vetting(table, event))
+                        .with("batches", new WrittenKeys(blueprint, table, false).batches(event.transitionTables()))
+                        .with("otherTables", Sql.textArray(others))
+                        .render("codegen/bypasses#vetting"));
+            }
+        }
+        return String.join("\n", parts);
+    }
+
+    /** The name of a trigger's function. */
+    String vetting(MappedTable table, Event event) {
+        return "vet_" + event.word() + "_" + blueprint.numberOf(table);
+    }
+
+    /** Adds the statements that go around a routed write of these keys. They need {@code _bypass} and {@code _ignored}. */
+    Scope aroundRequest(Scope scope, String keys) {
+        boolean splitting = blueprint.migration() != null;
+        Scope filled = asking(scope).with("keys", keys).with("tables", Sql.textArray(blueprint.tableNames()));
+        return scope.with("requireUnloaded", splitting ? filled.render("codegen/bypasses#before_request") : "")
+                .with("requireNoLoadSince", splitting ? filled.render("codegen/bypasses#after_request") : "");
+    }
+
+    private Scope asking(Scope scope) {
+        return scope.with(
+                "wasBypassed",
+                scope.with("scans", blueprint.pins().scans(blueprint.tables()))
+                        .render("codegen/bypasses#was_bypassed"));
     }
 
     /** The statements that create or replace our triggers, between those that tell this change from anyone else's. */

@@ -26,6 +26,7 @@ public record CodeSwap(Names names) {
                         .render("shard/shard#describe_code")
                 + "\n" + names.scope().render("codegen/record_form#point_indexes_at_shown")
                 + "\n" + suspectUnnoted(blueprint.scope())
+                + "\n" + new LeastEpoch(blueprint).onActivation()
                 + "\n" + new TriggerCode(blueprint).triggers()
                 + new Trust(names).bindGuards();
     }

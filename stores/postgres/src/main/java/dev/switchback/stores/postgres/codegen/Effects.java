@@ -13,25 +13,19 @@ record Effects(Blueprint blueprint) {
                         Sql.list(
                                 blueprint.tables(),
                                 table -> "(to_regclass(" + Sql.literal(table.name()) + "), "
-                                        + Sql.textArray(table.key()) + ")"))
-                .with("oldTables", Sql.textArray(blueprint.old().tableNames()));
+                                        + Sql.textArray(table.key()) + ")"));
         return scope.render("codegen/effects#functions") + "\n" + scope.render("codegen/write_order#functions");
     }
 
-    String hasDeferredTriggers() {
-        return blueprint.scope().with("isPlain", isPlain()).render("codegen/effects#has_deferred_triggers");
+    String deferredTriggers() {
+        return blueprint.scope().with("isPlain", isPlain()).render("codegen/effects#deferred_triggers");
     }
 
     /** A condition that the planner turns into a constant. */
     String isPlain() {
         return blueprint
                 .scope()
-                .with(
-                        "scans",
-                        Sql.join(
-                                " UNION ALL ",
-                                blueprint.tables(),
-                                table -> "SELECT FROM " + blueprint.pins().table(table)))
+                .with("scans", blueprint.pins().scans(blueprint.tables()))
                 .render("codegen/effects#is_plain");
     }
 }

@@ -40,6 +40,11 @@ public record Pins(Blueprint blueprint) {
         return inUse() ? code() + ".migration_in_progress_" + blueprint.numberOf(table) : table.name();
     }
 
+    /** A query that names each of these tables, for a plan that must depend on them. */
+    String scans(List<MappedTable> tables) {
+        return Sql.join(" UNION ALL ", tables, table -> "SELECT FROM " + table(table));
+    }
+
     /** A query for the layout's records, in their {@link RecordForm}. */
     public String records(Mapping mapping) {
         return (inUse()

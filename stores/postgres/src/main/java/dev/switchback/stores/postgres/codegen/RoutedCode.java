@@ -21,7 +21,15 @@ record RoutedCode(Blueprint blueprint, LayoutCode layouts) {
         Scope shared = shared();
         Scope scope = new PendingCode(blueprint)
                 .aroundRequest(
-                        deciding(shared, "k.", "s.", "k.epoch", "k.asked", shared.get("epochOfK")), "_keys", "_given");
+                        deciding(
+                                new Bypasses(blueprint).aroundRequest(shared, "_all"),
+                                "k.",
+                                "s.",
+                                "k.epoch",
+                                "k.asked",
+                                shared.get("epochOfK")),
+                        "_keys",
+                        "_given");
         return scope.render("codegen/requested#functions") + "\n"
                 + scope.with("leave", scope.with("hasNoSetClause", false).render("codegen/routed#leave"))
                         .with("keptChecks", old.adopted() ? arraysKept(keyFields) : mappedKept())
@@ -47,7 +55,9 @@ record RoutedCode(Blueprint blueprint, LayoutCode layouts) {
                                         : scope.with("authority", scope.render("codegen/routed#authority_of_key"))
                                                 .render("codegen/routed#load_authority"))
                         .render("codegen/routed#functions")
-                + "\n" + new OneRecordCode(blueprint, layouts.form()).functions(shared)
+                + "\n"
+                + new OneRecordCode(blueprint, layouts.form())
+                        .functions(new Bypasses(blueprint).aroundRequest(shared, "ARRAY[k]"))
                 + "\n"
                 + scope.with("run", ConfirmedReads.RUN)
                         .with(
@@ -65,8 +75,7 @@ record RoutedCode(Blueprint blueprint, LayoutCode layouts) {
     /** What the functions for a set and those for one record have in common. */
     private Scope shared() {
         Blueprint.Migration migration = blueprint.migration();
-        Scope scope =
-                blueprint.scope().with("firstEpoch", blueprint.old().layout().firstEpoch());
+        Scope scope = blueprint.scope().with("shownEpoch", new LeastEpoch(blueprint).shown());
         return scope.with("loadOld", layouts.loadOne(blueprint.pins().records(blueprint.old())))
                 .with(
                         "loadNew",
@@ -74,7 +83,7 @@ record RoutedCode(Blueprint blueprint, LayoutCode layouts) {
                                 ? ""
                                 : layouts.loadOne(blueprint.pins().records(migration.next())))
                 .with("requesting", new RequestedRecord(blueprint, layouts).statements())
-                .with("hasDeferredTriggers", new Effects(blueprint).hasDeferredTriggers())
+                .with("deferredTriggers", new Effects(blueprint).deferredTriggers())
                 .with(
                         "givesRecord",
                         blueprint.old().adopted()

@@ -95,7 +95,6 @@ record StoreCode(
                         .toList(),
                 table -> textsOf(table)
                         .with("identity", Sql.columns("t.", table.identity()))
-                        .with("storedNames", Sql.textArray(table.storedNames()))
                         .with("rows", layouts.rowsOf(table, "_g"))
                         .render(ORDER + "ties_kept"));
     }
@@ -122,9 +121,25 @@ record StoreCode(
                                         " OR ",
                                         tables,
                                         table -> layouts.scopeOf(table).render("codegen/store#differs")))
+                .with("outsideTiesKept", outsideTiesKept())
                 .with("deletes", deletes())
                 .with("updates", Sql.lines(tables, table -> update(table) + "\n" + insert(table)))
                 .render("codegen/store#block");
+    }
+
+    /** Only a table with several rows for a record has a list to renumber. */
+    private String outsideTiesKept() {
+        return Sql.lines(
+                tables.stream()
+                        .filter(table -> !table.key().containsAll(table.identity()))
+                        .toList(),
+                table -> textsOf(table)
+                        .with("isPlain", new Effects(blueprint).isPlain())
+                        .with(
+                                "sameRecordText",
+                                Sql.literal("(" + Sql.columns("t.", table.key()) + ") = ("
+                                        + Sql.columns("r.", table.key()) + ")"))
+                        .render(ORDER + "outside_ties_kept"));
     }
 
     private String compareSet(MappedTable table) {
@@ -223,6 +238,7 @@ record StoreCode(
         Scope scope = layouts.scopeOf(table);
         return scope.with("tableText", Sql.literal(scope.get("table")))
                 .with("sameRowText", Sql.literal(scope.get("sameRow")))
+                .with("storedNames", Sql.textArray(table.storedNames()))
                 .with("namesText", Sql.literal(scope.get("names")))
                 .with("identityText", Sql.literal(Sql.columns("r.", table.identity())))
                 .with("assignmentTexts", Sql.textArray(assignments(table)))

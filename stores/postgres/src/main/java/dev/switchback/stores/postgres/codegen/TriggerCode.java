@@ -77,6 +77,11 @@ public final class TriggerCode {
         parts.add(new Keyless(blueprint).function());
         parts.add(Spellings.functions(blueprint));
         parts.add(new Bypasses(blueprint).table());
+        if (migration != null) {
+            parts.add(new Bypasses(blueprint).functions());
+        }
+        parts.add(new LeastEpoch(blueprint).functions());
+        parts.add(new Respellings(blueprint, layouts.form()).function());
         return String.join("\n", parts);
     }
 
@@ -88,6 +93,8 @@ public final class TriggerCode {
             all.add(afterWrites(table));
             if (blueprint.next() != null) {
                 all.add(noTruncate(table));
+            } else if (!table.equals(blueprint.old().root())) {
+                all.add(trigger(table, "switchback_truncate", "AFTER TRUNCATE", STATEMENT, "true", "truncated()"));
             }
             if (migration != null) {
                 all.add(beforeWrites(table));
@@ -117,6 +124,9 @@ public final class TriggerCode {
                 all.add(trigger(table, "switchback_statement", ANY_WRITE, STATEMENT, trust.notStoring(), "closed()"));
                 all.add(byRow(table, "closed()"));
             }
+        }
+        if (migration != null && migration.attached()) {
+            blueprint.tables().forEach(table -> all.add(vetting(table)));
         }
         FreedValues freed = new FreedValues(blueprint);
         for (MappedTable table : freed.tables()) {
@@ -161,14 +171,28 @@ public final class TriggerCode {
         return Sql.join(
                         "",
                         List.of(Event.values()),
-                        event -> trigger(
-                                table,
-                                "switchback_" + event.word(),
-                                "AFTER " + event,
-                                event.referencing() + " " + STATEMENT,
-                                trust.notStoring(),
-                                (sole.applies() ? sole.functionOf(table, event) : general) + "()"))
+                        event -> afterStatement(
+                                table, "switchback_", event, sole.applies() ? sole.functionOf(table, event) : general))
                 + byRow(table, WrittenCode.name(blueprint, table, true) + "()");
+    }
+
+    /** Their names sort after those of {@link #afterWrites}. */
+    private String vetting(MappedTable table) {
+        return Sql.join(
+                "",
+                List.of(Event.values()),
+                event ->
+                        afterStatement(table, "switchback_vet_", event, new Bypasses(blueprint).vetting(table, event)));
+    }
+
+    private String afterStatement(MappedTable table, String prefix, Event event, String function) {
+        return trigger(
+                table,
+                prefix + event.word(),
+                "AFTER " + event,
+                event.referencing() + " " + STATEMENT,
+                trust.notStoring(),
+                function + "()");
     }
 
     /** For the writes that fire none of the table's statement triggers. */

@@ -91,9 +91,9 @@ public record Stamp(int format, int amendment, boolean rulesOwed, boolean values
         return lacks(wanted) || rulesOwed || valuesOwed;
     }
 
-    /** Functions cannot be made for tables that have been altered, until that is undone or amended. */
-    public boolean callsForRefit(@Nullable Amendment wanted, boolean shapeChanged) {
-        return hasYetToFinish(wanted) || (isOfEarlierRelease() && !shapeChanged);
+    /** Some changes to the tables hold an upgrade up, until they are undone or amended. */
+    public boolean callsForRefit(@Nullable Amendment wanted, boolean isHeldUp) {
+        return hasYetToFinish(wanted) || (isOfEarlierRelease() && !isHeldUp);
     }
 
     /** The statement that marks the values as carried, or else the rules as given, unless the functions have been replaced since. */

@@ -27,6 +27,7 @@ import org.jspecify.annotations.Nullable;
  * @param unguardOld undoes that. It is safe to run where the objects that it names have gone.
  * @param wholeRows the fields that travel as a further table's own rows, with their columns; see {@code RecordForm}
  * @param definitions those of the old store from which all this was made
+ * @param leastEpoch no version is shown with an earlier one, since a table was rewritten; 0 in a design that gives none
  */
 public record Transplant(
         int format,
@@ -41,7 +42,8 @@ public record Transplant(
         String unguardOld,
         List<Sequence> sequences,
         Map<String, String> wholeRows,
-        List<PlannedFact> definitions) {
+        List<PlannedFact> definitions,
+        long leastEpoch) {
 
     public static final int FORMAT = 2;
 
@@ -109,6 +111,7 @@ public record Transplant(
                 unguardOld,
                 sequences,
                 wholeRows,
-                definitions);
+                definitions,
+                leastEpoch);
     }
 }

@@ -20,6 +20,7 @@ import dev.switchback.stores.postgres.shard.Flagged;
 import dev.switchback.stores.postgres.shard.LookStart;
 import dev.switchback.stores.postgres.shard.Looker;
 import dev.switchback.stores.postgres.shard.Site;
+import dev.switchback.stores.postgres.shard.Unamended;
 import dev.switchback.stores.postgres.sql.Names;
 import dev.switchback.stores.postgres.sql.Scope;
 import java.time.Duration;
@@ -130,7 +131,11 @@ record MoveLooker(Site site, Move move, int link) {
                             ? seen.verifiedRecords()
                             : 0,
                     Duration.ofMillis(seen.replicaLagMillis()),
-                    stamp.callsForRefit(move.amendment(), seen.shapeChanged())));
+                    stamp.callsForRefit(
+                            move.amendment(),
+                            seen.shapeChanged()
+                                    && new Unamended(session, site.names(), orders.layout(), move.layout())
+                                            .holdsUpAnUpgradeOf(stamp))));
         }
     }
 

@@ -8,6 +8,7 @@ import dev.switchback.stores.postgres.catalog.SqlText;
 import dev.switchback.stores.postgres.catalog.Table;
 import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.sql.Remarks;
+import dev.switchback.stores.postgres.sql.Scope;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -86,6 +87,7 @@ record Crossings(Remarks remarks) {
         Set<String> labels = carried.stream().map(Definition::label).collect(Collectors.toSet());
         session.records(Definitions.scope().render("plan/survey#dependents"), Dependent.class, (Object) names)
                 .forEach(dependent -> warnOf(dependent, labels.contains(dependent.label())));
+        warnOfCalledSequences(session, moved.getFirst(), carried);
         String[] words = moved.stream().map(Table::shortName).toArray(String[]::new);
         for (Routine routine : session.records(
                 Definitions.scope().render("plan/survey#functions_naming"), Routine.class, names, words)) {
@@ -108,6 +110,17 @@ record Crossings(Remarks remarks) {
                         + ". It stays in the old store, where it fails after contract.");
             }
         }
+    }
+
+    private void warnOfCalledSequences(Session session, Table root, List<Definition> carried) {
+        session.texts(new Scope().render("plan/surroundings#called_sequences"), root.schema()).stream()
+                .filter(name ->
+                        carried.stream().noneMatch(each -> each.identity().equals(name)))
+                .forEach(name -> remarks.warn(
+                        CODE,
+                        "the sequence " + name
+                                + " stays, since no table uses it. If the application calls it for these tables, that fails after cutover",
+                        "if so, have it move: ALTER SEQUENCE " + name + " OWNED BY the column that it fills"));
     }
 
     private void warnOf(Dependent dependent, boolean carried) {

@@ -102,7 +102,13 @@ public record Drafter(Session session, PlanDraft.Question question, UnaryOperato
      * may break, so that is left for contract to add.
      */
     private String twin(TableSpec spec, Map<String, String> shortNames, DraftedSql sql) {
-        String table = Table.require(session, spec.name()).name();
+        Table old = Table.require(session, spec.name());
+        String table = old.name();
+        if (old.partitioned()) {
+            throw DraftedSql.refusal(
+                    table + " is partitioned, and a table that took its name would lack what hangs on its partitions",
+                    "write a plan that gives the new table another name");
+        }
         List<String> statements = new ArrayList<>(
                 List.of("CREATE TABLE %s (LIKE %s INCLUDING ALL EXCLUDING INDEXES EXCLUDING STATISTICS);"
                         .formatted(shortNames.get(table), visibleName(table))));

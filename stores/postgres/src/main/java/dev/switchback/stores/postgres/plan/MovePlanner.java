@@ -13,7 +13,7 @@ import dev.switchback.stores.postgres.catalog.DatabaseTraits;
 import dev.switchback.stores.postgres.catalog.Inspector;
 import dev.switchback.stores.postgres.catalog.SqlText;
 import dev.switchback.stores.postgres.catalog.Table;
-import dev.switchback.stores.postgres.codegen.OwnZone;
+import dev.switchback.stores.postgres.codegen.LeastEpoch;
 import dev.switchback.stores.postgres.codegen.RecordForm;
 import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.model.PlannedFact;
@@ -25,7 +25,9 @@ import dev.switchback.stores.postgres.shard.DatasetCheck;
 import dev.switchback.stores.postgres.sql.Names;
 import dev.switchback.stores.postgres.sql.Refusals;
 import dev.switchback.stores.postgres.sql.Remarks;
+import dev.switchback.stores.postgres.sql.Scope;
 import dev.switchback.stores.postgres.sql.Sql;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -81,8 +83,9 @@ public record MovePlanner(Inspector inspector, Inspection.OfPlan request, StoreS
         });
         Refusals refusals = new Refusals();
         compareDatabases(origins, databases, refusals, remarks);
-        compareZones(remarks);
+        ReadSettings.requireSameZone(inspector, store, target, Names.of(plan.dataset()), refusals);
         ReadSettings.by(origin.fingerprints().values()).requireAlike(inspector, store, target, refusals);
+        requireHistories(origin, refusals);
         warnOfComputedNames(origin, remarks);
         List<SequenceBlock> blocks = IntStream.range(0, origin.sequences().size())
                 .mapToObj(i ->
@@ -180,17 +183,26 @@ public record MovePlanner(Inspector inspector, Inspection.OfPlan request, StoreS
                         "see that they all move, or name them in its text"));
     }
 
-    private void compareZones(Remarks remarks) {
-        Names names = Names.of(request.plan().dataset());
-        List<String> old = OwnZone.ofShards(inspector, request.store(), names);
-        List<String> next = OwnZone.ofShards(inspector, target, names);
-        if (!old.containsAll(next)) {
-            remarks.warn(
-                    "time_zone",
-                    "the new store's time zone is " + String.join(" or ", next) + " and the old one's "
-                            + String.join(" or ", old)
-                            + ", so from cutover a default such as current_date would give other values",
-                    "run ALTER DATABASE ... SET timezone = " + Sql.literal(old.getFirst()) + " in the new store");
+    /** Such a tool takes a database without its table for one that is new, and runs its scripts again. */
+    private void requireHistories(Origin origin, Refusals refusals) {
+        String query = new Scope().render("plan/surroundings#histories");
+        List<String> staying = inspector.onEveryShard(request.store(), (session, _) -> session.texts(query)).stream()
+                .flatMap(List::stream)
+                .distinct()
+                .filter(table -> !origin.mapping().has(table))
+                .toList();
+        List<List<String>> held = inspector.onEveryShard(target, (session, _) -> session.texts(query));
+        for (int shard = 0; shard < held.size(); shard++) {
+            for (String table : staying) {
+                if (!held.get(shard).contains(table)) {
+                    refusals.add(
+                            "missing_object",
+                            target.shardName(shard) + " lacks " + table
+                                    + ", so after cutover Flyway or Liquibase would run old scripts again there",
+                            "copy it there with pg_dump -t " + table
+                                    + ", and again after each script that runs before cutover");
+                }
+            }
         }
     }
 
@@ -215,7 +227,8 @@ public record MovePlanner(Inspector inspector, Inspection.OfPlan request, StoreS
                     .map(Origin::database)
                     .filter(old -> !old.encoding().equals(next.encoding())
                             || !old.collation().equals(next.collation())
-                            || !old.collationVersion().equals(next.collationVersion()))
+                            || !old.collationVersion().equals(next.collationVersion())
+                            || !old.ordering().equals(next.ordering()))
                     .findFirst()
                     .ifPresent(old -> explainDifference(name, old, next, keys, refusals, remarks));
         }
@@ -234,6 +247,15 @@ public record MovePlanner(Inspector inspector, Inspection.OfPlan request, StoreS
                     "unfit_server",
                     shard + " has the encoding " + next.encoding() + ", and the old store " + old.encoding(),
                     "create its database with ENCODING " + Sql.literal(old.encoding()));
+        } else if (old.collation().equals(next.collation())
+                && !old.ordering().equals(next.ordering())
+                && !keys.isEmpty()) {
+            refusals.add(
+                    "unfit_server",
+                    shard + " has a version of the collation " + next.collation()
+                            + " that sorts otherwise than the old store's, so the key " + String.join(", ", keys)
+                            + " would not have the same order in both",
+                    "use the same library in both stores, or first give the key COLLATE \"C\"");
         } else if (old.collation().equals(next.collation())) {
             remarks.warn(
                     "collation",
@@ -283,7 +305,11 @@ public record MovePlanner(Inspector inspector, Inspection.OfPlan request, StoreS
                 Sql.script(List.of(origin.triggers().restore(), Sql.lines(blocks, SequenceBlock::uncapOld))),
                 blocks.stream().map(SequenceBlock::afterRemoval).toList(),
                 wholeRows(origin, outcome),
-                definitions);
+                definitions,
+                Collections.max(inspector.onEveryShard(
+                        request.store(),
+                        (session, _) ->
+                                LeastEpoch.of(session, Names.of(request.plan().dataset())))));
     }
 
     /** The rehearsal knows which tables the new layout keeps whole, and the old store how it spells their types. */

@@ -8,9 +8,15 @@ import dev.switchback.stores.postgres.model.Replacement;
 import dev.switchback.stores.postgres.sql.Scope;
 import dev.switchback.stores.postgres.sql.Sql;
 import java.util.List;
+import java.util.regex.Pattern;
 
 /** A table that takes an old one's name also takes its rights, row security, owner and identities. So a plan may not give it others. */
 record OverwrittenTraits(Session session, String create) {
+    private static final Pattern CHANGES_RIGHTS = Pattern.compile("(?i)\\b(GRANT|REVOKE)\\b");
+    private static final Pattern LOOSENS_ROW_SECURITY =
+            Pattern.compile("(?i)\\b(DISABLE|NO\\s+FORCE)\\s+ROW\\s+LEVEL\\b");
+    private static final Pattern ALL_TABLES = Pattern.compile("(?i)\\bALL\\s+TABLES\\b");
+
     /** {@code test} is a query that tells whether the new table has its own. */
     record Trait(String what, String test) {}
 
@@ -28,9 +34,26 @@ record OverwrittenTraits(Session session, String create) {
                 throw refusal(trait.what() + " of " + replacement.table());
             }
         }
-        if (changesRights(replacement)) {
+        if (says(LOOSENS_ROW_SECURITY, "ALTER|DO", replacement)
+                && Table.require(session, replacement.table()).rowSecurity()) {
+            throw refusal("the row-level security of " + replacement.table());
+        }
+        if (says(CHANGES_RIGHTS, "DO", replacement) || changesRights(replacement)) {
             throw refusal("the rights on " + replacement.table());
         }
+    }
+
+    /** For what leaves no trace and cannot be tried again: whether a statement with such a verb has these words, and may mean the table. */
+    private boolean says(Pattern words, String verbs, Replacement replacement) {
+        String name = Table.require(session, replacement.table()).shortName();
+        return SqlText.statements(create).stream()
+                .filter(lexemes -> lexemes.getFirst().group().matches("(?i)" + verbs))
+                .map(SqlText::joined)
+                .filter(words.asPredicate())
+                .anyMatch(statement -> SqlText.computesStatements(statement)
+                        || ALL_TABLES.matcher(statement).find()
+                        || SqlText.mentions(statement.replace('\'', ' ')).stream()
+                                .anyMatch(each -> each.name().equals(name)));
     }
 
     /** A REVOKE on a table that was just made leaves no trace, so the plan's are tried again on top of the old table's rights. */

@@ -2,7 +2,9 @@ package dev.switchback.stores.postgres.plan;
 
 import dev.switchback.protocol.spec.StoreSpec;
 import dev.switchback.stores.postgres.catalog.Inspector;
+import dev.switchback.stores.postgres.codegen.OwnZone;
 import dev.switchback.stores.postgres.jdbc.Session;
+import dev.switchback.stores.postgres.sql.Names;
 import dev.switchback.stores.postgres.sql.Refusals;
 import dev.switchback.stores.postgres.sql.Scope;
 import dev.switchback.stores.postgres.sql.Sql;
@@ -24,15 +26,33 @@ record ReadSettings(List<String> names) {
             "lc_numeric", Pattern.compile("(?i)\\bto_(char|number)\\s*\\([^;]*'[^']*[09][GD][09]"),
             "lc_time", Pattern.compile("(?i)\\bto_(char|date|timestamp)\\s*\\([^;]*'[^']*TM"));
 
-    private record Value(String name, String value, String database) {}
+    /** Any cast or unqualified name may read these, and so may the application's own SQL. */
+    private static final List<String> ALWAYS = List.of("DateStyle", "search_path");
+
+    /** {@code holder} is what ALTER must name to change it. */
+    private record Value(String name, String value, String holder) {
+        String statement(String wanted) {
+            return "ALTER " + holder + " SET " + name + " = "
+                    + (name.equals("search_path") && !wanted.isEmpty() ? wanted : Sql.literal(wanted));
+        }
+
+        /** One value of such a list can be written in several ways. */
+        boolean is(String other) {
+            return ALWAYS.contains(name)
+                    ? value.replaceAll("[ \"]", "").equalsIgnoreCase(other.replaceAll("[ \"]", ""))
+                    : value.equals(other);
+        }
+    }
 
     static ReadSettings by(Collection<String> definitions) {
         String sql = String.join(";", definitions);
-        return new ReadSettings(Stream.concat(
+        return new ReadSettings(Stream.of(
+                        ALWAYS.stream(),
                         BY_NAME.matcher(sql).results().map(call -> call.group(1).toLowerCase(Locale.ROOT)),
                         BUILT_IN.entrySet().stream()
                                 .filter(each -> each.getValue().matcher(sql).find())
                                 .map(Map.Entry::getKey))
+                .flatMap(some -> some)
                 .distinct()
                 .sorted()
                 .toList());
@@ -40,9 +60,6 @@ record ReadSettings(List<String> names) {
 
     /** Where the old shards differ among themselves, as in a shard's own number, a new one may have any value. */
     void requireAlike(Inspector inspector, StoreSpec old, StoreSpec next, Refusals refusals) {
-        if (names.isEmpty()) {
-            return;
-        }
         List<List<Value>> inOld = inspector.onEveryShard(old, (session, _) -> valuesIn(session));
         List<List<Value>> inNew = inspector.onEveryShard(next, (session, _) -> valuesIn(session));
         for (int i = 0; i < names.size(); i++) {
@@ -54,17 +71,37 @@ record ReadSettings(List<String> names) {
             for (int shard = 0; shard < inNew.size(); shard++) {
                 Value held = inNew.get(shard).get(place);
                 if (wanted.size() == 1
-                        ? !wanted.contains(held.value())
+                        ? !held.is(wanted.getFirst())
                         : held.value().isEmpty()) {
                     refusals.add(
                             "unfit_server",
-                            "the tables' defaults, rules or functions read " + held.name() + ", which is "
+                            "the tables' defaults, rules or functions can read " + held.name() + ", which is "
                                     + Sql.literal(held.value()) + " on " + next.shardName(shard) + " and "
                                     + Sql.literal(wanted.getFirst()) + " in the old store",
-                            "run there: ALTER DATABASE " + held.database() + " SET " + held.name() + " = "
-                                    + Sql.literal(wanted.getFirst()));
+                            "run there: " + held.statement(wanted.getFirst()));
                 }
             }
+        }
+    }
+
+    /** The driver names a session's zone, so that is found in another way. */
+    static void requireSameZone(Inspector inspector, StoreSpec old, StoreSpec next, Names dataset, Refusals refusals) {
+        List<String> wanted = OwnZone.ofShards(inspector, old, dataset);
+        List<String> held = OwnZone.ofShards(inspector, next, dataset);
+        if (!wanted.containsAll(held)) {
+            ReadSettings zone = new ReadSettings(List.of("timezone"));
+            inspector
+                    .onEveryShard(
+                            next,
+                            (session, _) -> zone.valuesIn(session).getFirst().statement(wanted.getFirst()))
+                    .stream()
+                    .distinct()
+                    .forEach(statement -> refusals.add(
+                            "unfit_server",
+                            "the new store's time zone is " + String.join(" or ", held) + " and the old one's "
+                                    + String.join(" or ", wanted)
+                                    + ", so from cutover current_date, or a time with no offset, would mean another moment",
+                            "run in the new store: " + statement));
         }
     }
 
@@ -74,8 +111,11 @@ record ReadSettings(List<String> names) {
                         .with(
                                 "givenToRole",
                                 new Scope().with("setting", "name").render("model/conversions#given_to_role"))
+                        .with(
+                                "holder",
+                                new Scope().with("setting", "name").render("plan/surroundings#holder_of_setting"))
                         .with("names", Sql.textArray(names))
-                        .render("plan/survey#settings"),
+                        .render("plan/surroundings#settings"),
                 Value.class);
     }
 }

@@ -228,10 +228,11 @@ record Handover(
                 .with(
                         "keyNames",
                         Sql.textArray(valid.stream().map(ForeignKey::name).toList()))
+                .with("replaced", Sql.textArray(List.of(Replacement.oldTables(replacements))))
                 .render("shard/replace#remember_unvalidated");
     }
 
-    /** Validates the foreign keys that a handover left NOT VALID, if any. It scans, but holds up no reader or writer. */
+    /** Validates the foreign keys that a handover left NOT VALID, and fills its statistics. It scans, but holds up no reader or writer. */
     static void validate(Site site) {
         try (Session session = site.server().background()) {
             validate(session, site.names());

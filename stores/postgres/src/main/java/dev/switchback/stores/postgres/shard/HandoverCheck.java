@@ -76,6 +76,12 @@ public record HandoverCheck(Handover handover, Expansion expansion) {
                         "give the new table another name"));
             }
             compareParts(each, blockers);
+            new KeptCasts(session(), each)
+                    .find()
+                    .forEach(fact -> blockers.add(Blocker.of(
+                            CODE,
+                            fact + ", and would still do so with the new type",
+                            "drop it, and make it again from its own SQL after contract")));
         }
         Map<String, String> staged = Staging.stagedNames(handover.replacements());
         handover.foreignKeys().stream()

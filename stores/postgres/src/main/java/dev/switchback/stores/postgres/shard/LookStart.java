@@ -29,7 +29,13 @@ public record LookStart(long number, Present present, OwnZone zone) {
     public record Present(boolean state, boolean facts, boolean move, boolean feed, boolean home) {}
 
     private record Due(
-            long format, boolean neighbours, boolean partitions, boolean shelf, boolean restored, OwnZone zone) {}
+            long format,
+            boolean neighbours,
+            boolean partitions,
+            boolean shelf,
+            boolean restored,
+            boolean overhauled,
+            OwnZone zone) {}
 
     /** Notices a restart or a restore, follows the catalog, and draws the look's number. Empty if the server holds nothing of ours. */
     public static Optional<LookStart> of(Session session, Names names) {
@@ -51,6 +57,9 @@ public record LookStart(long number, Present present, OwnZone zone) {
         Installed.requireFormat("the schema " + names.state(), due.format(), Installed.FORMAT, Installed.FORMAT);
         if (due.restored()) {
             session.execute(scope.fill("SELECT ${code}.notice_restore()"));
+        }
+        if (due.overhauled()) {
+            session.execute(scope.fill("SELECT ${code}.notice_overhaul()"));
         }
         if (due.neighbours()) {
             new Neighbours(session, names).follow();
@@ -75,12 +84,13 @@ public record LookStart(long number, Present present, OwnZone zone) {
                 || new Skips(names).areAhead(session);
     }
 
-    private static Due due(Session session, Names names, boolean asksForRestore) {
+    private static Due due(Session session, Names names, boolean noticesRestores) {
         Scope scope = names.scope()
                 .with("neighbours", new Neighbours(session, names).behind())
                 .with("partitions", names.scope().render("codegen/partitions#any"))
                 .with("zone", OwnZone.query(names))
-                .with("restored", asksForRestore ? names.scope().render("shard/looks#restored") : "false")
+                .with("restored", noticesRestores ? names.scope().render("shard/looks#restored") : "false")
+                .with("overhauled", noticesRestores ? names.scope().render("codegen/least_epoch#due") : "false")
                 .with("shelf", Shelf.due());
         return session.records(scope.render("shard/looks#due"), Due.class).getFirst();
     }

@@ -121,7 +121,16 @@ public record Looker(Site site) {
                             // Orders that know nothing of a move must not be taken to fit this shard.
                             installed.moving() ? new MoveFacts(false, false, List.of()) : null),
                     mirror != null
-                            ? stamp.callsForRefit(amendment, seen.shapeChanged())
+                            ? stamp.callsForRefit(
+                                            amendment,
+                                            seen.shapeChanged()
+                                                    && (migration == null
+                                                            || new Unamended(
+                                                                            session,
+                                                                            site.names(),
+                                                                            orders.layout(),
+                                                                            migration.layout())
+                                                                    .holdsUpAnUpgradeOf(stamp)))
                                     || Arrivals.areDue(session, site.names())
                                     || new Spellings(session, site.names()).callForRefit()
                             : (seen.outdated()

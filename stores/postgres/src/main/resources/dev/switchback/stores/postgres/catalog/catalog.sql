@@ -88,11 +88,14 @@ row_security_active(m.oid) AND NOT (
   WHERE polrelid = m.oid AND EXISTS (SELECT FROM unnest(polroles) role WHERE role = 0 OR pg_has_role(role, 'USAGE'))) IS TRUE
 
 -- name: domains
-WITH RECURSIVE under(name, id, modifier) AS (
-  SELECT name, typbasetype, typtypmod FROM unnest(?::text[]) name JOIN pg_type ON oid = to_regtype(name) AND typtype = 'd'
+-- An array of a domain becomes one of the type under it, unless that is an array too.
+WITH RECURSIVE under(name, id, modifier, in_array, depth) AS (
+  SELECT name, to_regtype(name)::oid, -1, false, 0 FROM unnest(?::text[]) name
   UNION ALL
-  SELECT name, typbasetype, typtypmod FROM under JOIN pg_type ON oid = id AND typtype = 'd')
-SELECT name, format_type(id, modifier) FROM under JOIN pg_type ON oid = id AND typtype <> 'd'
+  SELECT name, d.typbasetype, d.typtypmod, in_array OR d.oid <> t.oid, depth + 1
+  FROM under JOIN pg_type t ON t.oid = id JOIN pg_type d ON d.typtype = 'd' AND (d.oid = t.oid OR d.oid = t.typelem AND d.typarray = t.oid)
+  WHERE NOT (d.typcategory = 'A' AND d.oid <> t.oid))
+SELECT DISTINCT ON (name) name, format_type(id, modifier) || CASE WHEN in_array THEN '[]' ELSE '' END FROM under WHERE depth > 0 ORDER BY name, depth DESC
 
 -- name: columns_used
 SELECT format('%I.%I', n.nspname, c.relname) AS table, a.attname AS column

@@ -11,6 +11,79 @@ CREATE TABLE IF NOT EXISTS ${state}.trigger_marks (
 CREATE VIEW ${code}.bypassed AS
   SELECT relation FROM ${state}.trigger_marks WHERE bypassed OR mark IS DISTINCT FROM ${code}.capture_mark(to_regclass(relation));
 
+-- name: functions
+-- Once both layouts take writes, mirroring one would replace what was loaded into the other. So such a record waits for the repair.
+CREATE VIEW ${code}.bypass AS
+  SELECT string_agg(concat_ws(' ', relation, ${code}.capture_mark(to_regclass(relation))), ',' ORDER BY relation) AS mark FROM ${code}.bypassed;
+
+-- Volatile, so that it sees a load which its caller has waited for.
+CREATE FUNCTION ${code}.bypass_now() RETURNS text LANGUAGE plpgsql AS $switchback$
+BEGIN
+  RETURN (SELECT mark FROM ${code}.bypass);
+END $switchback$;
+
+-- Asked once for each plan. A change to a table's triggers has a statement on it planned again.
+CREATE FUNCTION ${code}.was_bypassed() RETURNS boolean LANGUAGE plpgsql IMMUTABLE AS $switchback$
+BEGIN
+  RETURN ${code}.bypass_now() IS NOT NULL;
+END $switchback$;
+
+-- Its snapshot must be from before the write. _tables are those that the write may replace rows of.
+CREATE FUNCTION ${code}.require_unloaded(_keys ${code}.key[], _tables text[]) RETURNS void LANGUAGE plpgsql STABLE ${pinned} AS $switchback$
+#variable_conflict use_column
+DECLARE
+  k ${code}.key;
+BEGIN
+  IF (SELECT open FROM ${state}.fences WHERE slice = 0) AND EXISTS (SELECT FROM ${code}.bypassed WHERE relation = ANY (_tables)) THEN
+    FOREACH k IN ARRAY _keys LOOP
+      IF NOT EXISTS (SELECT FROM ${code}.postponed t WHERE ${versionMatches}) AND ${code}.diagnose(k) IS NOT NULL THEN
+        RAISE integrity_constraint_violation USING MESSAGE = format(
+          'switchback: record %s was written while our triggers were off, and this write would undo that; run verify, and the repair that it advises',
+          ${code}.label_of(k));
+      END IF;
+    END LOOP;
+  END IF;
+END $switchback$;
+
+CREATE FUNCTION ${code}.require_no_load_since(_mark text) RETURNS void LANGUAGE plpgsql AS $switchback$
+BEGIN
+  IF (SELECT open FROM ${state}.fences WHERE slice = 0) AND ${code}.bypass_now() <> concat(_mark) THEN
+    RAISE serialization_failure USING MESSAGE = 'switchback: our triggers were turned off or on during this write', HINT = 'Retry the transaction.';
+  END IF;
+END $switchback$;
+
+-- name: was_bypassed
+-- The scan is planned away. What stays is that the plan depends on the tables.
+(${code}.was_bypassed() AND (true OR EXISTS (${scans})))
+
+-- name: vetting
+-- It fires after the trigger that mirrors. Being STABLE, it sees both layouts as they were before the statement. Those of a
+-- statement within another would differ by what has yet to be mirrored.
+CREATE FUNCTION ${code}.${function}() RETURNS trigger LANGUAGE plpgsql STABLE SECURITY DEFINER ${pinned} AS $switchback$
+#variable_conflict use_column
+DECLARE
+  _keys ${code}.key[];
+BEGIN
+  IF ${wasBypassed} AND pg_trigger_depth() = 1 THEN
+    PERFORM ${code}.require_no_load_since((SELECT mark FROM ${code}.bypass));
+    FOR _keys IN ${batches} LOOP
+      PERFORM ${code}.require_unloaded(_keys, ${otherTables});
+    END LOOP;
+  END IF;
+  RETURN NULL;
+END $switchback$;
+
+-- name: before_request
+  IF ${wasBypassed} THEN
+    _bypass := ${code}.bypass_now();
+    _ignored := ${code}.require_unloaded(${keys}, ${tables});
+  END IF;
+
+-- name: after_request
+  IF ${wasBypassed} THEN
+    _ignored := ${code}.require_no_load_since(_bypass);
+  END IF;
+
 -- name: before_arming
 DO $switchback$ BEGIN
   IF to_regclass(${codeName} || '.bypassed') IS NOT NULL THEN

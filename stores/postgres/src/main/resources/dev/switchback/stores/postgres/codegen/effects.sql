@@ -7,7 +7,7 @@ CREATE FUNCTION ${code}.runs_nothing(_table regclass) RETURNS boolean LANGUAGE p
 BEGIN
   RETURN (SELECT bool_and(p.pronamespace = to_regnamespace(${codeName})) FROM pg_trigger g JOIN pg_proc p ON p.oid = g.tgfoid
           WHERE tgrelid = _table AND NOT tgisinternal AND tgname <> 'switchbackix_truncate') IS TRUE
-     AND NOT EXISTS (SELECT FROM pg_attribute JOIN pg_type t ON t.oid = atttypid WHERE attrelid = _table AND typtype = 'd')
+     AND NOT EXISTS (SELECT FROM pg_attribute JOIN pg_type t ON t.oid = atttypid JOIN pg_type d ON d.oid IN (t.oid, t.typelem) WHERE attrelid = _table AND d.typtype = 'd')
      AND NOT EXISTS (SELECT FROM pg_rewrite WHERE ev_class = _table)
      AND NOT EXISTS (SELECT FROM pg_class WHERE oid = _table AND (relrowsecurity OR relhassubclass));
 END $switchback$;
@@ -57,13 +57,16 @@ BEGIN
   RETURN ${code}.is_plain_now();
 END $switchback$;
 
--- The user's triggers that wait for the commit, as a list for SET CONSTRAINTS, or null. Asked once for each plan.
-CREATE FUNCTION ${code}.deferred_triggers() RETURNS text LANGUAGE plpgsql IMMUTABLE AS $switchback$
+-- The user's triggers that wait for the commit, as a list for SET CONSTRAINTS, or null. A write can set off one on any table, and no
+-- plan depends on those, so this is asked each time. That statement goes by name, and fails if a namesake cannot be deferred.
+CREATE FUNCTION ${code}.deferred_triggers() RETURNS text LANGUAGE plpgsql STABLE AS $switchback$
 BEGIN
   RETURN (SELECT string_agg(DISTINCT format('%s.%I', connamespace::regnamespace, conname), ', ')
-          FROM unnest(${oldTables}) name, LATERAL (SELECT to_regclass(name) UNION SELECT relid FROM pg_partition_tree(to_regclass(name))) tree(member)
-          JOIN pg_constraint k ON conrelid = member JOIN pg_trigger g ON tgconstraint = k.oid JOIN pg_proc p ON p.oid = tgfoid
-          WHERE contype = 't' AND condeferred AND pronamespace IS DISTINCT FROM to_regnamespace(${codeName}) AND has_schema_privilege(connamespace, 'USAGE'));
+          FROM pg_constraint k
+          WHERE CASE WHEN contype = 't' AND condeferred THEN
+            has_schema_privilege(connamespace, 'USAGE') AND NOT pg_is_other_temp_schema(connamespace)
+            AND (SELECT bool_and(pronamespace::regnamespace::text !~ '^"?switchback[a-z]*_') FROM pg_trigger JOIN pg_proc p ON p.oid = tgfoid WHERE tgconstraint = k.oid)
+            AND (SELECT bool_and(condeferrable) FROM pg_constraint WHERE (conname, connamespace) = (k.conname, k.connamespace)) END);
 END $switchback$;
 
 -- A reply must show what they write.
@@ -148,5 +151,5 @@ END $switchback$;
 -- The scan is planned away. What stays is that the plan depends on the tables.
 (${code}.is_plain() AND (true OR EXISTS (${scans})))
 
--- name: has_deferred_triggers
-(NOT ${isPlain} AND ${code}.deferred_triggers() IS NOT NULL)
+-- name: deferred_triggers
+CASE WHEN NOT ${isPlain} THEN ${code}.deferred_triggers() END

@@ -123,6 +123,7 @@ BEGIN
     -- A note with no run is only an upgrade's suspicion, and an upgrade must leave the versions that clients hold.
     PERFORM ${code}.restamp(parts) FROM ${state}.unfenced WHERE run IS NOT NULL;
     DELETE FROM ${state}.unfenced;
+    PERFORM ${code}.raise_least_epoch((SELECT min(epoch) FROM ${state}.fences));
   END IF;
 END $switchback$;
 

@@ -69,6 +69,7 @@ CREATE FUNCTION ${code}.mirror_back(_keys ${code}.key[]) RETURNS void LANGUAGE p
 DECLARE
   _records ${code}.record[];
   _earlier text := current_setting(${lastNote}, true);
+  _context text;
 BEGIN
   PERFORM ${code}.store_old_only(_keys, ${code}.load_new(_keys));
   -- A trigger on an old table has written new ones again, so these records need another round.
@@ -84,6 +85,7 @@ BEGIN
     RAISE check_violation USING MESSAGE = 'its record would not give these rows back';
   END IF;
 EXCEPTION WHEN ${dataErrors} THEN
+  GET STACKED DIAGNOSTICS _context = PG_EXCEPTION_CONTEXT;
   RAISE USING ERRCODE = SQLSTATE, CONSTRAINT = 'switchback_misfit',
     MESSAGE = format('switchback: the write does not fit the layout %s, which is kept until contract: %s', ${oldName},
         ${reasonOfError});

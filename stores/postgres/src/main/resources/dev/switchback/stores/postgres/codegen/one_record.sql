@@ -55,6 +55,7 @@ DECLARE
   _after ${code}.record;
   _stored boolean;
   _shared_only ${code}.key[];
+  _bypass text;
   _found record;
 BEGIN
   SELECT f.epoch, f.mark, ${writesOneRow} INTO _fence, _answer.mark, _quiet FROM (${fenceOfK}) f;
@@ -64,6 +65,7 @@ BEGIN
     RETURN _answer;
   END IF;
 ${beforeWrite}
+${requireUnloaded}
 
   -- Where the record is one row, a write with no condition needs nothing of its version. A PUT's UPDATE takes the lock.
   IF NOT (${isOneRow} AND _quiet AND _kind = 'PUT' AND _if_match IS NULL AND _if_none_match IS NULL) THEN
@@ -103,7 +105,7 @@ ${insertOrDeleteRow}
       _ignored := ${storeRequest};
     END IF;
     IF _stored IS NOT TRUE THEN
-      PERFORM ${code}.fire_deferred(${code}.deferred_triggers()) WHERE ${hasDeferredTriggers};
+      PERFORM ${code}.fire_deferred(names) FROM (SELECT ${deferredTriggers} AS names OFFSET 0) found WHERE names IS NOT NULL;
     END IF;
 ${endRequest}
     IF _stored IS NOT TRUE THEN
@@ -118,6 +120,7 @@ ${endRequest}
   END IF;
 ${afterWrite}
 ${mirrorNoted}
+${requireNoLoadSince}
 
   _answer.record := to_json(_after);
 ${requireRoom}
@@ -138,7 +141,7 @@ DECLARE
   _answer ${code}.answer;
   _fence bigint;
 BEGIN
-  SELECT f.epoch, coalesce(nullif(v.epoch, 0), ${firstEpoch}), coalesce(v.counter, 0),
+  SELECT f.epoch, ${shownEpoch}, coalesce(v.counter, 0),
          to_json(${loadAuthority})::text, f.mark, ${isUnsettled}
   INTO _fence, _answer.epoch, _answer.counter, _answer.record, _answer.mark, _answer.unsettled
   FROM (${fenceOfK}) f LEFT JOIN (SELECT epoch, counter FROM ${state}.versions t WHERE ${versionMatches}) v ON true;

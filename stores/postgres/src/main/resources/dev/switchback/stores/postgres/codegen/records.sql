@@ -53,7 +53,7 @@ BEGIN
   IF _a *= _b OR _a::text = _b::text THEN
     RETURN true;
   END IF;
-  RETURN coalesce(${sameWhenNormalized}, false);
+  RETURN ${code}.same_values(_a, _b) OR coalesce(${sameWhenNormalized}, false);
 END $switchback$;
 
 CREATE FUNCTION ${code}.require_same(_keys ${code}.key[], _given ${code}.record[], _read ${code}.record[])

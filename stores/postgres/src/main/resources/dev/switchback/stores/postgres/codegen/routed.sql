@@ -49,6 +49,7 @@ DECLARE
   _given ${code}.record[];
   _records ${code}.record[];
   _shared_only ${code}.key[];
+  _bypass text;
   _bumped bigint;
   _mark bigint;
   _ignored text;
@@ -58,10 +59,11 @@ BEGIN
   _fences := ${code}.epochs();
   _ignored := set_config('lock_timeout', _row_wait_ms::text, true);
 ${beforeWrite}
+${requireUnloaded}
 
   SELECT array_agg(ROW(${keyOfK}, n, round, kind, epoch, ${writeIsStale}, body::jsonb,
                        string_to_array(if_match, ','), string_to_array(if_none_match, ','))::${code}.operation ORDER BY ${keyNames}),
-         CASE WHEN ${hasDeferredTriggers} THEN ${code}.deferred_triggers() END
+         ${deferredTriggers}
   INTO _asked, _deferred
   FROM (SELECT *, CASE WHEN ${isPlain} AND NOT _atomic THEN row_number() OVER (PARTITION BY ${keyNames} ORDER BY n) ELSE n END AS round
         FROM unnest(_all, _kinds, _epochs, _bodies, _if_match, _if_none_match) WITH ORDINALITY
@@ -145,6 +147,7 @@ ${mirrorNoted}
       LEFT JOIN (SELECT ${keyNames}, max(n) AS n FROM unnest(_asked) GROUP BY ${keyNames}) k USING (n)
       LEFT JOIN LATERAL (SELECT epoch, counter, to_json(${loadOld})::text AS record FROM ${state}.versions t WHERE ${versionMatches} OFFSET 0) v ON true;
   END IF;
+${requireNoLoadSince}
 ${leave}
 END $switchback$;
 
@@ -162,8 +165,8 @@ BEGIN
   END IF;
   RETURN QUERY
     SELECT n::integer, CASE WHEN stale THEN 'STALE' WHEN record IS NULL THEN 'NOT_FOUND' ELSE 'FOUND' END,
-           coalesce(nullif(epoch, 0), ${firstEpoch}), coalesce(counter, 0), record, NULL::text[]
-    FROM (SELECT k.n, ${readIsStale} AS stale, v.epoch, v.counter, to_json(${loadAuthority})::text AS record
+           epoch, coalesce(counter, 0), record, NULL::text[]
+    FROM (SELECT k.n, ${readIsStale} AS stale, ${shownEpoch} AS epoch, v.counter, to_json(${loadAuthority})::text AS record
           FROM unnest(_keys, _epochs) WITH ORDINALITY k(${keyNames}, asked, n)
           LEFT JOIN LATERAL (SELECT epoch, counter FROM ${state}.versions t WHERE ${versionMatches} OFFSET 0) v ON true
           OFFSET 0) found;
@@ -189,7 +192,7 @@ ${beforeList}
   LOOP
     _keys := ${code}.keys_between(_key, NULL, CASE WHEN _keys IS NULL THEN _limit ELSE greatest(_limit, 1000) END);
     FOREACH _key IN ARRAY _keys LOOP
-      SELECT 1, 'FOUND', coalesce(nullif(v.epoch, 0), ${firstEpoch}), coalesce(v.counter, 0), to_json(${loadAuthority})::text, ${code}.parts_of(_key)
+      SELECT 1, 'FOUND', ${shownEpoch}, coalesce(v.counter, 0), to_json(${loadAuthority})::text, ${code}.parts_of(_key)
       INTO _result
       FROM (SELECT (_key).*) k LEFT JOIN LATERAL (SELECT epoch, counter FROM ${state}.versions t WHERE ${versionMatches} OFFSET 0) v ON true;
       CONTINUE WHEN _result.record IS NULL;
@@ -217,7 +220,7 @@ ${query}
 ) q WHERE ${matches} OFFSET 0)
 
 -- name: tags
-ARRAY['*', concat(coalesce(nullif(v.epoch, 0), ${firstEpoch}), '.', coalesce(v.counter, 0))]
+ARRAY['*', concat(${shownEpoch}, '.', coalesce(v.counter, 0))]
 
 -- name: outcome
 -- A root row that a mapping's query leaves out is no record. Still, a write that must create one may not overwrite it.

@@ -19,6 +19,7 @@ ${declarations}
 BEGIN
 ${comparisons}
   IF ${differs} THEN
+${outsideTiesKept}
 ${beginStoring}
 ${deletes}
 ${updates}

@@ -39,6 +39,14 @@ CREATE TABLE ${code}.carried (holder text, kind text, name text, amendment integ
 -- name: definitions
 SELECT holder, kind, name, root, was, now, make, unmake, unsettled FROM ${code}.changed_definitions ORDER BY holder, kind, name
 
+-- name: alter_the_mapping
+-- Whether anything has changed that decides which rows and columns a layout stores, other than by a column more.
+SELECT EXISTS (SELECT FROM ${code}.changed_columns WHERE was IS NOT NULL)
+    OR EXISTS (SELECT FROM ${code}.redefined
+               WHERE kind = 'blind spots' OR kind IN ('expression of', 'identity of') AND was IS NOT NULL
+                  OR holder = root AND (kind = 'constraint' AND concat(was, now) LIKE '%PRIMARY KEY%' OR was LIKE '%UNIQUE%' OR kind = 'NOT NULL on' AND now IS NULL
+                                        AND NOT EXISTS (SELECT FROM pg_index WHERE indrelid = to_regclass(holder) AND indisprimary)))
+
 -- name: only_gained_partitions
 SELECT bool_and(kind = 'partition' AND was IS NULL) IS TRUE FROM ${code}.redefined WHERE unsettled
 

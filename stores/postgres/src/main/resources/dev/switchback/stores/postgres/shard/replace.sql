@@ -285,6 +285,29 @@ WHERE attidentity <> '' AND new_type <> ALL ('{smallint,integer,bigint}'::regtyp
 ${pair}
 SELECT format('%I from %s to %s', name, was, becomes) FROM namesake WHERE was <> becomes ORDER BY attnum
 
+-- name: harmful_casts
+-- Each view or policy that may read a retyped column, with each type to which the server would cast the old one unasked. Such a cast
+-- does no harm if it would also cast the new one, unless that is a type like citext, which has its own operators.
+${pair},
+reader(label, definition, attnum) AS (
+  SELECT DISTINCT 'view ' || (pg_identify_object('pg_class'::regclass, id, 0)).identity, pg_get_viewdef(id), c.attnum
+  FROM pair, namesake c, (${reach} TABLE reach) views
+  WHERE old_type <> new_type AND (depth > 1 OR EXISTS (
+    SELECT FROM pg_rewrite r JOIN pg_depend d ON (d.classid, d.objid) = (r.tableoid, r.oid)
+    WHERE r.ev_class = id AND (d.refclassid, d.refobjid, d.refobjsubid) = ('pg_class'::regclass, old_id, c.attnum)))
+  UNION ALL
+  SELECT format('policy %I on %s', polname, (pg_identify_object('pg_class'::regclass, old_id, 0)).identity),
+         concat_ws(' ', pg_get_expr(polqual, polrelid), pg_get_expr(polwithcheck, polrelid)), c.attnum
+  FROM pair, namesake c, pg_policy WHERE polrelid = old_id AND old_type <> new_type),
+unasked AS (SELECT castsource AS source, casttarget AS target FROM pg_cast WHERE castcontext = 'i')
+SELECT label, definition, name AS column, format_type(target, -1) AS type, target = base.was AND (base.becomes, target) IN (TABLE unasked) AS back
+FROM reader JOIN namesake USING (attnum),
+     LATERAL (SELECT (SELECT coalesce(nullif(typbasetype, 0), oid) FROM pg_type WHERE oid = old_type),
+                     (SELECT coalesce(nullif(typbasetype, 0), oid) FROM pg_type WHERE oid = new_type)) base(was, becomes),
+     LATERAL (SELECT base.was UNION SELECT target FROM unasked WHERE source = base.was) targets(target)
+WHERE base.was <> base.becomes AND target <> base.becomes AND NOT (base.becomes < 16384 AND (base.becomes, target) IN (TABLE unasked))
+ORDER BY 1, 3, 4
+
 -- name: narrower_referrers
 -- Columns of tables that stay, which could not hold every value of the key that they refer to.
 ${pair}
@@ -297,7 +320,11 @@ ORDER BY 1
 -- name: remember_unvalidated
 CREATE TABLE IF NOT EXISTS ${state}.unvalidated (relation text NOT NULL, name text NOT NULL);
 INSERT INTO ${state}.unvalidated SELECT * FROM unnest(${relations}, ${keyNames});
+-- A table's extended statistics were made just now, and hold nothing. An empty name stands for those.
+INSERT INTO ${state}.unvalidated SELECT name, '' FROM unnest(${replaced}) name WHERE EXISTS (SELECT FROM pg_statistic_ext WHERE stxrelid = name::regclass);
 
 -- name: unvalidated
 SELECT format('ALTER TABLE %s VALIDATE CONSTRAINT %I', u.relation, u.name)
 FROM ${state}.unvalidated u JOIN pg_constraint k ON k.conrelid = to_regclass(u.relation) AND k.conname = u.name AND NOT k.convalidated
+UNION ALL
+SELECT 'ANALYZE ' || relation FROM ${state}.unvalidated WHERE name = '' AND to_regclass(relation) IS NOT NULL

@@ -1,0 +1,47 @@
+package dev.switchback.stores.postgres.codegen;
+
+import dev.switchback.protocol.spec.Layout;
+import dev.switchback.stores.postgres.jdbc.Session;
+import dev.switchback.stores.postgres.model.Move;
+import dev.switchback.stores.postgres.sql.Names;
+import dev.switchback.stores.postgres.sql.Scope;
+import dev.switchback.stores.postgres.sql.Sql;
+import java.util.List;
+
+/** Fills in least_epoch.sql, which gives every record a new version after a statement that has changed them past our triggers. */
+public record LeastEpoch(Blueprint blueprint) {
+    private static final String TEMPLATES = "codegen/least_epoch#";
+
+    /** A shard with an earlier release's functions has none. */
+    public static long of(Session session, Names names) {
+        return session.hasRelation(names.state() + ".least_epoch")
+                ? session.number(names.scope().render(TEMPLATES + "held"))
+                : 0;
+    }
+
+    String functions() {
+        List<String> watched = blueprint.next() == null ? blueprint.tableNames() : List.of();
+        return blueprint.scope().with("watched", Sql.textArray(watched)).render(TEMPLATES + "functions");
+    }
+
+    /** An expression. */
+    String shown() {
+        return blueprint
+                .scope()
+                .with("firstEpoch", blueprint.old().layout().firstEpoch())
+                .with("scans", blueprint.pins().scans(blueprint.old().tables()))
+                .render(TEMPLATES + "shown");
+    }
+
+    /** For the step that puts the functions in place. */
+    String onActivation() {
+        Layout next = blueprint.next();
+        Move move = blueprint.move();
+        Scope scope = blueprint.scope();
+        return next == null
+                ? scope.render(TEMPLATES + "with_one_layout")
+                : scope.with("layout", next.id())
+                        .with("designed", move == null ? 0 : move.transplant().leastEpoch())
+                        .render(TEMPLATES + "with_two_layouts");
+    }
+}

@@ -1,0 +1,110 @@
+-- TRUNCATE, and an ALTER TABLE that computes a column anew, change records and name none. Raising each one's version would take longer
+-- than they do. So the shard asks for a fresh epoch, as after a restart, and from then on shows no version with an earlier one.
+-- This is only for a dataset with one layout: a migration refuses both statements.
+
+-- name: functions
+-- These are stored, but are made here so that a shard of an earlier release gets them with its next functions.
+DO $switchback$ BEGIN
+  IF to_regclass(${stateName} || '.least_epoch') IS NULL THEN
+    CREATE TABLE ${state}.least_epoch (only_row boolean PRIMARY KEY DEFAULT true CHECK (only_row), epoch bigint NOT NULL);
+    INSERT INTO ${state}.least_epoch (epoch) VALUES (0);
+    -- A row for each such statement that has yet to get its epoch.
+    CREATE TABLE ${state}.overhauls (id uuid PRIMARY KEY DEFAULT gen_random_uuid());
+    -- As the last look found them. In the rows of a restored dump, home is not this table, and the rest means nothing.
+    CREATE TABLE ${state}.columns (relation text, name text, place text, altered_by text, files text, home oid, PRIMARY KEY (relation, name));
+  END IF;
+END $switchback$;
+
+-- VACUUM FULL gives a table other files, and SET DEFAULT alters a column. Only a rewrite of the column does both. It waits for no lock.
+CREATE VIEW ${code}.altered_columns AS
+  WITH RECURSIVE tree(relation, id) AS (
+    SELECT name, to_regclass(name)::oid FROM unnest(${watched}) name
+    UNION ALL SELECT relation, inhrelid FROM tree JOIN pg_inherits ON inhparent = id),
+  now AS (
+    SELECT relation, attname::text COLLATE "default" AS name, concat_ws(' ', attrelid, attnum) AS place, a.xmin::text AS altered_by, files,
+           (${stateName} || '.columns')::regclass::oid AS home
+    FROM (SELECT relation, sum((SELECT relfilenode::bigint FROM pg_class WHERE oid = id))::text AS files FROM tree GROUP BY relation) t
+    JOIN pg_attribute a ON attrelid = to_regclass(relation) AND attnum > 0 AND NOT attisdropped)
+  SELECT now.*, (was.home = now.home AND (was.place <> now.place OR was.altered_by <> now.altered_by AND was.files <> now.files)) IS TRUE AS has_new_values
+  FROM now LEFT JOIN ${state}.columns was USING (relation, name) WHERE ROW(was.*) IS DISTINCT FROM ROW(now.*);
+
+CREATE FUNCTION ${code}.note_columns() RETURNS void LANGUAGE plpgsql AS $switchback$
+BEGIN
+  WITH altered AS MATERIALIZED (TABLE ${code}.altered_columns),
+  noted AS (
+    INSERT INTO ${state}.columns SELECT relation, name, place, altered_by, files, home FROM altered ORDER BY 1, 2
+    ON CONFLICT (relation, name) DO UPDATE SET place = excluded.place, altered_by = excluded.altered_by, files = excluded.files, home = excluded.home)
+  INSERT INTO ${state}.overhauls SELECT FROM altered WHERE has_new_values LIMIT 1;
+END $switchback$;
+
+-- Several agents may call it at once, and take turns.
+CREATE FUNCTION ${code}.notice_overhaul() RETURNS void LANGUAGE plpgsql AS $switchback$
+BEGIN
+  PERFORM FROM ${state}.state WHERE generation = ${generation} FOR NO KEY UPDATE SKIP LOCKED;
+  IF FOUND THEN
+    PERFORM ${code}.note_columns();
+    DELETE FROM ${state}.boot WHERE admitted AND EXISTS (SELECT FROM ${state}.overhauls);
+  END IF;
+END $switchback$;
+
+CREATE FUNCTION ${code}.raise_least_epoch(_epoch bigint) RETURNS void LANGUAGE plpgsql AS $switchback$
+BEGIN
+  DELETE FROM ${state}.overhauls;
+  IF FOUND THEN
+    UPDATE ${state}.least_epoch SET epoch = greatest(epoch, _epoch);
+  END IF;
+END $switchback$;
+
+-- Volatile for the sake of a new snapshot: the planner's may be from before it waited for the statement.
+CREATE FUNCTION ${code}.least_epoch_now() RETURNS bigint LANGUAGE plpgsql AS $switchback$
+DECLARE
+  _epoch bigint := (SELECT epoch FROM ${state}.least_epoch
+                    WHERE NOT EXISTS (SELECT FROM ${state}.overhauls) AND NOT EXISTS (SELECT FROM ${code}.altered_columns WHERE has_new_values));
+BEGIN
+  IF _epoch IS NULL THEN
+    RAISE SQLSTATE 'SB503' USING MESSAGE = 'a table was truncated or rewritten, and the shard waits for the controllers to readmit it';
+  END IF;
+  RETURN _epoch;
+END $switchback$;
+
+-- IMMUTABLE has this asked only when its caller is planned. Each such statement has that planned again, which fails until the epoch has come.
+CREATE FUNCTION ${code}.least_epoch() RETURNS bigint LANGUAGE plpgsql IMMUTABLE AS $switchback$
+BEGIN
+  RETURN ${code}.least_epoch_now();
+END $switchback$;
+
+-- Where the root has no rows, there is no record to have changed.
+CREATE FUNCTION ${code}.truncated() RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $switchback$
+BEGIN
+  IF to_regclass(${rootName}) IS NOT NULL AND current_setting('transaction_isolation') = 'read committed' THEN
+    IF NOT row_security_active(${rootName}) AND NOT EXISTS (SELECT FROM ${rootTable}) THEN
+      RETURN NULL;
+    END IF;
+  END IF;
+  INSERT INTO ${state}.overhauls DEFAULT VALUES;
+  RETURN NULL;
+END $switchback$;
+
+-- name: shown
+-- The epoch of the version v, as clients see it. The scan is planned away. What stays is that the plan depends on the tables.
+greatest(coalesce(nullif(v.epoch, 0), ${firstEpoch}), CASE WHEN true OR EXISTS (${scans}) THEN ${code}.least_epoch() END)
+
+-- name: due
+EXISTS (SELECT FROM ${code}.altered_columns) OR EXISTS (SELECT FROM ${state}.overhauls, ${state}.boot WHERE admitted)
+
+-- name: with_one_layout
+SELECT ${code}.note_columns();
+
+-- name: with_two_layouts
+-- The new layout's epoch is as fresh as a readmit's. Both stores of a move must show the same versions, so each takes the design's.
+DO $switchback$ BEGIN
+  IF to_regproc(${oldCodeName} || '.note_columns') IS NOT NULL THEN
+    PERFORM ${oldCode}.note_columns();
+  END IF;
+  PERFORM ${code}.raise_least_epoch(${layout});
+  DELETE FROM ${state}.columns;
+  UPDATE ${state}.least_epoch SET epoch = ${designed} WHERE epoch < ${designed};
+END $switchback$;
+
+-- name: held
+SELECT epoch FROM ${state}.least_epoch
