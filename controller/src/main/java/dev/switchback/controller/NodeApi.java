@@ -1,6 +1,7 @@
 package dev.switchback.controller;
 
 import dev.switchback.core.Input;
+import dev.switchback.core.RevivedTokens;
 import dev.switchback.core.Roll;
 import dev.switchback.core.Views;
 import dev.switchback.core.state.Agent;
@@ -16,6 +17,7 @@ import dev.switchback.protocol.orders.AgentCall;
 import dev.switchback.protocol.orders.AgentReport;
 import dev.switchback.protocol.orders.DatasetOrders;
 import dev.switchback.protocol.orders.Orders;
+import dev.switchback.protocol.routing.HeldTokens;
 import dev.switchback.protocol.routing.RouterCall;
 import dev.switchback.protocol.routing.RoutingTable;
 import io.vertx.ext.web.Router;
@@ -42,7 +44,7 @@ final class NodeApi {
     private final Receipts receipts = new Receipts();
     private final Feed routing = new Feed(
             state -> state.revisions().routing(),
-            Views::routing,
+            RevivedTokens::routing,
             revision -> new RoutingTable(revision, Map.of(), Map.of(), Map.of()));
     private final Feed orders = new Feed(
             state -> state.revisions().orders(), Views::orders, revision -> new Orders(revision, List.of(), List.of()));
@@ -68,6 +70,7 @@ final class NodeApi {
         post(router, RouterCall.JOIN, RouterCall.class, this::join);
         post(router, RouterCall.WATCH, RouterCall.class, this::watchRoutes);
         post(router, RouterCall.LEAVE, RouterCall.class, this::leave);
+        post(router, HeldTokens.PATH, HeldTokens.class, this::endRevivedTokens);
         post(router, AgentCall.WATCH, AgentCall.class, this::watchOrders);
         // Most reports are all but empty and none waits for anything, so a thread of its own would be most of its cost.
         router.post(AgentReport.PATH)
@@ -106,9 +109,10 @@ final class NodeApi {
             // This controller may only be behind, so the log has the last word.
             known = quorum.read(null);
         }
-        String place = Roll.placeOf(known, call.name(), call.url())
-                .orElseThrow(() -> new ProblemException(
-                        410, "retired", call.name() + " is not on the roll; restart it to join again"));
+        String place = Roll.placeOf(known, call.name(), call.url()).orElse(null);
+        if (place == null) {
+            return offTheRoll(known, call);
+        }
         routerCalls.heard(place);
         if (confirmsMore(call, Objects.requireNonNull(known.routers().get(place)))) {
             confirmations.add(place, call.confirmed());
@@ -118,6 +122,33 @@ final class NodeApi {
                 call.revision(),
                 RouterCall.WATCH_WAIT,
                 state -> !state.routers().containsKey(place));
+    }
+
+    private Object offTheRoll(State state, RouterCall call) {
+        return switch (Roll.absenceOf(state, call.name(), call.url())) {
+            case RETIRED ->
+                throw new ProblemException(
+                        410, "retired", call.name() + " is not on the roll; restart it to join again");
+            case FORGOTTEN -> join(call);
+            case STRANGER -> {
+                // The router asks again at once, and each asking passes through the log.
+                var _ = replica.await(
+                        later -> later.routers().containsKey(call.name()), RouterCall.WATCH_WAIT.dividedBy(2));
+                throw new ProblemException(
+                        503,
+                        RouterCall.UNKNOWN_ROUTER,
+                        "these controllers have never heard of " + call.name()
+                                + ", so it keeps its routes; if they were started on empty folders, restore a backup");
+            }
+        };
+    }
+
+    private Object endRevivedTokens(HeldTokens held) {
+        State state = quorum.read(null);
+        return routing.of(
+                RevivedTokens.exist(state, held)
+                        ? quorum.after(new Proposal(new Input.EndRevivedTokens(held), null))
+                        : state);
     }
 
     private static boolean confirmsMore(RouterCall call, RollEntry entry) {

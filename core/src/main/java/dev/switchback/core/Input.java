@@ -7,6 +7,7 @@ import dev.switchback.protocol.LayoutId;
 import dev.switchback.protocol.operator.CommandRequest;
 import dev.switchback.protocol.orders.AgentCall;
 import dev.switchback.protocol.orders.ShardReport;
+import dev.switchback.protocol.routing.HeldTokens;
 import dev.switchback.protocol.search.IndexPlan;
 import dev.switchback.protocol.search.IndexReport;
 import dev.switchback.protocol.search.SearchStoreSpec;
@@ -68,6 +69,8 @@ public sealed interface Input {
 
     /** The epochs that the router in each place on the roll has confirmed, by dataset. */
     record Confirm(Map<String, Map<String, Epoch>> routers) implements Input {}
+
+    record EndRevivedTokens(HeldTokens held) implements Input {}
 
     /** Changes nothing; it lets a read pass through the log. */
     record Read() implements Input {}

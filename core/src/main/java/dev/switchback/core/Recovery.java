@@ -13,6 +13,7 @@ import dev.switchback.protocol.Blocker;
 import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.LayoutId;
 import dev.switchback.protocol.Route;
+import dev.switchback.protocol.operator.History;
 import dev.switchback.protocol.orders.DatasetOrders;
 import dev.switchback.protocol.orders.MigrationOrders.Stage;
 import dev.switchback.protocol.orders.MirrorFacts;
@@ -24,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -37,7 +39,15 @@ public final class Recovery {
     /** Past any epoch or verify round that was given out and has reached no store, such as one that a paused agent holds. */
     static final long STRIDE = 10_000;
 
+    private static final String SUBJECT = "controllers";
+    private static final Set<String> ACTIONS = Set.of("restore", "recover");
+
     private Recovery() {}
+
+    /** The audit entry of the latest one, as far back as the log goes. */
+    static Optional<History.Entry> latest(State state) {
+        return state.audit().latest(SUBJECT, ACTIONS);
+    }
 
     /** The state with which the controllers start again. */
     public static State begin(State saved, String actor, String action, String detail, Instant now) {
@@ -64,7 +74,7 @@ public final class Recovery {
             }
             draft.emit(new Event.IndexSeen(index.name(), unseen));
         }
-        draft.audit(actor, action, "controllers", Epoch.NONE, detail);
+        draft.audit(actor, action, SUBJECT, Epoch.NONE, detail);
         return draft.state();
     }
 

@@ -1,5 +1,6 @@
 package dev.switchback.core;
 
+import dev.switchback.core.state.AuditLog;
 import dev.switchback.core.state.Dataset;
 import dev.switchback.core.state.Event;
 import dev.switchback.core.state.RollEntry;
@@ -29,6 +30,29 @@ public final class Roll {
                     return entry != null && entry.url().equals(url);
                 })
                 .findFirst();
+    }
+
+    /** Why a router that has been serving has no place on the roll. */
+    public enum Absence {
+        RETIRED,
+        /** It joined in the part of the log that a recovery has lost. */
+        FORGOTTEN,
+        /** It joined other controllers, whose state these lack. */
+        STRANGER
+    }
+
+    public static Absence absenceOf(State state, String router, String url) {
+        if (state.routers().containsKey(router)
+                || wasTakenOff(state, router)
+                || wasTakenOff(state, placeBesideNamesake(router, url))
+                || state.audit().changes().size() >= AuditLog.CHANGES_KEPT) {
+            return Absence.RETIRED;
+        }
+        return Recovery.latest(state).isPresent() ? Absence.FORGOTTEN : Absence.STRANGER;
+    }
+
+    private static boolean wasTakenOff(State state, String place) {
+        return state.audit().has(place, "retire_router") || state.audit().has(place, "router_left");
     }
 
     private static String placeBesideNamesake(String router, String url) {
@@ -69,8 +93,7 @@ public final class Roll {
             return Commands.changed(router + " is retired", Epoch.NONE);
         }
         // The audit log tells a repeated command from a mistyped name.
-        if (!draft.state().audit().has(router, "retire_router")
-                && !draft.state().audit().has(router, "router_left")) {
+        if (!wasTakenOff(draft.state(), router)) {
             throw Checks.unknown("router", router);
         }
         return Commands.alreadySo(router + " is already off the roll", Epoch.NONE);

@@ -60,7 +60,8 @@ public final class Views {
                 datasets,
                 state.services(),
                 indexes,
-                List.copyOf(state.policy().tokens().values()));
+                List.copyOf(state.policy().tokens().values()),
+                null);
     }
 
     static Stream<Dataset> routed(State state) {

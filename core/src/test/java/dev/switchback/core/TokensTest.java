@@ -7,11 +7,14 @@ import static dev.switchback.core.Scenario.START;
 import static dev.switchback.core.Scenario.VERIFY;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.switchback.core.state.State;
 import dev.switchback.protocol.access.Keyring;
 import dev.switchback.protocol.access.Role;
 import dev.switchback.protocol.access.Token;
 import dev.switchback.protocol.operator.Command;
 import dev.switchback.protocol.operator.CommandRequest;
+import dev.switchback.protocol.routing.HeldTokens;
+import dev.switchback.protocol.routing.RoutingTable;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -41,6 +44,33 @@ class TokensTest {
         assertThat(accepted(world.run(new Command.RevokeToken("shop")))).isEmpty();
         assertThat(world.reply(new Command.RevokeToken("shop")).changed()).isFalse();
         assertThat(world.problem(new Command.RevokeToken("shpo")).status()).isEqualTo(404);
+    }
+
+    @Test
+    void aRouterEndsWhatARecoveryHasRevivedAndNothingElse() {
+        Scenario world = new Scenario().run(add("shop", Role.APPLICATION));
+        HeldTokens early = held(world.pass(HOUR).run(add("ana", Role.APPLICATION)));
+        State backup = world.pass(HOUR).run(add("third", Role.APPLICATION)).state;
+        HeldTokens late =
+                held(world.pass(HOUR).run(new Command.RevokeToken("ana")).run(rotate("second", Duration.ZERO)));
+        HeldTokens ofOtherControllers =
+                held(new Scenario().pass(Duration.ofDays(1)).join("router"));
+
+        world.state = Recovery.begin(backup, "ann", "restore", "", world.now);
+        for (HeldTokens harmless : List.of(early, ofOtherControllers)) {
+            world.input(new Input.EndRevivedTokens(harmless));
+            assertThat(accepted(world)).containsExactly("ana", "shop", "third");
+        }
+        world.input(new Input.EndRevivedTokens(late));
+        assertThat(accepted(world)).containsExactly("third");
+
+        world.run(add("ana", Role.APPLICATION));
+        assertThat(RevivedTokens.exist(world.state, late)).isFalse();
+    }
+
+    private static HeldTokens held(Scenario world) {
+        RoutingTable table = RevivedTokens.routing(world.state);
+        return new HeldTokens(table.past(), table.tokens());
     }
 
     @Test

@@ -4,6 +4,7 @@ import dev.switchback.node.NodeConfig;
 import dev.switchback.protocol.ApiClient;
 import dev.switchback.protocol.Done;
 import dev.switchback.protocol.ProblemException;
+import dev.switchback.protocol.routing.HeldTokens;
 import dev.switchback.protocol.routing.RouterCall;
 import dev.switchback.protocol.routing.RoutingTable;
 import java.net.URI;
@@ -93,7 +94,7 @@ final class Roll {
     }
 
     private void follow() {
-        boolean inTouch = true;
+        String lastFailure = "";
         while (standing.get() == Standing.JOINING || isServing()) {
             try {
                 if (isServing()) {
@@ -101,16 +102,20 @@ final class Roll {
                 } else {
                     join();
                 }
-                inTouch = true;
+                lastFailure = "";
             } catch (RuntimeException failed) {
+                String failure = failed instanceof ProblemException known
+                                && known.problem().code().equals(RouterCall.UNKNOWN_ROUTER)
+                        ? RouterCall.UNKNOWN_ROUTER
+                        : "out of touch";
                 if (failed instanceof ProblemException known
                         && known.problem().status() == 410
                         && standing.compareAndSet(Standing.ON_ROLL, Standing.RETIRED)) {
                     LOG.warn("{} was retired, and serves nothing more", config.name());
-                } else if (inTouch && standing.get() != Standing.STOPPING) {
+                } else if (!failure.equals(lastFailure) && standing.get() != Standing.STOPPING) {
                     LOG.warn("out of touch with the controllers: {}", failed.getMessage());
                 }
-                inTouch = false;
+                lastFailure = failure;
                 turnToNextController();
             }
         }
@@ -126,11 +131,24 @@ final class Roll {
     private void watch() {
         RouterCall call = call();
         RoutingTable table = controllers.post(RouterCall.WATCH, call, RoutingTable.class, WATCH_TIMEOUT);
-        routes.offer(table);
+        routes.offer(
+                routes.tokensToTellBefore(table).map(held -> tell(held, table)).orElse(table));
         // A controller that is cut off from the others goes on answering, with what it had.
         if (table.revision() < call.revision()
                 || (table.revision() == call.revision() && routes.aheadOfControllers())) {
             turnToNextController();
+        }
+    }
+
+    private RoutingTable tell(HeldTokens held, RoutingTable offered) {
+        try {
+            return controllers.post(HeldTokens.PATH, held, RoutingTable.class, CALL_TIMEOUT);
+        } catch (ProblemException failed) {
+            // A controller of an earlier release does not know the call.
+            if (failed.problem().status() == 404) {
+                return offered;
+            }
+            throw failed;
         }
     }
 

@@ -8,6 +8,7 @@ import dev.switchback.protocol.access.Keyring;
 import dev.switchback.protocol.routing.DatasetRoutes;
 import dev.switchback.protocol.routing.DatasetRoutes.LayoutName;
 import dev.switchback.protocol.routing.DatasetRoutes.ShardRoutes;
+import dev.switchback.protocol.routing.HeldTokens;
 import dev.switchback.protocol.routing.RoutingTable;
 import dev.switchback.protocol.search.IndexRoutes;
 import dev.switchback.protocol.spec.ServiceSpec;
@@ -79,6 +80,10 @@ final class Routes {
      * Takes a later revision whole. Forgetting a learned route costs one more rejection, whereas keeping it could carry
      * it over into another dataset that was adopted under the same name.
      */
+    Optional<HeldTokens> tokensToTellBefore(RoutingTable offered) {
+        return HeldTokens.before(offered, table);
+    }
+
     synchronized void offer(RoutingTable offered) {
         if (offered.revision() > table.revision()) {
             keyring = new Keyring(offered.tokens());
@@ -109,7 +114,8 @@ final class Routes {
         shards.set(shard, new ShardRoutes(held.agents(), merged));
         Map<String, DatasetRoutes> datasets = new HashMap<>(table.datasets());
         datasets.put(dataset, new DatasetRoutes(routes.epoch(), routes.slicing(), routes.layouts(), shards, shapedAt));
-        table = new RoutingTable(table.revision(), datasets, table.services(), table.indexes(), table.tokens());
+        table = new RoutingTable(
+                table.revision(), datasets, table.services(), table.indexes(), table.tokens(), table.past());
         aheadOfControllers = true;
     }
 }

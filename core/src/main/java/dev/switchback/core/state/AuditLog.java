@@ -3,6 +3,8 @@ package dev.switchback.core.state;
 import dev.switchback.protocol.operator.History;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +30,13 @@ public record AuditLog(long count, List<History.Entry> changes, List<History.Ent
     public boolean has(String subject, String action) {
         return history(subject).entries().stream()
                 .anyMatch(entry -> entry.action().equals(action));
+    }
+
+    /** Of the changes alone. */
+    public Optional<History.Entry> latest(String subject, Set<String> actions) {
+        return changes.reversed().stream()
+                .filter(entry -> entry.subject().equals(subject) && actions.contains(entry.action()))
+                .findFirst();
     }
 
     /** The entries about one subject, or all of them. */

@@ -7,7 +7,9 @@ import dev.switchback.lab.job.Operator;
 import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.operator.MigrationStatus;
 import dev.switchback.protocol.operator.MigrationStatus.Phase;
+import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -112,6 +114,33 @@ class ControllersIT extends OperationsScenario {
         awaitRestAt(Phase.WINDOW);
         putUntilAcknowledged(ANN, 2);
         expectPayInBothStores(ANN, "2");
+    }
+
+    @Test
+    void routersOutlastEmptyControllersAndKeepARestoreFromRevivingAToken() {
+        String secret = operator.run("tokens", "add", migration, "--role", "application,viewer").output().replaceFirst("(?s).*(sbt_\\w+).*", "$1");
+        Records revoked = new Records(cluster.fleet().routers().getFirst(), DATASET, secret);
+        await("the token works", () -> revoked.get(ANN).status() == 404);
+        String backup = cluster.file("backup.json", "");
+        operator.run("controllers", "backup", backup);
+        operator.run("tokens", "revoke", migration);
+        await("the token has ended", () -> revoked.get(ANN).status() == 401);
+
+        Stream.of(CONTROLLERS).forEach(cluster::destroy);
+        cluster.restartWhatIsDown();
+        Path log = cluster.folder().resolve("logs/router-0.log");
+        await(
+                "a router has met the empty controllers",
+                () -> Cluster.output(List.of("cat", log.toString())).matches("(?s).*(never heard of|was retired).*"));
+        records.put(ANN, employee(history(1))).expect(201);
+
+        restore(backup);
+        await(
+                "the token is revoked again",
+                () -> operator.run("history", migration).output().contains("revoke_token"));
+        assertThat(operator.run("tokens").output()).doesNotContain(migration);
+        assertThat(revoked.get(ANN).status()).isEqualTo(401);
+        putUntilAcknowledged(ANN, 2);
     }
 
     private void restore(String backup) {

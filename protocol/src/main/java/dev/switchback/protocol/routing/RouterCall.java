@@ -20,6 +20,9 @@ public record RouterCall(String name, String url, Map<String, Epoch> confirmed, 
      */
     public static final String WATCH = "/v1/routers/watch";
 
+    /** The code of the 503 that a watch gets from controllers which have never heard of the router. */
+    public static final String UNKNOWN_ROUTER = "unknown_router";
+
     /** Takes the router off the roll at a clean shutdown, and answers {@code Done}. */
     public static final String LEAVE = "/v1/routers/leave";
 

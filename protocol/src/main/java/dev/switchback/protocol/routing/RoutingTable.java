@@ -3,21 +3,32 @@ package dev.switchback.protocol.routing;
 import dev.switchback.protocol.access.Token;
 import dev.switchback.protocol.search.IndexRoutes;
 import dev.switchback.protocol.spec.ServiceSpec;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * All that a router needs.
  *
  * @param revision grows with each change, and is the same on every controller
+ * @param past an earlier release gives none
  */
 public record RoutingTable(
         long revision,
         Map<String, DatasetRoutes> datasets,
         Map<String, ServiceSpec> services,
         Map<String, IndexRoutes> indexes,
-        List<Token> tokens) {
+        List<Token> tokens,
+        @Nullable Past past) {
+    /**
+     * What lets a router correct controllers that have been recovered.
+     *
+     * @param at a time of their log at which the table was so
+     */
+    public record Past(Instant at, List<String> revokedTokens) {}
+
     /** A controller of the first release leaves {@code services}, {@code indexes} and {@code tokens} out. */
     public RoutingTable {
         services = Objects.requireNonNullElse(services, Map.of());
@@ -30,6 +41,10 @@ public record RoutingTable(
             Map<String, DatasetRoutes> datasets,
             Map<String, ServiceSpec> services,
             Map<String, IndexRoutes> indexes) {
-        this(revision, datasets, services, indexes, List.of());
+        this(revision, datasets, services, indexes, List.of(), null);
+    }
+
+    public RoutingTable with(Past known) {
+        return new RoutingTable(revision, datasets, services, indexes, tokens, known);
     }
 }

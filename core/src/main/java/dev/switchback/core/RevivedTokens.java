@@ -1,0 +1,96 @@
+package dev.switchback.core;
+
+import dev.switchback.core.state.Event;
+import dev.switchback.core.state.Policy;
+import dev.switchback.core.state.State;
+import dev.switchback.protocol.Epoch;
+import dev.switchback.protocol.access.Token;
+import dev.switchback.protocol.operator.History;
+import dev.switchback.protocol.routing.HeldTokens;
+import dev.switchback.protocol.routing.RoutingTable;
+import java.time.Instant;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.BinaryOperator;
+
+/** A recovery can lose a revocation or a rotation. A router that has kept running knows what had become of each token. */
+public final class RevivedTokens {
+    private static final Set<String> GIVING_A_SECRET = Set.of("add_token", "rotate_token");
+    private static final String REVOKED = "revoke_token";
+    private static final Comparator<Token.Secret> BY_END =
+            Comparator.comparing(secret -> Objects.requireNonNullElse(secret.until(), Instant.MAX));
+
+    private RevivedTokens() {}
+
+    /** The routing table, with what a router will need for this. */
+    public static RoutingTable routing(State state) {
+        List<String> revoked = state.audit().changes().stream()
+                .filter(entry -> entry.action().equals(REVOKED))
+                .map(History.Entry::subject)
+                .distinct()
+                .toList();
+        return Views.routing(state).with(new RoutingTable.Past(state.at(), revoked));
+    }
+
+    public static boolean exist(State state, HeldTokens held) {
+        return !corrected(state, held).equals(state.policy().tokens());
+    }
+
+    static void end(Draft draft, HeldTokens held) {
+        Policy policy = draft.state().policy();
+        Map<String, Token> corrected = corrected(draft.state(), held);
+        if (corrected.equals(policy.tokens())) {
+            return;
+        }
+        draft.emit(new Event.PolicySet(policy.withTokens(corrected)));
+        for (Token revived : new TreeMap<>(policy.tokens()).values()) {
+            Token now = corrected.get(revived.name());
+            if (!revived.equals(now)) {
+                draft.audit(
+                        Draft.CONTROLLER,
+                        now == null ? REVOKED : "secret_ended",
+                        revived.name(),
+                        Epoch.NONE,
+                        "a router had seen a secret of token " + revived.name() + " end before the recovery");
+            }
+        }
+    }
+
+    /** It only ever takes away, so routers may speak in any order. */
+    private static Map<String, Token> corrected(State state, HeldTokens held) {
+        Map<String, Token> tokens = new TreeMap<>(state.policy().tokens());
+        Recovery.latest(state).ifPresent(recovery -> {
+            for (Token token : state.policy().tokens().values()) {
+                boolean routerKnowsBetter = state.audit().latest(token.name(), GIVING_A_SECRET).stream()
+                        .allMatch(given -> given.number() < recovery.number()
+                                && given.at().isBefore(held.past().at()));
+                if (routerKnowsBetter) {
+                    List<Token.Secret> left = secretsLeft(token, held);
+                    tokens.compute(
+                            token.name(), (name, _) -> left.isEmpty() ? null : new Token(name, token.roles(), left));
+                }
+            }
+        });
+        return tokens;
+    }
+
+    /** That a router lacks a token proves nothing: it may have joined controllers that were started on empty folders. */
+    private static List<Token.Secret> secretsLeft(Token token, HeldTokens held) {
+        Token later = held.tokens().stream()
+                .filter(each -> each.name().equals(token.name()))
+                .findAny()
+                .orElse(null);
+        if (later == null) {
+            return held.past().revokedTokens().contains(token.name()) ? List.of() : token.secrets();
+        }
+        return token.secrets().stream()
+                .flatMap(secret -> later.secrets().stream()
+                        .filter(theirs -> theirs.hash().equals(secret.hash()))
+                        .map(theirs -> BinaryOperator.minBy(BY_END).apply(secret, theirs)))
+                .toList();
+    }
+}
