@@ -9,6 +9,7 @@ import dev.switchback.protocol.orders.AdoptionCheck;
 import dev.switchback.protocol.orders.AgentCall;
 import dev.switchback.protocol.orders.AgentReport;
 import dev.switchback.protocol.orders.DatasetOrders;
+import dev.switchback.protocol.orders.HeldAddresses;
 import dev.switchback.protocol.orders.Orders;
 import java.net.URI;
 import java.time.Duration;
@@ -27,6 +28,7 @@ import org.slf4j.LoggerFactory;
 final class ControllerLink implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(ControllerLink.class);
     private static final Duration REPORT_TIMEOUT = Duration.ofSeconds(2);
+    private static final Duration WATCH_TIMEOUT = AgentCall.WATCH_WAIT.multipliedBy(3);
 
     private final NodeConfig config;
     private final List<String> near;
@@ -38,7 +40,7 @@ final class ControllerLink implements AutoCloseable {
     private final Map<URI, ReportLine> unlisted = new HashMap<>();
     private volatile @Nullable URI leader;
     private volatile long leaderHeardNanos = System.nanoTime();
-    private long revision;
+    private volatile Orders held = new Orders(0, List.of(), List.of());
     private boolean connected = true;
 
     ControllerLink(NodeConfig config, List<String> near, Shards shards, Signal news) {
@@ -81,7 +83,11 @@ final class ControllerLink implements AutoCloseable {
 
     private void watch(ApiClient controller) throws InterruptedException {
         try {
-            accept(controller.post(AgentCall.WATCH, call(), Orders.class, AgentCall.WATCH_WAIT.multipliedBy(3)));
+            Orders offered = controller.post(AgentCall.WATCH, call(), Orders.class, WATCH_TIMEOUT);
+            accept(HeldAddresses.before(offered, held)
+                    .flatMap(addresses ->
+                            controller.postIfKnown(HeldAddresses.PATH, addresses, Orders.class, WATCH_TIMEOUT))
+                    .orElse(offered));
         } catch (ProblemException e) {
             noteFailure(e);
             Thread.sleep(AgentReport.INTERVAL);
@@ -89,12 +95,12 @@ final class ControllerLink implements AutoCloseable {
     }
 
     private synchronized AgentCall call() {
-        return new AgentCall(config.name(), config.listen().toString(), near, revision, AgentCall.RELEASE);
+        return new AgentCall(config.name(), config.listen().toString(), near, held.revision(), AgentCall.RELEASE);
     }
 
     private synchronized void accept(Orders orders) {
-        if (orders.revision() > revision || !shards.hasOrders()) {
-            revision = orders.revision();
+        if (orders.revision() > held.revision() || !shards.hasOrders()) {
+            held = orders;
             shards.obey(orders);
         }
     }

@@ -1,6 +1,8 @@
 package dev.switchback.controller;
 
 import java.time.Duration;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.function.LongSupplier;
 
 /**
@@ -16,12 +18,26 @@ final class DiskWatch {
     private long lastFlushed;
     private long wellAtNanos;
 
+    /** When each end of the log was first seen, of those that have yet to be flushed. */
+    private final NavigableMap<Long, Long> waitingSinceNanos = new TreeMap<>();
+
     /** The first two give the log's last index of each kind. */
     DiskWatch(LongSupplier appended, LongSupplier flushed, LongSupplier nanos) {
         this.appended = appended;
         this.flushed = flushed;
         this.nanos = nanos;
         this.wellAtNanos = nanos.getAsLong();
+    }
+
+    /** Whether an entry has waited this long for the disk, though that may be making its way. It must be asked often. */
+    synchronized boolean hasHeldUp(Duration time) {
+        long now = nanos.getAsLong();
+        boolean heldUp = waitingSinceNanos.values().stream().anyMatch(since -> now - since > time.toNanos());
+        long last = appended.getAsLong();
+        waitingSinceNanos.tailMap(last, false).clear();
+        waitingSinceNanos.putIfAbsent(last, now);
+        waitingSinceNanos.headMap(flushed.getAsLong(), true).clear();
+        return heldUp;
     }
 
     /** It must be asked often, or an entry that has only just come would seem to have waited since the last time. */

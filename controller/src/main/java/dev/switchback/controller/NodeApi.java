@@ -1,9 +1,9 @@
 package dev.switchback.controller;
 
+import dev.switchback.core.Addresses;
 import dev.switchback.core.Input;
 import dev.switchback.core.RevivedTokens;
 import dev.switchback.core.Roll;
-import dev.switchback.core.Views;
 import dev.switchback.core.state.Agent;
 import dev.switchback.core.state.Dataset;
 import dev.switchback.core.state.RollEntry;
@@ -16,6 +16,7 @@ import dev.switchback.protocol.orders.AdoptionCheck;
 import dev.switchback.protocol.orders.AgentCall;
 import dev.switchback.protocol.orders.AgentReport;
 import dev.switchback.protocol.orders.DatasetOrders;
+import dev.switchback.protocol.orders.HeldAddresses;
 import dev.switchback.protocol.orders.Orders;
 import dev.switchback.protocol.routing.HeldTokens;
 import dev.switchback.protocol.routing.RouterCall;
@@ -47,7 +48,9 @@ final class NodeApi {
             RevivedTokens::routing,
             revision -> new RoutingTable(revision, Map.of(), Map.of(), Map.of()));
     private final Feed orders = new Feed(
-            state -> state.revisions().orders(), Views::orders, revision -> new Orders(revision, List.of(), List.of()));
+            state -> state.revisions().orders(),
+            Addresses::orders,
+            revision -> new Orders(revision, List.of(), List.of()));
 
     NodeApi(
             NodeServer server,
@@ -71,6 +74,7 @@ final class NodeApi {
         post(router, RouterCall.WATCH, RouterCall.class, this::watchRoutes);
         post(router, RouterCall.LEAVE, RouterCall.class, this::leave);
         post(router, HeldTokens.PATH, HeldTokens.class, this::endRevivedTokens);
+        post(router, HeldAddresses.PATH, HeldAddresses.class, this::recallAddresses);
         post(router, AgentCall.WATCH, AgentCall.class, this::watchOrders);
         // Most reports are all but empty and none waits for anything, so a thread of its own would be most of its cost.
         router.post(AgentReport.PATH)
@@ -149,6 +153,14 @@ final class NodeApi {
                 RevivedTokens.exist(state, held)
                         ? quorum.after(new Proposal(new Input.EndRevivedTokens(held), null))
                         : state);
+    }
+
+    private Object recallAddresses(HeldAddresses held) {
+        State state = quorum.read(null);
+        return orders.of(
+                Addresses.forgotten(state, held).isEmpty()
+                        ? state
+                        : quorum.after(new Proposal(new Input.RecallAddresses(held), null)));
     }
 
     private static boolean confirmsMore(RouterCall call, RollEntry entry) {

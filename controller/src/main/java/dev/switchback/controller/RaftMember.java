@@ -200,12 +200,12 @@ final class RaftMember implements AutoCloseable {
     }
 
     void stepDownIfStalled() {
-        boolean hangs = diskHangs() && info.isLeader();
+        boolean hangs = (disk.hasHeldUp(COMMIT_WAIT) || diskHangs()) && info.isLeader();
         if (hangs || watch.isStalled()) {
             LOG.warn(
                     "{} {}, so it steps down",
                     server.getId(),
-                    hangs ? "cannot write its log" : "has no sender for one of its voters");
+                    hangs ? "cannot write its log in time" : "has no sender for one of its voters");
             await(() -> server.transferLeadershipAsync(new TransferLeadershipRequest(
                     client, server.getId(), group, calls.incrementAndGet(), null, COMMIT_WAIT.toMillis())));
         }

@@ -2,6 +2,9 @@ package dev.switchback.controller;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 
@@ -14,6 +17,19 @@ class DiskWatchTest {
     private boolean hangsAfterTheLimit() {
         nanos.addAndGet(DiskWatch.LIMIT.toNanos() + 1);
         return watch.hangs();
+    }
+
+    @Test
+    void aDiskThatIsOnlySlowHoldsUpTheEntryThatCameDuringItsLastFlush() {
+        List<Boolean> heldUp = new ArrayList<>();
+        for (int second = 0; second < 6; second++) {
+            appended.set(Math.min(second + 1, 2));
+            flushed.set(second / 2);
+            heldUp.add(watch.hasHeldUp(Duration.ofMillis(2500)));
+            assertThat(watch.hangs()).isFalse();
+            nanos.addAndGet(Duration.ofSeconds(1).toNanos());
+        }
+        assertThat(heldUp).containsExactly(false, false, false, false, true, false);
     }
 
     @Test

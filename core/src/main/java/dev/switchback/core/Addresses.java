@@ -7,12 +7,16 @@ import dev.switchback.core.state.State;
 import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.ProblemException;
 import dev.switchback.protocol.operator.Command;
+import dev.switchback.protocol.orders.HeldAddresses;
+import dev.switchback.protocol.orders.Orders;
 import dev.switchback.protocol.spec.Link;
 import dev.switchback.protocol.spec.StoreSpec;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
+import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -21,6 +25,7 @@ import java.util.stream.Stream;
 /** Changing a shard's URL. Whatever server answers there has a run of its own, so it is readmitted as after a restart. */
 public final class Addresses {
     private static final Pattern HOSTS_AND_DATABASE = Pattern.compile("://(?:[^@/]*@)?([^/?]*)([^?]*)");
+    private static final String READDRESS = "readdress";
 
     private Addresses() {}
 
@@ -32,6 +37,12 @@ public final class Addresses {
         String url() {
             return store.shards().get(shard);
         }
+
+        StoreSpec storeWith(String url) {
+            List<String> urls = new ArrayList<>(store.shards());
+            urls.set(shard, url);
+            return new StoreSpec(store.name(), List.copyOf(urls));
+        }
     }
 
     static Outcome change(Draft draft, Command.Readdress command) {
@@ -39,9 +50,7 @@ public final class Addresses {
         if (shard.url().equals(command.url())) {
             return Commands.alreadySo(shard.name() + " is already at " + command.url(), Epoch.NONE);
         }
-        List<String> urls = new ArrayList<>(shard.store().shards());
-        urls.set(shard.shard(), command.url());
-        StoreSpec store = new StoreSpec(shard.store().name(), List.copyOf(urls));
+        StoreSpec store = shard.storeWith(command.url());
         Checks.store(store);
         all(draft.state())
                 .filter(other -> other.store().equals(shard.store()) || isInUse(draft.state(), other.store()))
@@ -58,6 +67,35 @@ public final class Addresses {
                 .filter(dataset -> dataset.store().equals(store) && !dataset.moving())
                 .forEach(dataset -> Recovery.forgetAddress(draft, dataset, shard.shard()));
         return Commands.changed(shard.name() + " is now at " + command.url(), Epoch.NONE);
+    }
+
+    /** The orders, with what an agent will need for {@link #recall}. */
+    public static Orders orders(State state) {
+        return Views.orders(state).with(Recovery.pastOf(state, READDRESS));
+    }
+
+    /** The commands that a recovery has lost, by the word of an agent that has kept running. */
+    public static List<Command.Readdress> forgotten(State state, HeldAddresses held) {
+        return all(state)
+                .filter(shard -> !shard.url().equals(held.urls().getOrDefault(shard.name(), shard.url()))
+                        && Recovery.isOutdatedBy(held.past(), state, shard.name(), Set.of(READDRESS))
+                        && Recovery.isOutdatedBy(
+                                held.past(), state, shard.store().name(), Set.of("define_store")))
+                .map(shard -> new Command.Readdress(
+                        shard.name(), Objects.requireNonNull(held.urls().get(shard.name()))))
+                .toList();
+    }
+
+    static void recall(Draft draft, HeldAddresses held) {
+        for (Command.Readdress lost : forgotten(draft.state(), held)) {
+            draft.emit(new Event.Readdressed(find(draft.state(), lost.shard()).storeWith(lost.url())));
+            draft.audit(
+                    Draft.CONTROLLER,
+                    READDRESS,
+                    lost.shard(),
+                    Epoch.NONE,
+                    lost.shard() + " is now at " + lost.url() + ", as an agent had it before the recovery");
+        }
     }
 
     /** Two primaries would each take some of the writes, so a server that still answers may not be left behind. */

@@ -6,6 +6,7 @@ import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.LayoutId;
 import dev.switchback.protocol.operator.CommandRequest;
 import dev.switchback.protocol.orders.AgentCall;
+import dev.switchback.protocol.orders.HeldAddresses;
 import dev.switchback.protocol.orders.ShardReport;
 import dev.switchback.protocol.routing.HeldTokens;
 import dev.switchback.protocol.search.IndexPlan;
@@ -71,6 +72,8 @@ public sealed interface Input {
     record Confirm(Map<String, Map<String, Epoch>> routers) implements Input {}
 
     record EndRevivedTokens(HeldTokens held) implements Input {}
+
+    record RecallAddresses(HeldAddresses held) implements Input {}
 
     /** Changes nothing; it lets a read pass through the log. */
     record Read() implements Input {}

@@ -12,6 +12,7 @@ import dev.switchback.core.state.State;
 import dev.switchback.protocol.Blocker;
 import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.LayoutId;
+import dev.switchback.protocol.Past;
 import dev.switchback.protocol.Route;
 import dev.switchback.protocol.operator.History;
 import dev.switchback.protocol.orders.DatasetOrders;
@@ -47,6 +48,26 @@ public final class Recovery {
     /** The audit entry of the latest one, as far back as the log goes. */
     static Optional<History.Entry> latest(State state) {
         return state.audit().latest(SUBJECT, ACTIONS);
+    }
+
+    /** What a node needs in order to tell later controllers which subjects had been through this. */
+    static Past pastOf(State state, String action) {
+        return new Past(
+                state.at(),
+                state.audit().changes().stream()
+                        .filter(entry -> entry.action().equals(action))
+                        .map(History.Entry::subject)
+                        .distinct()
+                        .toList());
+    }
+
+    /** Whether the last of these that the subject has been through came with a recovery, from before the node's time. */
+    static boolean isOutdatedBy(Past past, State state, String subject, Set<String> actions) {
+        return latest(state)
+                .filter(recovery -> state.audit().latest(subject, actions).stream()
+                        .allMatch(last ->
+                                last.number() < recovery.number() && last.at().isBefore(past.at())))
+                .isPresent();
     }
 
     /** The state with which the controllers start again. */

@@ -5,7 +5,6 @@ import dev.switchback.core.state.Policy;
 import dev.switchback.core.state.State;
 import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.access.Token;
-import dev.switchback.protocol.operator.History;
 import dev.switchback.protocol.routing.HeldTokens;
 import dev.switchback.protocol.routing.RoutingTable;
 import java.time.Instant;
@@ -28,12 +27,7 @@ public final class RevivedTokens {
 
     /** The routing table, with what a router will need for this. */
     public static RoutingTable routing(State state) {
-        List<String> revoked = state.audit().changes().stream()
-                .filter(entry -> entry.action().equals(REVOKED))
-                .map(History.Entry::subject)
-                .distinct()
-                .toList();
-        return Views.routing(state).with(new RoutingTable.Past(state.at(), revoked));
+        return Views.routing(state).with(Recovery.pastOf(state, REVOKED));
     }
 
     public static boolean exist(State state, HeldTokens held) {
@@ -63,29 +57,22 @@ public final class RevivedTokens {
     /** It only ever takes away, so routers may speak in any order. */
     private static Map<String, Token> corrected(State state, HeldTokens held) {
         Map<String, Token> tokens = new TreeMap<>(state.policy().tokens());
-        Recovery.latest(state).ifPresent(recovery -> {
-            for (Token token : state.policy().tokens().values()) {
-                boolean routerKnowsBetter = state.audit().latest(token.name(), GIVING_A_SECRET).stream()
-                        .allMatch(given -> given.number() < recovery.number()
-                                && given.at().isBefore(held.past().at()));
-                if (routerKnowsBetter) {
-                    List<Token.Secret> left = secretsLeft(token, held);
-                    tokens.compute(
-                            token.name(), (name, _) -> left.isEmpty() ? null : new Token(name, token.roles(), left));
-                }
+        for (Token token : state.policy().tokens().values()) {
+            if (Recovery.isOutdatedBy(held.past(), state, token.name(), GIVING_A_SECRET)) {
+                List<Token.Secret> left = secretsLeft(token, held);
+                tokens.compute(token.name(), (name, _) -> left.isEmpty() ? null : new Token(name, token.roles(), left));
             }
-        });
+        }
         return tokens;
     }
 
-    /** That a router lacks a token proves nothing: it may have joined controllers that were started on empty folders. */
     private static List<Token.Secret> secretsLeft(Token token, HeldTokens held) {
         Token later = held.tokens().stream()
                 .filter(each -> each.name().equals(token.name()))
                 .findAny()
                 .orElse(null);
         if (later == null) {
-            return held.past().revokedTokens().contains(token.name()) ? List.of() : token.secrets();
+            return held.past().changed().contains(token.name()) ? List.of() : token.secrets();
         }
         return token.secrets().stream()
                 .flatMap(secret -> later.secrets().stream()

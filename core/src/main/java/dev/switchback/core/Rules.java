@@ -49,6 +49,7 @@ public final class Rules {
                 case Input.Leave leave -> Roll.leave(draft, leave);
                 case Input.Confirm confirm -> Roll.confirm(draft, confirm.routers());
                 case Input.EndRevivedTokens told -> RevivedTokens.end(draft, told.held());
+                case Input.RecallAddresses told -> Addresses.recall(draft, told.held());
                 case Input.Read _ -> {}
             }
         } catch (ProblemException refusal) {

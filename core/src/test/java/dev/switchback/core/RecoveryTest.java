@@ -13,6 +13,8 @@ import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.operator.Command;
 import dev.switchback.protocol.operator.MigrationStatus.Phase;
 import dev.switchback.protocol.orders.DatasetOrders;
+import dev.switchback.protocol.orders.HeldAddresses;
+import dev.switchback.protocol.orders.Orders;
 import dev.switchback.protocol.orders.ShardReport;
 import java.time.Duration;
 import java.util.List;
@@ -41,6 +43,28 @@ class RecoveryTest {
         assertThat(scenario.status().epoch()).isGreaterThan(lost);
         assertThat(scenario.status().slicesCutOver())
                 .isEqualTo(scenario.status().slices() / 3);
+    }
+
+    @Test
+    void anAgentTellsOfAReaddressThatWasLostAndOfNoOther() {
+        Scenario scenario = Scenario.adopted().run(new Command.Readdress("main-1", "postgresql://early/db"));
+        Orders stale = Addresses.orders(scenario.pass(Duration.ofHours(1)).join("router").state);
+        State backup =
+                scenario.pass(Duration.ofHours(1)).run(new Command.Readdress("main-1", "postgresql://known/db")).state;
+        Orders latest = Addresses.orders(
+                scenario.pass(Duration.ofHours(1)).run(new Command.Readdress("main-0", "postgresql://lost/db")).state);
+        assertThat(Addresses.forgotten(
+                        scenario.state, HeldAddresses.before(latest, stale).orElseThrow()))
+                .isEmpty();
+
+        Orders restored = Addresses.orders(restore(scenario, backup).state);
+        for (Orders held : List.of(stale, latest)) {
+            scenario.input(new Input.RecallAddresses(
+                    HeldAddresses.before(restored, held).orElseThrow()));
+        }
+
+        assertThat(scenario.orders().store().shards())
+                .containsExactly("postgresql://lost/db", "postgresql://known/db", "postgresql://c/db");
     }
 
     @Test

@@ -131,24 +131,13 @@ final class Roll {
     private void watch() {
         RouterCall call = call();
         RoutingTable table = controllers.post(RouterCall.WATCH, call, RoutingTable.class, WATCH_TIMEOUT);
-        routes.offer(
-                routes.tokensToTellBefore(table).map(held -> tell(held, table)).orElse(table));
+        routes.offer(routes.tokensToTellBefore(table)
+                .flatMap(held -> controllers.postIfKnown(HeldTokens.PATH, held, RoutingTable.class, CALL_TIMEOUT))
+                .orElse(table));
         // A controller that is cut off from the others goes on answering, with what it had.
         if (table.revision() < call.revision()
                 || (table.revision() == call.revision() && routes.aheadOfControllers())) {
             turnToNextController();
-        }
-    }
-
-    private RoutingTable tell(HeldTokens held, RoutingTable offered) {
-        try {
-            return controllers.post(HeldTokens.PATH, held, RoutingTable.class, CALL_TIMEOUT);
-        } catch (ProblemException failed) {
-            // A controller of an earlier release does not know the call.
-            if (failed.problem().status() == 404) {
-                return offered;
-            }
-            throw failed;
         }
     }
 

@@ -118,7 +118,9 @@ class ControllersIT extends OperationsScenario {
 
     @Test
     void routersOutlastEmptyControllersAndKeepARestoreFromRevivingAToken() {
-        String secret = operator.run("tokens", "add", migration, "--role", "application,viewer").output().replaceFirst("(?s).*(sbt_\\w+).*", "$1");
+        String secret = operator.run("tokens", "add", migration, "--role", "application,viewer")
+                .output()
+                .replaceFirst("(?s).*(sbt_\\w+).*", "$1");
         Records revoked = new Records(cluster.fleet().routers().getFirst(), DATASET, secret);
         await("the token works", () -> revoked.get(ANN).status() == 404);
         String backup = cluster.file("backup.json", "");

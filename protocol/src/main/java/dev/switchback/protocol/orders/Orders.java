@@ -1,11 +1,26 @@
 package dev.switchback.protocol.orders;
 
+import dev.switchback.protocol.Past;
 import dev.switchback.protocol.search.IndexOrders;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The desired state of every dataset, the same for all agents.
  *
  * @param revision grows with each change, and is the same on every controller
+ * @param past an earlier release gives none
  */
-public record Orders(long revision, List<DatasetOrders> datasets, List<IndexOrders> indexes) {}
+public record Orders(
+        long revision,
+        List<DatasetOrders> datasets,
+        List<IndexOrders> indexes,
+        @Nullable Past past) {
+    public Orders(long revision, List<DatasetOrders> datasets, List<IndexOrders> indexes) {
+        this(revision, datasets, indexes, null);
+    }
+
+    public Orders with(Past known) {
+        return new Orders(revision, datasets, indexes, known);
+    }
+}

@@ -1,5 +1,6 @@
 package dev.switchback.protocol.routing;
 
+import dev.switchback.protocol.Past;
 import dev.switchback.protocol.access.Token;
 import java.util.List;
 import java.util.Optional;
@@ -10,7 +11,7 @@ import java.util.stream.Collectors;
  * All the tokens that there were at a time, as a router holds them. Recovered controllers may have forgotten a
  * revocation, so it posts this before it takes up a secret that it lacks. The reply is the current {@link RoutingTable}.
  */
-public record HeldTokens(RoutingTable.Past past, List<Token> tokens) {
+public record HeldTokens(Past past, List<Token> tokens) {
     public static final String PATH = "/v1/routers/tokens";
 
     /** Present if the offered table is later, and has a secret that the held one lacks, or ends otherwise. */

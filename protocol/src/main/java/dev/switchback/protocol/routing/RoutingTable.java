@@ -1,9 +1,9 @@
 package dev.switchback.protocol.routing;
 
+import dev.switchback.protocol.Past;
 import dev.switchback.protocol.access.Token;
 import dev.switchback.protocol.search.IndexRoutes;
 import dev.switchback.protocol.spec.ServiceSpec;
-import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -22,13 +22,6 @@ public record RoutingTable(
         Map<String, IndexRoutes> indexes,
         List<Token> tokens,
         @Nullable Past past) {
-    /**
-     * What lets a router correct controllers that have been recovered.
-     *
-     * @param at a time of their log at which the table was so
-     */
-    public record Past(Instant at, List<String> revokedTokens) {}
-
     /** A controller of the first release leaves {@code services}, {@code indexes} and {@code tokens} out. */
     public RoutingTable {
         services = Objects.requireNonNullElse(services, Map.of());

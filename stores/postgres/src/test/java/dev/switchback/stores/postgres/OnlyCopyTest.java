@@ -66,6 +66,19 @@ class OnlyCopyTest {
     }
 
     @Test
+    void afterARestoreInOneTransactionItKeepsAllOfThem() throws SQLException {
+        try (Rig rig = new Rig(JOBS, OF_JOBS).adopt()) {
+            rig.migrate(toTasks("CREATE TABLE moods (name text)"));
+            // As pg_restore --single-transaction does, this writes the tables' types and the rows at once.
+            rig.database.alter("""
+                    ALTER TABLE switchback_things.versions RENAME TO dumped; ALTER TABLE switchback_things.dumped RENAME TO versions;
+                    ALTER TABLE moods RENAME TO dumped; ALTER TABLE dumped RENAME TO moods; INSERT INTO moods VALUES ('sad')""");
+
+            assertThat(kept(rig.discard().database, "fields ->> 'name'")).containsExactly("public.moods sad");
+        }
+    }
+
+    @Test
     void removingASplitKeepsTheNewRowsOfARecordThatDiffers() throws SQLException {
         try (Rig rig = new Rig(JOBS, OF_JOBS).adopt().migrate(toTasks(""))) {
             rig.database.alter(pastOurTriggers("tasks", "UPDATE tasks SET tries = 7 WHERE id = 2"));

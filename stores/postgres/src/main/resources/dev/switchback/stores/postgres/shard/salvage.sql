@@ -91,7 +91,9 @@ WHERE list.keys IS NOT NULL AND key <> '{}'
 
 -- name: of_other_tables
 -- Those that the plan made beside its layout. The rows that it put there itself are of the transaction that made the table's type.
-SELECT c.oid::regclass, 'its table is in no layout', format('t.xmin <> %L', y.xmin)
+-- That tells nothing after a restore in one transaction, which has made our own tables too.
+SELECT c.oid::regclass, 'its table is in no layout',
+       CASE WHEN y.xmin = (SELECT xmin FROM pg_type WHERE typrelid = to_regclass(${stateName} || '.versions')) THEN 'true' ELSE format('t.xmin <> %L', y.xmin) END
 FROM unnest(${tables}) name JOIN pg_class c ON c.oid = to_regclass(name) AND NOT c.relispartition JOIN pg_type y ON y.oid = c.reltype
 
 -- name: of_repairs
