@@ -69,11 +69,22 @@ final class LinkSteps {
     }
 
     /** @param served false after a readmit, and where an agent has stopped half way */
-    private void contract(boolean served) {
+    private void contract(boolean served) throws InterruptedException {
         if (served) {
             old.side().outwaitReaders(attempt);
         }
-        try (Fences.Hold held = next.fences().hold(served ? attempt : attempt.insisting())) {
+        LockAttempt locks = served ? attempt : attempt.insisting();
+        // There is no way back, so a write that can be neither carried nor undone must not bar the way on.
+        boolean drains = served && next.courier().trouble().isEmpty();
+        if (drains) {
+            next.courier().drain();
+        }
+        try (Fences.Hold held = next.fences().hold(locks)) {
+            if (drains) {
+                // The writes in flight get the old store's word, and every later one meets its rules in the new store.
+                next.courier().drain();
+            }
+            held.fences().takeOverRules(locks);
             // Once the old store has passed the epoch, it vouches for no read and serves no list.
             requireAt(old.fences().close(everySlice(), attempt), everySlice());
             old.side().shutOutReaders();
@@ -157,6 +168,7 @@ final class LinkSteps {
         ofNew = next.fences().endReadmit(epoch, ofOld);
         ofOld = old.fences().endReadmit(epoch, ofNew);
         if (contracting) {
+            next.fences().takeOverRules(locks);
             old.side().shutOutReaders();
         }
         open(next.fences(), owedTo(next, ofNew), contracting ? Fences.Occasion.CONTRACT : Fences.Occasion.READMIT);

@@ -156,6 +156,9 @@ record MemoryFences(MemorySide side) implements Fences {
     public void learnSequences(Standing otherLink) {}
 
     @Override
+    public void takeOverRules(LockAttempt attempt) {}
+
+    @Override
     public Standing contract(Epoch epoch, LockAttempt attempt) {
         List<Disk.Fence> fences = validFences();
         if (!fences.isEmpty()

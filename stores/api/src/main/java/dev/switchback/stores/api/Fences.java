@@ -75,6 +75,9 @@ public interface Fences {
     /** In the old store, takes over what another link knows of the new store's sequences. */
     void learnSequences(Standing otherLink);
 
+    /** Gives the new store the rules that the old one has enforced for it. Under a hold, they commit with the step that ends it. */
+    void takeOverRules(LockAttempt attempt);
+
     /** Has the new store serve alone, if it is the authority. */
     Standing contract(Epoch epoch, LockAttempt attempt);
 }

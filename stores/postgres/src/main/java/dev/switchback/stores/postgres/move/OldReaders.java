@@ -1,5 +1,6 @@
 package dev.switchback.stores.postgres.move;
 
+import dev.switchback.protocol.LayoutId;
 import dev.switchback.stores.api.LockAttempt;
 import dev.switchback.stores.postgres.catalog.Shelf;
 import dev.switchback.stores.postgres.jdbc.Session;
@@ -20,9 +21,11 @@ record OldReaders(Site site) {
                         session.begin("").commit(site.lockExisting(session, tables, Site.LockMode.EVERYONE, attempt)));
     }
 
-    void shutOut() {
+    void shutOut(LayoutId move) {
         try (Session session = site.server().foreground()) {
-            session.begin("").commit(Shelf.ifAllowed(site.names().scope().render("move/move_readers#shut_out")));
+            session.begin("")
+                    .commit(Shelf.ifAllowed(
+                            site.names().scope().with("layout", move).render("move/move_readers#shut_out")));
         }
     }
 }

@@ -9,6 +9,7 @@ import dev.switchback.stores.postgres.codegen.Arrivals;
 import dev.switchback.stores.postgres.jdbc.Parcels;
 import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.model.Move;
+import dev.switchback.stores.postgres.shard.LateRules;
 import dev.switchback.stores.postgres.shard.Site;
 import dev.switchback.stores.postgres.sql.Scope;
 import dev.switchback.stores.postgres.sql.Sql;
@@ -149,6 +150,19 @@ public final class PostgresFences implements Fences {
     @Override
     public void learnSequences(Standing otherLink) {
         step("note_sequences(?, ?::bigint[])", link, otherLink.peerSequences());
+    }
+
+    @Override
+    public void takeOverRules(LockAttempt attempt) {
+        LateRules rules = new LateRules(site, move);
+        if (holding != null) {
+            rules.add(holding, attempt);
+            return;
+        }
+        try (Session session = site.server().foreground()) {
+            rules.add(session.begin(""), attempt);
+            session.commit("");
+        }
     }
 
     @Override

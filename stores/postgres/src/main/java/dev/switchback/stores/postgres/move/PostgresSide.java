@@ -97,7 +97,7 @@ public record PostgresSide(Site site, Move move, int link) implements Side {
 
     @Override
     public void shutOutReaders() {
-        new OldReaders(site).shutOut();
+        new OldReaders(site).shutOut(move.layout().id());
     }
 
     @Override

@@ -25,7 +25,7 @@ public final class MoveEnding {
     private static final Pattern TRIGGER_AS_PLANNED = Pattern.compile(
             "DO \\$switchback\\$ BEGIN\\s+IF EXISTS \\(SELECT FROM pg_trigger .*?END \\$switchback\\$;",
             Pattern.DOTALL);
-    private static final String TO_ITS_END = " (?:[^;'\"]++|'[^']*+'|\"[^\"]*+\")*+;";
+    static final String TO_ITS_END = " (?:[^;'\"]++|'[^']*+'|\"[^\"]*+\")*+;";
 
     private MoveEnding() {}
 

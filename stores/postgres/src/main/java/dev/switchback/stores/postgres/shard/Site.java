@@ -43,9 +43,19 @@ public record Site(Server server, Names names, Slicing slicing, int index) {
 
     /** The same, with statements that take other locks just before. */
     String lock(String first, List<String> tables, LockMode mode, LockAttempt attempt) {
+        return lock(names.scope().render("shard/locks#own_calls"), first, tables, mode, attempt);
+    }
+
+    /** For a step that may hold the fence, at which our own calls wait with their share of the structure lock. */
+    String lockOnlyTables(List<String> tables, LockMode mode, LockAttempt attempt) {
+        return lock("", "", tables, mode, attempt);
+    }
+
+    private String lock(String ownCalls, String first, List<String> tables, LockMode mode, LockAttempt attempt) {
         Scope scope = inOrder(tables, attempt);
         return scope.render("shard/locks#weakly") + "\n"
                 + scope.with("waitMillis", attempt.patience().toMillis())
+                        .with("ownCalls", ownCalls)
                         .with("mode", mode.sql)
                         .with("stopsReaders", mode == LockMode.EVERYONE)
                         .with("holding", !first.isBlank())

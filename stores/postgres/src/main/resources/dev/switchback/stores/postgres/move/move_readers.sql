@@ -10,8 +10,11 @@ BEGIN
   IF to_regclass(${codeName} || '.redefined') IS NULL OR to_regnamespace(${moveName}) IS NULL THEN
     RETURN;
   END IF;
-  -- The server's links take turns.
-  PERFORM FROM ${move}.move FOR UPDATE;
+  -- The server's links take turns. A call that comes late must leave a later move's tables alone.
+  PERFORM FROM ${move}.move WHERE is_old AND layout <= ${layout} FOR UPDATE;
+  IF NOT FOUND THEN
+    RETURN;
+  END IF;
   FOR _revoke IN
     SELECT DISTINCT format('REVOKE SELECT ON %s FROM %s CASCADE', c.oid::regclass, CASE x.grantee WHEN 0 THEN 'PUBLIC' ELSE x.grantee::regrole::text END)
     FROM ${state}.state s, unnest(s.tables) name,

@@ -5,13 +5,16 @@
 SET LOCAL lock_timeout = '3s';
 LOCK TABLE ${tables} IN SHARE UPDATE EXCLUSIVE MODE;
 
+-- name: own_calls
+-- Our own calls take the structure lock before any table, so none of them is left holding one table and wanting the next.
+SELECT pg_advisory_xact_lock(${structureLock});
+
 -- name: strongly
 -- A session looks for a deadlock once, when it has waited for deadlock_timeout, and is itself the victim of any that it finds.
 -- So once we hold a table, each wait must end before a session that waits for us, and is in our way, has waited that long.
 -- lock_timeout alone would not do, since it begins again for each table and each partition.
 SET LOCAL lock_timeout = ${waitMillis};
--- Our own calls take the structure lock before any table, so none of them is left holding one table and wanting the next.
-SELECT pg_advisory_xact_lock(${structureLock});
+${ownCalls}
 DO $switchback$
 DECLARE
   _safe interval := current_setting('deadlock_timeout')::interval * 0.8;

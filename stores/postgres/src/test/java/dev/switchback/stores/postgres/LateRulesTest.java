@@ -1,0 +1,99 @@
+package dev.switchback.stores.postgres;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.switchback.protocol.Json;
+import dev.switchback.protocol.data.Operation;
+import dev.switchback.protocol.spec.Placement;
+import dev.switchback.stores.api.LockAttempt;
+import dev.switchback.stores.postgres.sql.Names;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** The rules that a move's old store enforces for the new one, at the moment when it stops. */
+class LateRulesTest {
+    private static final String PEOPLE = """
+            CREATE TABLE people (id integer PRIMARY KEY, manager integer REFERENCES people ON DELETE SET NULL, salary integer);
+            INSERT INTO people VALUES (%d, NULL, 1), (%<d + 2, %<d, 1);
+            ALTER TABLE people ADD CONSTRAINT "is; paid" CHECK (salary >= 0) NOT VALID;
+            COMMENT ON CONSTRAINT "is; paid" ON people IS 'by law'""";
+
+    /** The deadline is for a writer that has missed the step's only try. */
+    private static final String COMMIT_ONCE_AWAITED = """
+            DO $$ BEGIN
+              WHILE clock_timestamp() < statement_timestamp() + interval '10 s'
+                AND NOT EXISTS (SELECT FROM pg_locks WHERE NOT granted AND pg_backend_pid() = ANY (pg_blocking_pids(pid)))
+              LOOP PERFORM pg_sleep(0.001); END LOOP;
+            END $$; COMMIT""";
+
+    private MoveRig rig;
+    private Database next;
+
+    private void cutOver(Integer... firstIds) throws SQLException {
+        rig = new MoveRig(
+                Stream.of(firstIds).map(PEOPLE::formatted).toList(),
+                Json.MAPPER.readTree("{\"people\": [\"id\"]}"),
+                new Placement("id", Placement.Rule.MODULO, List.of()));
+        next = rig.start().fill().cutOver().next.getFirst();
+    }
+
+    @AfterEach
+    void close() throws SQLException {
+        rig.close();
+    }
+
+    @Test
+    void theNewStoreHasThemOnceItsLinksServeAloneAndKeepsThem() throws SQLException {
+        cutOver(2, 1);
+        rig.beginContract().awaitFacts(facts -> facts.move().alone());
+        requireRules();
+        next.write("DELETE FROM people WHERE id = 1");
+        assertThat(next.texts("SELECT id FROM people WHERE manager IS NULL ORDER BY 1"))
+                .containsExactly("2", "3");
+
+        rig.contract();
+        requireRules();
+        assertThat(next.texts("SELECT obj_description(oid) FROM pg_constraint WHERE conname = 'is; paid'"))
+                .containsExactly("by law");
+    }
+
+    @Test
+    void aWrongWriteThatCommitsWhileContractWaitsIsUndone() throws SQLException {
+        cutOver(1);
+        try (Connection writer = next.connectApplication()) {
+            Database.execute(
+                    writer,
+                    Names.of(Fixtures.DATASET)
+                            .scope()
+                            .fill("BEGIN; SELECT ${sql}.begin(NULL); INSERT INTO people VALUES (9, -1, 1)"));
+            rig.beginContract();
+            Database.execute(writer, COMMIT_ONCE_AWAITED);
+        }
+        rig.awaitFacts(facts -> facts.move().alone());
+
+        assertThat(next.texts("SELECT id FROM people WHERE id = 9")).isEmpty();
+    }
+
+    @Test
+    void aLinkThatHasYetToContractFindsNoFaultWithThemAndStillCarriesACascade() throws SQLException {
+        cutOver(2, 1);
+        rig.side(false).fences().takeOverRules(new LockAttempt(0, Duration.ofSeconds(5)));
+
+        assertThat(rig.beginHandoff(false).awaitRoutes().faults()).isEmpty();
+        Rig.served(rig.send(Operation.Kind.DELETE, "2", null));
+        assertThat(rig.old.texts("SELECT concat(id, manager) FROM people")).containsExactly("4");
+    }
+
+    private void requireRules() {
+        assertThatThrownBy(() -> next.write("INSERT INTO people VALUES (9, -1, 1)"))
+                .hasFieldOrPropertyWithValue("SQLState", "23503");
+        assertThatThrownBy(() -> next.write("INSERT INTO people VALUES (9, NULL, -1)"))
+                .hasFieldOrPropertyWithValue("SQLState", "23514");
+    }
+}
