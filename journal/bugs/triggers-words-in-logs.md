@@ -20,4 +20,4 @@ Two more statements in `RedactionTest`, its `aMisfitsReasonHoldsNothingThatAFunc
 A misfit's reason no longer has a trigger's own words; the `misfits` table in the database still does. In another language, an error inside a function in the language SQL is still not told from ours.
 
 ## What failed on the way
-Nothing.
+The whole suite found two slips. One handler of the mirror lacked the context, and `require_shard`, which is in the state's schema, was taken for a user's function.

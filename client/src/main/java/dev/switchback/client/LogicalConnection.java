@@ -201,7 +201,7 @@ final class LogicalConnection extends Facade {
     /** A session for what needs no transaction, such as preparing a statement. */
     Session anySession() throws SQLException {
         Session current = session;
-        return current != null && !current.isBroken() ? current : configuredSession();
+        return current != null && !current.isBroken() && !settings.areLackedBy(current) ? current : configuredSession();
     }
 
     private SQLException explain(SQLException failure) {

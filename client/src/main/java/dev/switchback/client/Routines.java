@@ -31,18 +31,18 @@ final class Routines {
     // A function that a trigger, default, view or policy uses runs without being named.
     private static final String ARE_ATTACHED = """
             SELECT p.oid::text FROM pg_catalog.pg_proc p JOIN pg_catalog.pg_depend d ON (d.refclassid, d.refobjid) = (p.tableoid, p.oid)
-            WHERE d.classid <> d.refclassid AND p.oid >= 16384 AND pg_catalog.lower(p.proname) = ANY (?) LIMIT 1""";
+            WHERE d.classid <> d.refclassid AND p.oid >= 16384 AND pg_catalog.lower(p.proname) = ANY (?::pg_catalog.text[]) LIMIT 1""";
 
     // Also those that call a function whose name they put together.
     private static final String CALLERS = "SELECT pg_catalog.lower(p.proname) " + OWN + """
-            AND (EXISTS (SELECT FROM pg_catalog.unnest(?) name
+            AND (EXISTS (SELECT FROM pg_catalog.unnest(?::pg_catalog.text[]) name
                          WHERE pg_catalog.strpos(body, name) > 0
                            AND body ~ ('(^|[^[:alnum:]_])' || pg_catalog.regexp_replace(name, '[^[:alnum:]_]', '.', 'g') || '"?[[:space:]]*[(]'))
                  OR body ~ $$execute[^;]*(select|call)[[:space:]]+(%[is.%]+|'[^;']*')[(]$$)""";
 
     // The server lists no custom setting, and neither of these two.
     private static final String SETTINGS = """
-            SELECT name FROM pg_catalog.unnest(?) name
+            SELECT name FROM pg_catalog.unnest(?::pg_catalog.text[]) name
             WHERE name ~ '[.]' OR name IN ('role', 'session_authorization')
                OR name IN (SELECT pg_catalog.lower(s.name) FROM pg_catalog.pg_settings s)""";
 

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 /** Asks a session what it holds, and gives it settings. All of this runs between transactions. */
 final class SessionState {
     private static final String READ =
-            "SELECT name, pg_catalog.current_setting(name, true) FROM pg_catalog.unnest(?) name";
+            "SELECT name, pg_catalog.current_setting(name, true) FROM pg_catalog.unnest(?::pg_catalog.text[]) name";
 
     // The roles come last, since the others may take rights that they lack.
     private static final String MADE_BY_THE_SESSION = """

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.zaxxer.hikari.HikariDataSource;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
+import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
@@ -16,6 +17,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.postgresql.ds.PGSimpleDataSource;
+import org.postgresql.jdbc.PreferQueryMode;
 
 /** What a connection takes from the pools below it, carries between them, and leaves in them. Each pool has one session. */
 class PooledSessionsTest extends SqlFixture {
@@ -193,6 +196,34 @@ class PooledSessionsTest extends SqlFixture {
             run(connection, "SELECT act_for('rival')");
             main.endSessions();
             assertState("08003", () -> database(connection));
+        }
+    }
+
+    @Test
+    void settingsFollowWithTheDriversSimpleQueriesToo() throws SQLException {
+        List<PGSimpleDataSource> sources = List.of(main.source(), leave.source());
+        sources.forEach(source -> source.setPreferQueryMode(PreferQueryMode.SIMPLE));
+        try (Connection connection = builder()
+                .store("main", List.of(sources.get(0)))
+                .store("leave", List.of(sources.get(1)))
+                .build()
+                .getConnection()) {
+            run(connection, "SET work_mem = '9MB'");
+            run(connection, "SELECT act_for('acme')");
+            cutOver();
+            assertThat(one(connection, "SELECT current_setting('work_mem') || current_setting('app.tenant')"))
+                    .isEqualTo("9MBacme");
+        }
+    }
+
+    @Test
+    void aStatementThatIsPreparedBetweenTransactionsHasTheHoldabilityThatWasSet() throws SQLException {
+        try (Connection connection = both().getConnection()) {
+            database(connection);
+            connection.setHoldability(ResultSet.HOLD_CURSORS_OVER_COMMIT);
+            try (PreparedStatement query = connection.prepareStatement("SELECT 1")) {
+                assertThat(query.getResultSetHoldability()).isEqualTo(ResultSet.HOLD_CURSORS_OVER_COMMIT);
+            }
         }
     }
 
