@@ -144,6 +144,8 @@ class RejoinTest {
         }
 
         assertThat(RecordingFile.readAllEvents(events))
+                // A recording also has the events that a library has on by default.
+                .filteredOn(event -> event.getEventType().getName().equals("jdk.FileForce"))
                 .extracting(sync -> sync.getString("path"))
                 .anyMatch(path ->
                         path.startsWith(trio.data(0).toString()) && path.matches(".*/tmp/[^/]+/snapshot\\.\\d+_\\d+"));
