@@ -23,6 +23,7 @@ import java.time.InstantSource;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BiFunction;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -42,6 +43,9 @@ public final class WholeShard implements Workplace {
     private volatile @Nullable Leftovers cleared;
     private volatile boolean changing;
 
+    /** As of the last look, since the clearing may wait for long, and the orders change meanwhile. */
+    private volatile DatasetOrders latestOrders;
+
     public WholeShard(
             DatasetOrders orders,
             int index,
@@ -53,6 +57,7 @@ public final class WholeShard implements Workplace {
         this.refusedWrites = refusedWrites;
         this.name = orders.name() + "@" + orders.store().shardName(index);
         this.index = index;
+        this.latestOrders = orders;
         this.shard = shard;
         this.sweep = new Sweep(shard::collectTombstones, InstantSource.system());
         this.misfits = new MisfitRetry(shard::misfitsAfter, keys -> keys.forEach(shard::retryMisfit));
@@ -66,6 +71,7 @@ public final class WholeShard implements Workplace {
 
     @Override
     public Sighting look(DatasetOrders orders) {
+        latestOrders = orders;
         boolean leftovers = hasLeftovers(orders);
         Optional<Look> look = shard.look(orders)
                 .map(seen -> leftovers ? seen.with(seen.facts().with(new MoveFacts(true, true, List.of()))) : seen);
@@ -109,14 +115,18 @@ public final class WholeShard implements Workplace {
         if (leftovers == null || !hasLeftovers(orders) || !hasLeftTheMove) {
             return;
         }
+        BooleanSupplier wanted = () -> leftovers.equals(latestOrders.leftovers());
         for (int other = index;
                 other < leftovers.store().shards().size();
                 other += orders.shards().size()) {
             Remnant remnant = remnants.apply(orders, other);
             try {
-                new PatientStep(remnant, waiting, () -> true, () -> false).run(remnant::remove);
+                new PatientStep(remnant, waiting, wanted, () -> latestOrders.allowCancelling()).run(remnant::remove);
             } catch (StoreException e) {
                 throw e.about(leftovers.store().shardName(other));
+            }
+            if (!wanted.getAsBoolean()) {
+                return;
             }
         }
         cleared = leftovers;

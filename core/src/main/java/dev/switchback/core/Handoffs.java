@@ -2,6 +2,7 @@ package dev.switchback.core;
 
 import dev.switchback.core.state.Dataset;
 import dev.switchback.core.state.EndedMigration;
+import dev.switchback.core.state.Ending;
 import dev.switchback.core.state.Event;
 import dev.switchback.core.state.Intent;
 import dev.switchback.core.state.Migration;
@@ -23,6 +24,8 @@ import java.util.stream.IntStream;
 
 /** Cutover and rollback: moving the authority of slices between a migration's two layouts. */
 final class Handoffs {
+    private static final String CANCELLING = "; cancelling the transactions that hold it up";
+
     private Handoffs() {}
 
     static Outcome cutover(Draft draft, Command.Cutover command) {
@@ -64,9 +67,7 @@ final class Handoffs {
             if (dataset == null) {
                 return Commands.alreadySo(name + " is already rolled back and removed", ended.epoch());
             }
-            return command.all() && command.detach()
-                    ? Moves.stopClearing(draft, dataset)
-                    : Commands.alreadySo(name + " is already being removed", dataset.epoch());
+            return duringRemoval(draft, dataset, command);
         }
         Dataset dataset = Migrations.running(draft.state(), name);
         MigrationOrders orders = dataset.running().orders();
@@ -119,6 +120,22 @@ final class Handoffs {
                 epoch);
     }
 
+    /** The move has ended, and its stores have yet to drop what it added. */
+    private static Outcome duringRemoval(Draft draft, Dataset dataset, Command.Rollback command) {
+        Ending ending = Objects.requireNonNull(dataset.ending());
+        String message = ending.migration() + " is already being removed";
+        boolean cancels = command.cancelBlockers() && !ending.cancelBlockers();
+        if (cancels) {
+            draft.emit(new Event.EndingSet(dataset.name(), ending.cancellingBlockers()));
+        }
+        if (command.all() && command.detach() && (!cancels || ending.leftovers() != null)) {
+            return Moves.stopClearing(draft, draft.state().dataset(dataset.name()));
+        }
+        return cancels
+                ? Commands.changed(message + CANCELLING, dataset.epoch())
+                : Commands.alreadySo(message, dataset.epoch());
+    }
+
     private static Migration.Handoff intended(
             Dataset dataset, Epoch epoch, boolean cutover, Predicate<Shard> cutOverNow) {
         return Migration.Handoff.intended(epoch, cutover)
@@ -152,7 +169,7 @@ final class Handoffs {
         }
         return next.orders().cancelBlockers() == dataset.running().orders().cancelBlockers()
                 ? Commands.alreadySo(message, dataset.epoch())
-                : Commands.changed(message + "; cancelling the transactions that hold it up", dataset.epoch());
+                : Commands.changed(message + CANCELLING, dataset.epoch());
     }
 
     /** The next slices by shard, taken bucket by bucket across the shards so that a canary is spread over them. */

@@ -54,7 +54,7 @@ final class Milestones {
             }
             case DETACHED -> {
                 noteDetach(draft, before, dataset);
-                if (reported) {
+                if (reported && !migration.removing()) {
                     stopCancelling(draft, migration);
                 }
             }

@@ -200,7 +200,13 @@ final class Moves {
                 ? null
                 : new Leftovers(
                         contracted ? dataset.store() : move.store(), move.design(), migration.layoutId(), contracted);
-        draft.emit(new Event.EndingSet(dataset.name(), new Ending(migration.name(), dropped, leftovers)));
+        draft.emit(new Event.EndingSet(
+                dataset.name(),
+                new Ending(
+                        migration.name(),
+                        dropped,
+                        leftovers,
+                        !contracted && migration.orders().cancelBlockers())));
         draft.audit(
                 Draft.CONTROLLER,
                 "move_ended",

@@ -97,7 +97,8 @@ public final class Views {
                 dataset.migration() == null ? null : Freezes.orders(state, dataset),
                 shards,
                 dataset.shapedAt(),
-                dataset.ending() == null ? null : dataset.ending().leftovers());
+                dataset.ending() == null ? null : dataset.ending().leftovers(),
+                dataset.ending() != null && dataset.ending().cancelBlockers());
     }
 
     static IndexOrders orders(State state, Index index) {

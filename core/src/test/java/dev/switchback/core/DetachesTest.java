@@ -145,6 +145,27 @@ class DetachesTest {
     }
 
     @Test
+    void leaveToCancelTransactionsLastsUntilTheMoveIsRemovedAndCanBeGivenLate() {
+        Command cancelling = new Command.Rollback(MOVE, true, false, true, false, false);
+
+        assertThat(untilClearing(MoveScenario.cutOver().run(cancelling)).allowCancelling())
+                .isTrue();
+
+        MoveScenario late = MoveScenario.cutOver().run(REMOVE);
+        assertThat(untilClearing(late).allowCancelling()).isFalse();
+        assertThat(late.run(cancelling).rules.orders().allowCancelling()).isTrue();
+        assertThat(late.settle().rules.orders().allowCancelling()).isFalse();
+    }
+
+    private static DatasetOrders untilClearing(MoveScenario move) {
+        for (int round = 0; round < 10 && move.rules.orders().leftovers() == null; round++) {
+            move.stepAll();
+        }
+        assertThat(move.rules.orders().leftovers()).isNotNull();
+        return move.rules.orders();
+    }
+
+    @Test
     void aLateLookAtAPastRunDoesNotOutlastTheReadmitOfALaterOne() {
         MoveScenario move = MoveScenario.cutOver();
         ModelServer old = move.main.getFirst();

@@ -343,10 +343,7 @@ public final class ShardWorker implements AutoCloseable {
     }
 
     private void patiently(Trouble trouble, BooleanSupplier wanted, PatientStep.Step step) throws InterruptedException {
-        BooleanSupplier mayCancel = () -> trouble.equals(applying)
-                && Optional.ofNullable(orders.migration())
-                        .filter(MigrationOrders::cancelBlockers)
-                        .isPresent();
+        BooleanSupplier mayCancel = () -> trouble.equals(applying) && orders.allowCancelling();
         new PatientStep(shard, trouble::waitFor, () -> !chores.closed() && wanted.getAsBoolean(), mayCancel).run(step);
     }
 

@@ -11,6 +11,7 @@ import dev.switchback.protocol.LayoutId;
 import dev.switchback.protocol.Route;
 import dev.switchback.protocol.orders.DatasetOrders;
 import dev.switchback.protocol.orders.DatasetOrders.Stage;
+import dev.switchback.protocol.orders.Leftovers;
 import dev.switchback.protocol.orders.MigrationOrders;
 import dev.switchback.protocol.orders.MirrorFacts;
 import dev.switchback.protocol.orders.ShardFacts;
@@ -25,6 +26,7 @@ import dev.switchback.stores.api.Holder;
 import dev.switchback.stores.api.LockAttempt;
 import dev.switchback.stores.api.Look;
 import dev.switchback.stores.api.Mirror;
+import dev.switchback.stores.api.Remnant;
 import dev.switchback.stores.api.Shard;
 import dev.switchback.stores.api.StoreException;
 import java.time.Duration;
@@ -43,6 +45,7 @@ class ShardWorkerTest {
     private static final Layout NEW = layout(SECOND);
 
     private final FakeShard shard = new FakeShard();
+    private final HeldRemnant remnant = new HeldRemnant();
 
     @Test
     void aCopyThatGoesOnAgainNoLongerReportsItsFailure() {
@@ -89,11 +92,40 @@ class ShardWorkerTest {
         }
     }
 
+    @Test
+    void theClearingOfAMovesNewStoreEndsTheSessionsInItsWayOnceItIsToldTo() {
+        shard.facts = facts(SECOND, null);
+        try (ShardWorker worker = start(removing(false))) {
+            await("it says who is in the way", () -> waiting(worker).equals(Optional.of("held_up")));
+            assertThat(remnant.holders).isNotEmpty();
+
+            worker.obey(removing(true));
+
+            await("the session is ended", () -> remnant.holders.isEmpty());
+        }
+    }
+
+    private static DatasetOrders removing(boolean cancelling) {
+        DatasetOrders plain = orders(Stage.ACTIVE, SECOND, null);
+        Leftovers leftovers = new Leftovers(new StoreSpec("next", List.of("postgresql://b/db")), null, NEW.id(), false);
+        return new DatasetOrders(
+                plain.name(),
+                plain.stage(),
+                plain.store(),
+                null,
+                OLD,
+                null,
+                plain.shards(),
+                SECOND,
+                leftovers,
+                cancelling);
+    }
+
     private ShardWorker start(DatasetOrders orders) {
         return ShardWorker.start(
                 orders,
                 0,
-                new WholeShard(orders, 0, shard, null, _ -> true, Optional::empty),
+                new WholeShard(orders, 0, shard, (_, _) -> remnant, _ -> true, Optional::empty),
                 new WriteLatency(new Hops()),
                 new ShadowReads(),
                 _ -> List.of(),
@@ -138,6 +170,27 @@ class ShardWorkerTest {
 
     private static ShardFacts facts(Epoch epoch, MirrorFacts mirror) {
         return new ShardFacts("boot", true, epoch, List.of(new Route(epoch, OLD.id())), OLD.id(), mirror, null);
+    }
+
+    private static final class HeldRemnant implements Remnant {
+        volatile List<Holder> holders = List.of(new Holder(7, "3/1", "pid 7"));
+
+        @Override
+        public void remove(LockAttempt attempt) {
+            if (!holders.isEmpty()) {
+                throw new StoreException(StoreException.Kind.CONTENDED, "contended", "", null).heldUpBy(holders);
+            }
+        }
+
+        @Override
+        public List<Holder> stillRunning(List<Holder> earlier) {
+            return holders;
+        }
+
+        @Override
+        public void cancel(Holder holder) {
+            holders = List.of();
+        }
     }
 
     /** Its adoption can be held, and its copy never ends. */

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param shards during a move, one for each of the slicing's links
  * @param shapedAt the epoch since which {@code shards} have been numbered as they are: a move's start or end changes that
  * @param leftovers present, with no migration, from a move's end until the other store has been cleared
+ * @param cancelForRemoval for as long, if the move is being removed: end the sessions that hold that up in either store
  */
 public record DatasetOrders(
         String name,
@@ -24,7 +25,26 @@ public record DatasetOrders(
         @Nullable MigrationOrders migration,
         List<ShardOrders> shards,
         Epoch shapedAt,
-        @Nullable Leftovers leftovers) {
+        @Nullable Leftovers leftovers,
+        boolean cancelForRemoval) {
+    public DatasetOrders(
+            String name,
+            Stage stage,
+            StoreSpec store,
+            Slicing slicing,
+            Layout layout,
+            @Nullable MigrationOrders migration,
+            List<ShardOrders> shards,
+            Epoch shapedAt,
+            @Nullable Leftovers leftovers) {
+        this(name, stage, store, slicing, layout, migration, shards, shapedAt, leftovers, false);
+    }
+
+    /** Whether an agent may end the sessions whose transactions hold up these orders. */
+    public boolean allowCancelling() {
+        return migration == null ? cancelForRemoval : migration.cancelBlockers();
+    }
+
     /** A dataset is {@code ADOPTING} until every shard has reported, and gone once every shard is released. */
     public enum Stage {
         ADOPTING,
