@@ -12,9 +12,10 @@ The new store's block starts about 10^9 above the old values, or lower if a colu
 
 ## Fix
 A column that a trigger's statement fills from a sequence now counts like one with such a default. A text column that takes the number through `lpad`, `to_char` or the like, or has a length, is refused until the sequence has a `MAXVALUE` of its own, which the block then honours. Only the format's author knows how many digits fit.
+A sequence in the root's schema that has been called, though nothing in the database uses it, gets a warning: nobody can tell which tables the application calls it for. `OWNED BY` has it move.
 
 ## Test
-`MovedBehaviourTest.aNumberOfFixedWidthNeedsASequenceThatKnowsIt` and `theBlockFitsAColumnThatATriggerFills`. All seven cases failed before.
+`MovedBehaviourTest.aNumberOfFixedWidthNeedsASequenceThatKnowsIt` and `theBlockFitsAColumnThatATriggerFills`. All seven cases failed before, and so did `aSequenceThatOnlyTheApplicationCallsIsNamedUntilAColumnOwnsIt`.
 
 ## Cost
 A new refusal, mended by one `ALTER SEQUENCE`.

@@ -23,5 +23,4 @@ it. The blocker `differences` names the side, and `status` advises `repair --fro
 One more statement after each round of verification. After a dump and restore every trigger looks changed, so no repair is advised until a verdict is clean.
 
 ## What failed on the way
-Nothing, but two things are left. A plain `repair` still starts from the authority, as documented. And between the load and the repair, a write of a loaded record through the other
-layout replaces its rows. Telling those records apart takes the comparison that `verify` makes, and refusing all such writes would stop an application for a trigger that was off for no write.
+Nothing. A plain `repair` still starts from the authority, as documented. Writes between the load and the repair have [an entry of their own](load-replaced-by-other-layout.md).

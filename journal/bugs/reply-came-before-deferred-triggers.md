@@ -29,4 +29,5 @@ Two `SET CONSTRAINTS` for each write, only where there are such triggers. Not me
 
 ## What failed on the way
 
-Nothing. A deferred trigger on a table outside the dataset that writes back into the record still fires after the reply is read.
+The first fix fired only those of the dataset's tables, so one on another table wrote the record after its reply (`theReplyShowsWhatAnotherTablesDeferredTriggerWrote`, which failed on it). Now all in the
+database are fired. No plan depends on those tables, so each write on tables with triggers scans `pg_constraint` once; that is not measured. One that shares its name with a constraint which cannot be deferred is left for the commit.

@@ -14,12 +14,7 @@ import dev.switchback.stores.postgres.sql.Scope;
 public record DatabaseTraits(
         String identity, String encoding, String collation, String collationVersion, String ordering, int release) {
     public static DatabaseTraits read(Session session) {
-        return session.records(
-                        new Scope()
-                                .with("database", new Scope().render("plan/survey#database"))
-                                .with("ordering", new Scope().render("plan/surroundings#ordering"))
-                                .fill("SELECT *, (\n${ordering}\n) AS ordering FROM (\n${database}\n) d"),
-                        DatabaseTraits.class)
+        return session.records(new Scope().render("plan/survey#database"), DatabaseTraits.class)
                 .getFirst();
     }
 }

@@ -14,7 +14,8 @@ record Effects(Blueprint blueprint) {
                                 blueprint.tables(),
                                 table -> "(to_regclass(" + Sql.literal(table.name()) + "), "
                                         + Sql.textArray(table.key()) + ")"));
-        return scope.render("codegen/effects#functions") + "\n" + scope.render("codegen/write_order#functions");
+        return scope.render("codegen/effects#functions") + "\n" + scope.render("codegen/write_order#functions") + "\n"
+                + new References(blueprint).functions();
     }
 
     String deferredTriggers() {

@@ -111,6 +111,7 @@ public record MoveCode(Blueprint blueprint, Move move, LayoutCode layouts) {
                 .with("unitBytes", UNIT_BYTES)
                 .with("reachedCode", Sql.literal(OtherMoves.CODE))
                 .with("keepsTables", blueprint.old().adopted())
+                .with("mapsTables", move.layout().record() != null)
                 .with("driftOfKeys", drift(blueprint.tables(), layouts::heldForKeys));
         return LatePosts.added(scope, scope.get("code"), scope.get("move"), "v")
                         .with("entries", scope.render("move/move_outbox#entries"))

@@ -121,25 +121,18 @@ record StoreCode(
                                         " OR ",
                                         tables,
                                         table -> layouts.scopeOf(table).render("codegen/store#differs")))
-                .with("outsideTiesKept", outsideTiesKept())
+                .with(
+                        "references",
+                        Sql.lines(
+                                tables,
+                                table -> new References(blueprint)
+                                        .beforeStoring(
+                                                textsOf(table),
+                                                table,
+                                                purpose == Purpose.REQUEST ? List.of() : mayLoseRows)))
                 .with("deletes", deletes())
                 .with("updates", Sql.lines(tables, table -> update(table) + "\n" + insert(table)))
                 .render("codegen/store#block");
-    }
-
-    /** Only a table with several rows for a record has a list to renumber. */
-    private String outsideTiesKept() {
-        return Sql.lines(
-                tables.stream()
-                        .filter(table -> !table.key().containsAll(table.identity()))
-                        .toList(),
-                table -> textsOf(table)
-                        .with("isPlain", new Effects(blueprint).isPlain())
-                        .with(
-                                "sameRecordText",
-                                Sql.literal("(" + Sql.columns("t.", table.key()) + ") = ("
-                                        + Sql.columns("r.", table.key()) + ")"))
-                        .render(ORDER + "outside_ties_kept"));
     }
 
     private String compareSet(MappedTable table) {

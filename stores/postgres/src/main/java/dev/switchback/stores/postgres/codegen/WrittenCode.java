@@ -42,6 +42,7 @@ final class WrittenCode {
     String function() {
         Scope filled = scope.with("function", name(blueprint, table, byRow))
                 .with("ending", blueprint.migration() == null ? "" : ending())
+                .with("noteUpdate", new References(blueprint).noteUpdate(scope, table))
                 .with("lockRoots", lockRoots("_keys"))
                 .with("oneRow", "")
                 .with("decide", "")

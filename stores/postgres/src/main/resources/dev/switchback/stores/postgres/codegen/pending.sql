@@ -58,7 +58,7 @@ DECLARE
   _entries pg_catalog.text := pg_catalog.concat(pg_catalog.current_setting(${underWay}, true));
 BEGIN
   IF _entries OPERATOR(pg_catalog.=) '' THEN
-    _entries := pg_catalog.set_config(${oldOnlyGiven}, '', true);
+    _entries := pg_catalog.concat(pg_catalog.set_config(${oldOnlyGiven}, '', true), pg_catalog.set_config(${updated}, '', true));
   END IF;
   _entries := pg_catalog.set_config(${underWay}, pg_catalog.concat('(', TG_RELID, TG_OP, pg_catalog.pg_trigger_depth(), ')', _entries), true);
   RETURN NULL;

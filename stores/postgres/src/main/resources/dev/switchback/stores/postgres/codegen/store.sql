@@ -19,7 +19,7 @@ ${declarations}
 BEGIN
 ${comparisons}
   IF ${differs} THEN
-${outsideTiesKept}
+${references}
 ${beginStoring}
 ${deletes}
 ${updates}

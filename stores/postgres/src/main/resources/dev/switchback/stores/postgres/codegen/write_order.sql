@@ -91,56 +91,6 @@ BEGIN
   END LOOP;
 END $switchback$;
 
--- The foreign keys from outside the dataset that act on a value which can pass from one row of this table to another.
-CREATE FUNCTION ${code}.outside_ties(_name text) RETURNS SETOF pg_constraint LANGUAGE plpgsql AS $switchback$
-BEGIN
-  RETURN QUERY SELECT f.* FROM pg_constraint f JOIN pg_index ON indexrelid = conindid
-  WHERE contype = 'f' AND conparentid = 0 AND NOT indisprimary AND NOT ARRAY[confdeltype, confupdtype] <@ '{a,r}'
-    AND coalesce(pg_partition_root(confrelid), confrelid) = to_regclass(_name)
-    AND NOT EXISTS (SELECT FROM (VALUES ${tablesAndKeys}) own(id, key) WHERE id = coalesce(pg_partition_root(conrelid), conrelid));
-END $switchback$;
-
--- Asked once for each plan.
-CREATE FUNCTION ${code}.has_outside_ties(_name text) RETURNS boolean LANGUAGE plpgsql IMMUTABLE AS $switchback$
-BEGIN
-  RETURN EXISTS (SELECT FROM ${code}.outside_ties(_name));
-END $switchback$;
-
--- No record shows those other rows, so this asks beforehand. The rows of the value that moves would be deleted, and those of the
--- value whose place it takes would come to refer to it. A table that we cannot read in full may have either.
-CREATE FUNCTION ${code}.require_outside_ties_kept(_name text, _table text, _same_record text, _same_row text, _stored text[], _rows anyarray)
-RETURNS void LANGUAGE plpgsql AS $switchback$
-DECLARE
-  _tie record;
-  _broken boolean;
-BEGIN
-  FOR _tie IN
-    SELECT conname, conrelid::regclass AS child, string_agg(format('t.%I = r.%1$I', theirs), ' AND ') AS same_value,
-           string_agg(format('c.%I = t.%I', ours, theirs), ' AND ') AS refers,
-           has_schema_privilege(connamespace, 'USAGE') AND has_table_privilege(conrelid, 'SELECT') AND NOT row_security_active(conrelid) AS readable
-    FROM ${code}.outside_ties(_name), unnest(${code}.column_names(conrelid, conkey), ${code}.column_names(confrelid, confkey)) pair(ours, theirs)
-    GROUP BY conname, conrelid, connamespace HAVING bool_and(theirs = ANY (_stored))
-  LOOP
-    EXECUTE format(
-      'SELECT EXISTS (SELECT FROM unnest($1) r WHERE EXISTS (SELECT FROM %1$s t WHERE %2$s AND %3$s AND NOT %4$s) AND %5$s)',
-      _table, _tie.same_value, _same_record, _same_row,
-      CASE WHEN _tie.readable THEN format('(EXISTS (SELECT FROM %1$s t JOIN %2$s c ON %3$s WHERE %4$s) OR EXISTS (SELECT FROM %1$s t JOIN %2$s c ON %3$s WHERE %5$s))',
-                                          _table, _tie.child, _tie.refers, _tie.same_value, _same_row) ELSE 'true' END)
-    INTO _broken USING _rows;
-    IF _broken THEN
-      RAISE foreign_key_violation USING MESSAGE = format(
-        'the write moves a value of %s to another row, and the action of %I would take or change rows of %s', _name, _tie.conname, _tie.child);
-    END IF;
-  END LOOP;
-END $switchback$;
-
--- name: outside_ties_kept
-    IF _changed${n} IS NOT NULL OR _gone${n} IS NOT NULL AND _added${n} IS NOT NULL THEN
-      IF NOT ${isPlain} AND ${code}.has_outside_ties(${tableName}) THEN
-        PERFORM ${code}.require_outside_ties_kept(${tableName}, ${tableText}, ${sameRecordText}, ${sameRowText}, ${storedNames}, _changed${n} || _added${n});
-      END IF;
-    END IF;
-
 -- name: ties_kept
       PERFORM ${code}.require_ties_kept(${tableName}, ${sameRowText}, ${storedNames}, ARRAY(SELECT ROW(t.*)::${rowType} FROM (${rows}) t WHERE (${identity}) IS NOT NULL));
 

@@ -48,6 +48,7 @@ DECLARE
   _ignored text;
 BEGIN
 ${ending}
+${noteUpdate}
 ${oneRow}
 ${collect}
   IF _batches IS NOT NULL THEN

@@ -84,9 +84,13 @@ BEGIN
   SET CONSTRAINTS ALL DEFERRED;
   FOR _step IN SELECT array_agg(key) AS keys, array_agg(record::${code}.record) AS records, bool_or(rekeyed) AS rekeyed
                FROM unnest(_steps) WHERE ended GROUP BY xid, step ORDER BY xid, step LOOP
+    _ignored := set_config(${updated}, CASE WHEN _step.rekeyed THEN 'keys' ELSE '' END, true);
     PERFORM ${code}.store_watched(_step.keys, _step.records, _replace, CASE WHEN _step.rekeyed OR _cascades = 'never' THEN 'never' ELSE 'always' END);
   END LOOP;
+  -- A row of a table that the old store lacks may have another key here.
+  _ignored := set_config(${updated}, CASE WHEN _rekeyed THEN 'keys' WHEN _cascades = 'alone' AND ${mapsTables} THEN 'rows' ELSE '' END, true);
   PERFORM ${code}.store_watched(_keys, _records, _replace, CASE WHEN _rekeyed THEN 'never' ELSE _cascades END);
+  _ignored := set_config(${updated}, '', true);
   IF (CASE WHEN _rekeyed THEN ${code}.noticed_deletes() END) <> _deletes THEN
     RAISE restrict_violation USING MESSAGE = 'it changes a row''s key, which a trigger that stays, or a column that the move lacks, would take for a delete';
   END IF;

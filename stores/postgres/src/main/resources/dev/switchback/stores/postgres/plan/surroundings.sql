@@ -5,14 +5,6 @@
 SELECT name, coalesce((${givenToRole}), current_setting(name, true), '') AS value, ${holder} AS holder
 FROM unnest(${names}) WITH ORDINALITY given(name, place) ORDER BY place
 
--- name: ordering
--- How the default collation sorts each pair of ASCII characters, and the Latin, Greek and Cyrillic letters.
-SELECT md5(string_agg(word, '' ORDER BY word))
-FROM (SELECT chr(a) || chr(b) FROM generate_series(32, 126) a, generate_series(32, 126) b
-      UNION ALL
-      SELECT chr(c) FROM unnest('{160,913,945,1024}'::integer[], '{383,929,969,1119}'::integer[]) letters(first, last), generate_series(first, last) c
-      WHERE getdatabaseencoding() = 'UTF8') sample(word)
-
 -- name: holder_of_setting
 -- A role's own setting hides its database's.
 CASE WHEN EXISTS (SELECT FROM pg_db_role_setting, pg_options_to_table(setconfig)

@@ -9,6 +9,12 @@ SELECT concat_ws(' ', extract(epoch FROM pg_postmaster_start_time()), d.oid, d.d
          WHEN 'b' THEN j ->> 'datlocale'
          ELSE concat_ws(' ', 'ICU', coalesce(j ->> 'datlocale', j ->> 'daticulocale'), j ->> 'daticurules') END AS collation,
        coalesce(pg_database_collation_actual_version(d.oid), '') AS collation_version,
+       -- How the default collation sorts each pair of ASCII characters, and the Latin, Greek and Cyrillic letters.
+       (SELECT md5(string_agg(word, '' ORDER BY word))
+        FROM (SELECT chr(a) || chr(b) FROM generate_series(32, 126) a, generate_series(32, 126) b
+              UNION ALL
+              SELECT chr(c) FROM unnest('{160,913,945,1024}'::integer[], '{383,929,969,1119}'::integer[]) letters(first, last), generate_series(first, last) c
+              WHERE getdatabaseencoding() = 'UTF8') sample(word)) AS ordering,
        current_setting('server_version_num')::integer / 10000 AS release
 FROM pg_database d, to_jsonb(d) j WHERE d.datname = current_database()
 
@@ -26,11 +32,6 @@ SELECT EXISTS (SELECT FROM pg_namespace WHERE NOT has_schema_privilege(?::name, 
 SELECT s.seqincrement AS increment, s.seqmin AS min, s.seqmax AS max, s.seqcache AS cache, s.seqcycle AS cycles,
        pg_has_role(c.relowner, 'USAGE') AS ours
 FROM pg_sequence s JOIN pg_class c ON c.oid = s.seqrelid WHERE c.oid = ?::regclass
-
--- name: settings
--- What ALTER ROLE and ALTER DATABASE have set comes first, because this session may be older than that.
-SELECT name, coalesce((${givenToRole}), current_setting(name, true), '') AS value, quote_ident(current_database()) AS database
-FROM unnest(${names}) WITH ORDINALITY given(name, place) ORDER BY place
 
 -- name: draws
 -- The columns that own a sequence, or that a default or a trigger fills from one. 'holds' is the most that such a column can take,

@@ -1,0 +1,96 @@
+package dev.switchback.stores.postgres;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.switchback.protocol.Json;
+import java.sql.SQLException;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import tools.jackson.databind.JsonNode;
+
+/** The other layout learns what a record's rows are, and not which row became which. Nothing that refers to one may suffer by that. */
+class ChangedKeysTest {
+    private static final JsonNode TABLES = Json.MAPPER.readTree("{\"orders\": [\"id\"], \"lines\": [\"order_id\"]}");
+    private static final String SCHEMA = """
+            CREATE TABLE orders (id int PRIMARY KEY);
+            CREATE TABLE lines (order_id int REFERENCES orders ON UPDATE CASCADE, n int, product text, price int, PRIMARY KEY (order_id, n));
+            CREATE TABLE refunds (order_id int, n int);
+            INSERT INTO orders VALUES (1), (2);
+            INSERT INTO lines SELECT id, n, product FROM orders, (VALUES (2, 'book'), (3, 'laptop')) l(n, product);
+            INSERT INTO refunds VALUES (1, 2);
+            """;
+    private static final String FOLLOWING =
+            "ALTER TABLE refunds ADD CONSTRAINT refunded FOREIGN KEY (order_id, n) REFERENCES lines ON UPDATE CASCADE";
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            n     | (order_id, n)            | ''                | SET n = n - 1
+            n     | (order_id, n) DEFERRABLE | ''                | SET n = 5 - n
+            n     | (order_id, product)      | ''                | SET n = 5 - n
+            place | (order_id, product)      | ''                | SET place = place - 1
+            place | (order_id, product)      | ON DELETE CASCADE | SET place = place + 7
+            """)
+    void aSplitRefusesWhatWouldRepointOrDeleteAReference(String number, String key, String action, String change)
+            throws SQLException {
+        try (Rig rig = new Rig(SCHEMA + FOLLOWING + " " + action, TABLES).adopt()) {
+            rig.migrate(Fixtures.plan(items(number, key)));
+
+            assertThatThrownBy(() -> rig.database.write("UPDATE items " + change))
+                    .hasMessageContaining("refunded");
+
+            rig.database.write("UPDATE items " + change + " WHERE order_id = 2");
+            rig.database.write("UPDATE items SET price = 1");
+            assertThat(refunded(rig.database)).isEqualTo("book1");
+        }
+    }
+
+    @Test
+    void andWhatATriggerWouldTakeForADelete() throws SQLException {
+        try (Rig rig = new Rig(SCHEMA + """
+                CREATE FUNCTION tidy() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN DELETE FROM refunds WHERE n = OLD.n; RETURN NULL; END';
+                CREATE TRIGGER tidy AFTER DELETE ON lines FOR EACH ROW EXECUTE FUNCTION tidy()""", TABLES).adopt()) {
+            rig.migrate(Fixtures.plan(items("n", "(order_id, n)")));
+
+            assertThatThrownBy(() -> rig.database.write("UPDATE items SET n = n + 7"))
+                    .hasMessageContaining("tidy");
+
+            rig.database.write("UPDATE orders SET id = 9 WHERE id = 2");
+            rig.database.write("BEGIN; UPDATE items SET price = 1; DELETE FROM items WHERE n = 2; COMMIT");
+            assertThat(rig.database.texts("TABLE refunds")).isEmpty();
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void soDoesAMove(boolean replacesTheTable) throws SQLException {
+        try (MoveRig rig = new MoveRig(SCHEMA + FOLLOWING, TABLES)) {
+            (replacesTheTable ? rig.start(items("n", "(order_id, product)"), 1, null) : rig.start())
+                    .fill()
+                    .cutOver();
+            String update = "UPDATE " + (replacesTheTable ? "items" : "lines");
+
+            assertThat(rig.wrapped(update + " SET n = n - 1 WHERE order_id = 1").toString())
+                    .contains("refunded");
+
+            Rig.served(rig.wrapped(update + " SET n = n - 1 WHERE order_id = 2"));
+            Rig.served(rig.wrapped(update + " SET price = 1"));
+            assertThat(refunded(rig.old)).isEqualTo("book1");
+        }
+    }
+
+    private static JsonNode items(String number, String key) {
+        return Json.MAPPER.readTree("""
+                {"keep": ["orders"],
+                 "create": "CREATE TABLE items (order_id int REFERENCES orders ON UPDATE CASCADE, %1$s int NOT NULL, product text, price int, PRIMARY KEY %2$s)",
+                 "tables": {"items": {"record_key": ["order_id"],
+                   "rows": "SELECT r.id AS order_id, x.n AS %1$s, x.product, x.price FROM record r, jsonb_to_recordset(r.lines) x(n int, product text, price int)"}},
+                 "record": "SELECT o.id, (SELECT coalesce(jsonb_agg(jsonb_build_object('n', %1$s, 'product', product, 'price', price) ORDER BY %1$s), '[]') FROM items WHERE order_id = o.id) AS lines FROM orders o"}""".formatted(number, key));
+    }
+
+    private static String refunded(Database database) throws SQLException {
+        return String.join(", ", database.texts("SELECT product || price FROM refunds JOIN lines USING (order_id, n)"));
+    }
+}
