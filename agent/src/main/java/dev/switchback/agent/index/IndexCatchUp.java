@@ -1,5 +1,6 @@
 package dev.switchback.agent.index;
 
+import dev.switchback.stores.api.Room;
 import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.search.IndexLayout;
 import dev.switchback.stores.api.Checkpoints;
@@ -99,7 +100,11 @@ record IndexCatchUp(Index index, IndexLayout layout, List<Integer> shards) {
 
     private void onEachShard(IntConsumer work) throws InterruptedException {
         List<Callable<Object>> tasks = shards.stream()
-                .map(shard -> Executors.callable(() -> work.accept(shard)))
+                .map(shard -> Executors.callable(() -> {
+                    try (var _ = Room.FOR_BACKGROUND.enter()) {
+                        work.accept(shard);
+                    }
+                }))
                 .toList();
         try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
             for (Future<Object> task : threads.invokeAll(tasks)) {

@@ -1,5 +1,6 @@
 package dev.switchback.agent.index;
 
+import dev.switchback.stores.api.Room;
 import dev.switchback.agent.traffic.Compaction;
 import dev.switchback.agent.traffic.Leeway;
 import dev.switchback.agent.traffic.Outage;
@@ -183,7 +184,10 @@ public final class IndexCourier {
                 case SearchStore.Refusal.Rejected _ -> {}
             }
         });
-        boolean landed = conflicts.isEmpty() || overcome(conflicts, misfits);
+        boolean landed;
+        try (var _ = Room.besideTheLastRead()) {
+            landed = conflicts.isEmpty() || overcome(conflicts, misfits);
+        }
         if (!misfits.isEmpty()) {
             feed.noteMisfits(layout.id(), misfits);
         }

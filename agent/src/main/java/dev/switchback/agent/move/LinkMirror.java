@@ -1,5 +1,6 @@
 package dev.switchback.agent.move;
 
+import dev.switchback.stores.api.Room;
 import dev.switchback.agent.throttle.RangeClaims;
 import dev.switchback.protocol.orders.DatasetOrders;
 import dev.switchback.protocol.orders.MigrationOrders;
@@ -119,7 +120,9 @@ final class LinkMirror implements Mirror {
         Parcel fromOld = old.pack(List.of(key));
         long between = System.nanoTime();
         // Only to be timed: comparing reads the record too, but does more than a client's read would.
-        next.pack(List.of(key));
+        try (var _ = Room.besideTheLastRead()) {
+            next.pack(List.of(key));
+        }
         long ended = System.nanoTime();
         Ranges.Comparison found = next.compare(fromOld).getFirst();
         if (!found.theirs().equals(found.ours())) {

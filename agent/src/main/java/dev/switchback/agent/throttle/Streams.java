@@ -1,5 +1,6 @@
 package dev.switchback.agent.throttle;
 
+import dev.switchback.stores.api.Room;
 import dev.switchback.protocol.orders.Throttle;
 import dev.switchback.stores.api.Mirror;
 import dev.switchback.stores.api.StoreException;
@@ -116,7 +117,7 @@ public final class Streams {
 
     /** A chunk that meets a writer's lock gives way, and is simply run again. */
     private static int attempt(IntUnaryOperator chunk, int size) {
-        try {
+        try (var _ = Room.FOR_BACKGROUND.enter()) {
             return chunk.applyAsInt(size);
         } catch (StoreException e) {
             if (e.kind() == StoreException.Kind.CONTENDED) {

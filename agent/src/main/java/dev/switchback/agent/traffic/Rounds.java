@@ -1,5 +1,6 @@
 package dev.switchback.agent.traffic;
 
+import dev.switchback.stores.api.Room;
 import dev.switchback.stores.api.OwnParcel;
 import dev.switchback.stores.api.StoreException;
 import java.time.Duration;
@@ -184,7 +185,7 @@ public final class Rounds<T> {
     private void run(Round round) {
         Duration pause = Duration.ZERO;
         while (gather(round)) {
-            try {
+            try (var _ = Room.FOR_COURIERS.enter()) {
                 trip.accept(round);
                 pause = Duration.ZERO;
             } catch (RuntimeException e) {

@@ -1,5 +1,6 @@
 package dev.switchback.agent.worker;
 
+import dev.switchback.stores.api.Room;
 import dev.switchback.protocol.Blocker;
 import dev.switchback.protocol.ProblemException;
 import dev.switchback.protocol.search.AliasCodes;
@@ -39,7 +40,7 @@ public final class Trouble {
 
     /** Runs the task, and remembers how it failed if it does. */
     void watch(Object currentOrders, Loops.Task task) throws InterruptedException {
-        try {
+        try (var _ = Room.FOR_BACKGROUND.enter()) {
             begin(currentOrders);
             task.run();
             succeed();

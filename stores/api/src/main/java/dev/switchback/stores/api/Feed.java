@@ -138,7 +138,9 @@ public interface Feed {
     default void forEachBatch(LayoutId layout, List<List<String>> keys, Consumer<List<Entry>> work) {
         for (int done = 0; done < keys.size(); ) {
             Batch batch = documents(layout, keys.subList(done, Math.min(keys.size(), done + KEYS_AT_ONCE)));
-            work.accept(batch.entries());
+            try (var _ = Room.besideTheLastRead()) {
+                work.accept(batch.entries());
+            }
             done += batch.passed();
         }
     }

@@ -9,4 +9,9 @@ import org.jspecify.annotations.Nullable;
  * @param size how many
  * @param parts in the store's own notation, which nothing above it reads
  */
-public record Parcel(int size, List<@Nullable String> parts) {}
+public record Parcel(int size, List<@Nullable String> parts) {
+
+    public long chars() {
+        return parts.stream().mapToLong(part -> part == null ? 0 : part.length()).sum();
+    }
+}

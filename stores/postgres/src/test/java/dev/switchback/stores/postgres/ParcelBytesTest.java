@@ -1,5 +1,6 @@
 package dev.switchback.stores.postgres;
 
+import dev.switchback.stores.api.Room;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.switchback.protocol.Epoch;
@@ -10,7 +11,6 @@ import dev.switchback.stores.api.Ranges;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -45,13 +45,13 @@ class ParcelBytesTest {
     @Test
     void theCopyAndListsOfKeysGoInParcels() {
         Ranges old = rig.side(true).ranges();
-        assertThat(chars(old.copyOut(new Ranges.Range(0, null, null, 0, 0, Epoch.NONE), 1000)
-                        .parcel()))
+        assertThat(old.copyOut(new Ranges.Range(0, null, null, 0, 0, Epoch.NONE), 1000)
+                        .parcel().chars())
                 .isLessThan(MOST_CHARS);
 
         List<Parcel> parcels = new ArrayList<>();
         old.parcels(KEYS).forEach(parcels::add);
-        assertThat(parcels).allMatch(parcel -> chars(parcel) < MOST_CHARS);
+        assertThat(parcels).allMatch(parcel -> parcel.chars() < MOST_CHARS);
         assertThat(parcels.stream().mapToInt(Parcel::size).sum()).isEqualTo(RECORDS);
     }
 
@@ -63,11 +63,22 @@ class ParcelBytesTest {
 
         assertThat(outbox.take(List.of()))
                 .matches(Outbox.Taken::more)
-                .matches(taken -> chars(taken.parcel()) < MOST_CHARS);
+                .matches(taken -> taken.parcel().chars() < MOST_CHARS);
         Outbox.Taken taken = outbox.take(KEYS.reversed());
-        assertThat(chars(taken.parcel())).isLessThan(MOST_CHARS);
+        assertThat(taken.parcel().chars()).isLessThan(MOST_CHARS);
         assertThat(taken.firstCovered()).isEqualTo(7);
         assertThat(outbox.take(KEYS.subList(0, 3)).firstCovered()).isGreaterThanOrEqualTo(3);
+    }
+
+    @Test
+    void aParcelThatIsLargerThanItWasAllowedIsReadAgain() throws SQLException {
+        rig.stopAgent();
+        rig.old.write("UPDATE boxes SET label = repeat('x', 4000000) WHERE id = 1");
+
+        try (var _ = Room.FOR_COURIERS.enter()) {
+            assertThat(rig.side(true).outbox().take(List.of()).parcel().chars()).isGreaterThan(4_000_000);
+            assertThat(rig.side(true).ranges().parcels(KEYS).iterator().next().chars()).isGreaterThan(4_000_000);
+        }
     }
 
     @Test
@@ -89,17 +100,10 @@ class ParcelBytesTest {
         while (undone < RECORDS) {
             Parcel sent = next.take(List.of()).parcel();
             Outbox.Rejection rejection = rig.side(true).outbox().land(sent).orElseThrow();
-            assertThat(chars(rejection.held())).isLessThan(MOST_CHARS);
+            assertThat(rejection.held().chars()).isLessThan(MOST_CHARS);
             next.undo(sent, rejection);
             undone += rejection.held().size();
         }
         assertThat(rig.next.getFirst().rowsOf(TABLES)).containsExactlyInAnyOrderElementsOf(rig.old.rowsOf(TABLES));
-    }
-
-    private static int chars(Parcel parcel) {
-        return parcel.parts().stream()
-                .filter(Objects::nonNull)
-                .mapToInt(String::length)
-                .sum();
     }
 }

@@ -23,11 +23,7 @@ public final class Parcels {
             "ROW(?::integer, ?, " + TEXT + ", ?, ?, " + TEXT + ", " + TEXT + ", ?, ?, ?)::${code}.parcel";
 
     /** In a query that has a {@code parcel}, the columns that {@link #read} takes. */
-    public static final String COLUMNS = new Scope()
-            .with("keys", wrapped("(parcel).keys"))
-            .with("records", wrapped("(parcel).records"))
-            .with("unfit", wrapped("(parcel).unfit"))
-            .render("jdbc/parcels#columns");
+    public static final String COLUMNS = columns("(parcel).size");
 
     /** A parcel ends with the record that passes this. An agent holds one for each stream, as text and several times over. */
     public static final int BYTES = 2 << 20;
@@ -36,6 +32,21 @@ public final class Parcels {
     private static final int PARTS_OF_VERSIONS = 4;
 
     private Parcels() {}
+
+    /** The same as {@link #COLUMNS}, for {@link Session#queryWithin}. {@code besides} is a further text that comes with the parcel. */
+    public static String columnsIfThereIsRoom(String besides) {
+        return columns(ReplyLimit.ifThereIsRoom(
+                "(coalesce(octet_length((parcel).records), 0) + coalesce(octet_length(" + besides + "), 0))", "(parcel).size"));
+    }
+
+    private static String columns(String size) {
+        return new Scope()
+            .with("size", size)
+            .with("keys", wrapped("(parcel).keys"))
+            .with("records", wrapped("(parcel).records"))
+            .with("unfit", wrapped("(parcel).unfit"))
+            .render("jdbc/parcels#columns");
+    }
 
     /** SQL for the text of an array or a record, in a form that reaches the agent whatever its bytes. */
     public static String wrapped(String text) {

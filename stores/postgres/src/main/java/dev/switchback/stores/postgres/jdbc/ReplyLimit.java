@@ -1,5 +1,10 @@
 package dev.switchback.stores.postgres.jdbc;
 
+import java.util.regex.Pattern;
+import java.util.regex.Matcher;
+import java.sql.SQLException;
+import org.postgresql.util.PSQLException;
+import dev.switchback.stores.api.Room;
 import dev.switchback.protocol.FairShare;
 import dev.switchback.stores.api.StoreException;
 import dev.switchback.stores.api.StoreException.Kind;
@@ -18,6 +23,8 @@ public final class ReplyLimit {
     public static final int USUAL_BYTES = 1 << 20;
     private static final int MOST_BYTES = 9 << 20;
     public static final String MARKER = "switchback_reply_too_large";
+    private static final String NO_ROOM = "switchback_no_room";
+    private static final Pattern BYTES_WITH_NO_ROOM = Pattern.compile(NO_ROOM + " (\\d+)");
     private static final FairShare LARGE_CALLS = new FairShare(4, 3);
 
     private static volatile BooleanSupplier room = () -> true;
@@ -48,6 +55,22 @@ public final class ReplyLimit {
             return call.apply(Math.max(expectedBytes, MOST_BYTES));
         } finally {
             LARGE_CALLS.giveBack(owner, 1);
+        }
+    }
+
+    /** SQL that gives the integer {@code number}, or fails if {@code bytes} are more than its parameter, which is for a {@link Room} to give. */
+    public static String ifThereIsRoom(String bytes, String number) {
+        return new Scope().with("bytes", bytes).with("number", number).with("marker", NO_ROOM).render("jdbc/replies#if_there_is_room");
+    }
+
+    static void requireRoom(SQLException failure) {
+        Matcher needed = BYTES_WITH_NO_ROOM.matcher(String.valueOf(failure.getMessage()));
+        // A function's error may quote anything that a user has written.
+        if (failure instanceof PSQLException psql
+                && psql.getServerErrorMessage() instanceof ServerErrorMessage server
+                && server.getWhere() == null
+                && needed.find()) {
+            throw new Room.Exceeded(Long.parseLong(needed.group(1)));
         }
     }
 

@@ -1,5 +1,6 @@
 package dev.switchback.stores.postgres.jdbc;
 
+import dev.switchback.stores.api.Room;
 import dev.switchback.protocol.Json;
 import dev.switchback.stores.api.StoreException;
 import java.sql.Connection;
@@ -31,6 +32,7 @@ public final class Session implements AutoCloseable {
     private final OtherMoves otherMoves = new OtherMoves();
     private ConfirmedReads.@Nullable Seen seen;
     private boolean began;
+    private boolean watchesRoom;
     private boolean keepsItsPlace;
     private @Nullable LostCalls watcher;
     private Runnable afterClose = () -> {};
@@ -147,6 +149,19 @@ public final class Session implements AutoCloseable {
         });
     }
 
+    /** For a query whose first parameter is that of {@link ReplyLimit#ifThereIsRoom}. */
+    public <T> List<T> queryWithin(int allowedBytes, String sql, Row<T> reader, @Nullable Object... others) {
+        @Nullable Object[] parameters = new Object[others.length + 1];
+        parameters[0] = allowedBytes;
+        System.arraycopy(others, 0, parameters, 1, others.length);
+        watchesRoom = true;
+        try {
+            return query(sql, reader, parameters);
+        } finally {
+            watchesRoom = false;
+        }
+    }
+
     /** Fails as contended if a table is locked. */
     List<String> textsWithoutWaiting(String query) {
         String sql = "SELECT set_config('lock_timeout', '1ms', true);\n" + query;
@@ -188,6 +203,9 @@ public final class Session implements AutoCloseable {
             if (wrapped) {
                 rollBackAfter(e);
             }
+            if (watchesRoom) {
+                ReplyLimit.requireRoom(e);
+            }
             Optional<String> lock = began ? Optional.empty() : Errors.lockAfter(e);
             return runAfter(lock.orElseThrow(() -> Errors.translate(e)), sql, call);
         }
@@ -212,7 +230,7 @@ public final class Session implements AutoCloseable {
             T result = run(sql, call);
             commit("");
             return result;
-        } catch (StoreException e) {
+        } catch (StoreException | Room.Exceeded e) {
             rollBackAfter(e);
             began = false;
             throw e;

@@ -1,5 +1,6 @@
 package dev.switchback.stores.postgres.move;
 
+import dev.switchback.stores.api.Room;
 import dev.switchback.stores.api.Parcel;
 import dev.switchback.stores.api.Ranges;
 import dev.switchback.stores.api.StoreException;
@@ -17,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 /** Calls a move's functions for one link, on the sessions for background work. */
 record LinkCalls(Site site, int link) {
     private static final Duration REPLY_LIMIT = Duration.ofMinutes(2);
+    private static final String COLUMNS = Parcels.columnsIfThereIsRoom("''");
     private static final int RECORDS_AT_ONCE = 500;
     private static final String UNDEFINED_FUNCTION = "42883";
 
@@ -56,15 +58,15 @@ record LinkCalls(Site site, int link) {
         List<List<String>> some = keys.subList(0, Math.min(keys.size(), RECORDS_AT_ONCE));
         Scope scope = new Scope()
                 .with("code", site.names().code())
-                .with("columns", Parcels.COLUMNS)
+                .with("columns", COLUMNS)
                 .with("function", function)
                 .with("arguments", arguments)
                 .with("keyWidth", keys.getFirst().size());
-        Function<String, Ranges.Packed> packing = counted -> call(
+        Function<String, Ranges.Packed> packing = counted -> read(
                         scope.with("counted", counted).render("move/move_ranges#pack_first"),
                         row -> new Ranges.Packed(some.subList(0, row.getInt(1)), Parcels.read(row, 2)),
-                        Parcels.parts(some))
-                .getFirst();
+                        Ranges.Packed::parcel,
+                        Parcels.parts(some));
         return unlessUndefined(
                 true,
                 () -> packing.apply(scope.fill("${code}.keys_in_a_parcel(parts)")),
@@ -72,19 +74,30 @@ record LinkCalls(Site site, int link) {
     }
 
     Ranges.Chunk chunk(String function, @Nullable Object... values) {
-        return call(
-                        "SELECT ends, " + Parcels.COLUMNS + " FROM ${code}." + function,
+        return read(
+                        "SELECT ends, " + COLUMNS + " FROM ${code}." + function,
                         row -> new Ranges.Chunk(Parcels.texts(row, 1), Parcels.read(row, 2)),
-                        values)
-                .getFirst();
+                        Ranges.Chunk::parcel,
+                        values);
     }
 
     Parcel parcel(String function, @Nullable Object... values) {
-        return call(
-                        "SELECT " + Parcels.COLUMNS + " FROM ${code}." + function + " parcel",
-                        row -> Parcels.read(row, 1),
-                        values)
-                .getFirst();
+        return read("SELECT " + COLUMNS + " FROM ${code}." + function + " parcel", row -> Parcels.read(row, 1), Function.identity(), values);
+    }
+
+    /** It holds no connection while it waits for room. */
+    private <T> T read(String sql, Session.Row<T> reader, Function<T, Parcel> parcelOf, @Nullable Object... values) {
+        return Room.read(
+                allowed -> {
+                    try (Session session = session()) {
+                        return session.queryWithin(allowed, inCode(sql), reader, Parcels.parameters(values)).getFirst();
+                    }
+                },
+                result -> parcelOf.apply(result).chars());
+    }
+
+    private String inCode(String sql) {
+        return new Scope().with("code", site.names().code()).fill(sql);
     }
 
     boolean ask(String function, @Nullable Object... values) {
@@ -98,8 +111,7 @@ record LinkCalls(Site site, int link) {
 
     <T> List<T> call(String sql, Session.Row<T> reader, @Nullable Object... values) {
         try (Session session = session()) {
-            return session.query(
-                    new Scope().with("code", site.names().code()).fill(sql), reader, Parcels.parameters(values));
+            return session.query(inCode(sql), reader, Parcels.parameters(values));
         }
     }
 

@@ -1,5 +1,6 @@
 package dev.switchback.stores.postgres.move;
 
+import dev.switchback.stores.api.Room;
 import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.Version;
 import dev.switchback.stores.api.Outbox;
@@ -51,7 +52,7 @@ public final class PostgresOutbox implements Outbox {
         // An earlier release's function gives neither steps nor covered, and those names then find the outer columns.
         String taking =
                 "SELECT taken.* FROM (SELECT NULL::text AS steps, NULL::integer AS covered) absent, LATERAL (SELECT admitted_at, reconciling, alone,"
-                        + " epochs, mark, more, " + Parcels.wrapped("steps") + ", covered, " + Parcels.COLUMNS
+                        + " epochs, mark, more, " + Parcels.wrapped("steps") + ", covered, " + Parcels.columnsIfThereIsRoom("steps")
                         + " FROM ${code}.take(?, ?, ?::text[]%s)) taken";
         take = scope.fill(taking.formatted(""));
         takeWithOptions = scope.fill(taking.formatted(", ?, true"));
@@ -81,9 +82,22 @@ public final class PostgresOutbox implements Outbox {
     }
 
     private Taken taken(String sql, @Nullable Object... values) {
-        return call(
-                        sql,
-                        row -> new Taken(
+        return Room.read(
+                allowed -> {
+                    try (Session session = sending()) {
+                        Taken taken = session.queryWithin(allowed, sql, PostgresOutbox::taken, Parcels.parameters(values)).getFirst();
+                        if (session.isPooled() && !awaitedBehindPooler) {
+                            // From before the cutover, since by the first write after it the pool may be full.
+                            awaitedBehindPooler = session.isTrue(scope.fill("SELECT built AND NOT is_old FROM ${move}.move"));
+                        }
+                        return taken;
+                    }
+                },
+                taken -> taken.parcel().chars());
+    }
+
+    private static Taken taken(ResultSet row) throws SQLException {
+        return new Taken(
                                 new Epoch(row.getLong(1)),
                                 row.getBoolean(2),
                                 row.getBoolean(3),
@@ -91,9 +105,7 @@ public final class PostgresOutbox implements Outbox {
                                 row.getLong(5),
                                 row.getBoolean(6),
                                 Parcels.withSteps(Parcels.read(row, 9), row.getString(7)),
-                                Objects.requireNonNullElse(row.getObject(8, Integer.class), Taken.ALL)),
-                        values)
-                .getFirst();
+                                Objects.requireNonNullElse(row.getObject(8, Integer.class), Taken.ALL));
     }
 
     @Override
@@ -223,16 +235,15 @@ public final class PostgresOutbox implements Outbox {
                 .getFirst();
     }
 
+    private Session sending() {
+        return awaitedBehindPooler ? site.server().awaitedCourier() : site.server().courier();
+    }
+
     private <T> List<T> call(String sql, Session.Row<T> reader, @Nullable Object... values) {
-        try (Session session = awaitedBehindPooler && !sql.equals(land)
-                ? site.server().awaitedCourier()
-                : site.server().courier()) {
+        // A landing may wait for locks, and no wrapped transaction of this store waits for it.
+        try (Session session = sql.equals(land) ? site.server().courier() : sending()) {
             List<T> rows = session.query(sql, reader, Parcels.parameters(values));
             session.awaitOtherMoves();
-            if (session.isPooled() && !awaitedBehindPooler && sql.equals(take)) {
-                // From before the cutover, since by the first write after it the pool may be full.
-                awaitedBehindPooler = session.isTrue(scope.fill("SELECT built AND NOT is_old FROM ${move}.move"));
-            }
             return rows;
         }
     }

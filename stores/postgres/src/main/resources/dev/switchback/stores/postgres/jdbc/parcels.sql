@@ -9,4 +9,4 @@ CASE WHEN getdatabaseencoding() = 'UTF8' THEN ${text} ELSE '#' || encode(convert
  FROM (SELECT ?::text AS t OFFSET 0) sent)
 
 -- name: columns
-(parcel).size, (parcel).stamps, ${keys}, (parcel).epochs, (parcel).counters, ${records}, ${unfit}, (parcel).units, (parcel).sequences, (parcel).settled
+${size}, (parcel).stamps, ${keys}, (parcel).epochs, (parcel).counters, ${records}, ${unfit}, (parcel).units, (parcel).sequences, (parcel).settled

@@ -4,3 +4,7 @@
 SELECT n, outcome, epoch, counter,
        CASE WHEN sum(octet_length(record)) OVER (ROWS UNBOUNDED PRECEDING) > ? THEN ('${marker} ' || n)::integer::text ELSE record END, key
 FROM ${call}
+
+-- name: if_there_is_room
+-- Likewise for parcels and documents. The error tells how many bytes there are.
+CASE WHEN ${bytes} > ? THEN ('${marker} ' || ${bytes})::integer ELSE ${number} END
