@@ -66,7 +66,9 @@ final class Bodies {
         List<StoredRecord> records = elements(field(page, "records")).stream()
                 .map(Bodies::fields)
                 .map(listed -> new StoredRecord(
-                        new Key(elements(field(listed, "key"))), versionIn(listed), field(listed, "record")))
+                        new Key(elements(field(listed, "key"))),
+                        versionIn(listed),
+                        listed.containsKey("error") ? "" : field(listed, "record")))
                 .toList();
         return new Page(records, page.get("next"));
     }

@@ -6,9 +6,15 @@ import dev.switchback.protocol.LayoutId;
 import dev.switchback.protocol.ProblemException;
 import dev.switchback.protocol.routing.DatasetRoutes;
 import dev.switchback.protocol.spec.Slicing;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.util.Base64;
 import java.util.List;
 import java.util.Objects;
+import java.util.zip.DeflaterInputStream;
+import java.util.zip.InflaterInputStream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 
@@ -25,6 +31,11 @@ record Cursor(
         @Nullable List<String> after) {
     private static final int FORMAT = 2;
 
+    /** A cursor travels in a URL. A key that is longer than this fits in PostgreSQL's index only because it compresses well. */
+    private static final int MOST_PLAIN_BYTES = 4 << 10;
+
+    private static final int MOST_INFLATED_BYTES = 1 << 20;
+
     /** Format 1 has no {@code shapedAt}. It dates from before moves, so it is of the numbering that adoption gave. */
     Cursor {
         shapedAt = Objects.requireNonNullElse(shapedAt, Epoch.NONE);
@@ -35,7 +46,7 @@ record Cursor(
             return new Cursor(FORMAT, dataset, routes.shapedAt(), 0, null);
         }
         try {
-            Cursor cursor = Json.read(Base64.getUrlDecoder().decode(text), Cursor.class);
+            Cursor cursor = Json.read(inflated(Base64.getUrlDecoder().decode(text)), Cursor.class);
             if (cursor != null && cursor.format >= 1 && cursor.format <= FORMAT && dataset.equals(cursor.dataset)) {
                 if (cursor.shapedAt.equals(Epoch.NONE) && isAsAdopted(routes)) {
                     cursor = new Cursor(FORMAT, dataset, routes.shapedAt(), cursor.shard, cursor.after);
@@ -45,7 +56,7 @@ record Cursor(
                     return cursor;
                 }
             }
-        } catch (IllegalArgumentException | JacksonException malformed) {
+        } catch (IllegalArgumentException | JacksonException | IOException malformed) {
             // Refused below, like any other that we did not give out.
         }
         throw new ProblemException(400, "bad_cursor", "'after' must be the 'next' of an earlier page of this dataset");
@@ -71,7 +82,27 @@ record Cursor(
     }
 
     String text() {
-        return Base64.getUrlEncoder().withoutPadding().encodeToString(Json.bytes(this));
+        byte[] json = Json.bytes(this);
+        return Base64.getUrlEncoder()
+                .withoutPadding()
+                .encodeToString(json.length > MOST_PLAIN_BYTES ? deflated(json) : json);
+    }
+
+    private static byte[] deflated(byte[] json) {
+        try (InputStream bytes = new DeflaterInputStream(new ByteArrayInputStream(json))) {
+            return bytes.readAllBytes();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private static byte[] inflated(byte[] given) throws IOException {
+        if (given.length == 0 || given[0] == '{') {
+            return given;
+        }
+        try (InputStream json = new InflaterInputStream(new ByteArrayInputStream(given))) {
+            return json.readNBytes(MOST_INFLATED_BYTES);
+        }
     }
 
     /** Only adoption adds the first layout and numbers the shards in one epoch. */

@@ -9,6 +9,7 @@ import io.vertx.core.Future;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Objects;
 import java.util.Set;
 import java.util.regex.Matcher;
@@ -51,7 +52,7 @@ final class Listing {
                             from.shard(),
                             routes,
                             new ListRequest(
-                                    from.dataset(), from.shard(), epochs, from.after(), wanted, from.shapedAt()));
+                                    from.dataset(), from.shard(), epochs, from.after(), wanted, from.shapedAt(), true));
                 });
         return forwarder.forward(call, share).compose(this::add);
     }
@@ -66,10 +67,15 @@ final class Listing {
                 return Future.succeededFuture(new Replies.Page(records, position.text()));
             }
             List<String> key = Objects.requireNonNull(found.key());
-            String record = Objects.requireNonNull(found.record());
-            records.add(new Replies.Listed(key, found.version(), record));
-            pageChars += record.length();
             position = position.at(position.shard(), key);
+            if (found.outcome() == RecordResult.Outcome.PASSED) {
+                // There may be far more to pass than one request has time for.
+                return Future.succeededFuture(new Replies.Page(records, position.text()));
+            }
+            String record = found.record();
+            String error = record == null ? found.outcome().name().toLowerCase(Locale.ROOT) : null;
+            records.add(new Replies.Listed(key, found.version(), record, error));
+            pageChars += record == null ? 0 : record.length();
         }
         if (position.shard() == shards) {
             return Future.succeededFuture(new Replies.Page(records, null));

@@ -16,8 +16,13 @@ final class Replies {
 
     record Page(List<Listed> records, @Nullable String next) {}
 
+    /** It has an {@code error} in the place of a record that no reply can hold. */
+    @JsonInclude(JsonInclude.Include.NON_NULL)
     record Listed(
-            List<String> key, Version version, @JsonRawValue String record) {}
+            List<String> key,
+            Version version,
+            @JsonRawValue @Nullable String record,
+            @Nullable String error) {}
 
     record BatchResults(List<BatchResult> results) {}
 
@@ -32,6 +37,8 @@ final class Replies {
             case FOUND, UPDATED -> 200;
             case CREATED -> 201;
             case DELETED -> 204;
+            case TOO_LARGE, NOT_UNICODE, PASSED ->
+                throw new IllegalArgumentException(result.outcome() + " outside a list");
         };
     }
 }

@@ -8,9 +8,12 @@ import dev.switchback.protocol.data.DataReply;
 import dev.switchback.protocol.data.RecordResult;
 import java.io.IOException;
 import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import tools.jackson.databind.JsonNode;
@@ -53,6 +56,41 @@ class ListingTest extends RouterFixture {
 
         hold(List.of(List.of(0, 3, 6), List.of(), List.of()), 1, "{\"a\":\"" + "x".repeat(600_000) + "\"}");
         assertThat(pages("")).containsExactly(List.of(0, 3), List.of(6));
+    }
+
+    @Test
+    void aRecordThatNoReplyCanHoldIsNamedAndWhatWasPassedOverIsNotLookedAtAgain() {
+        agent.lists = request -> new DataReply.Served(
+                request.after() == null
+                        ? List.of(
+                                new RecordResult(RecordResult.Outcome.TOO_LARGE, List.of("3"), FakeAgent.VERSION, null))
+                        : List.of(new RecordResult(
+                                RecordResult.Outcome.PASSED, List.of("900"), FakeAgent.VERSION, null)));
+
+        JsonNode page = Json.MAPPER.readTree(get(PEOPLE).body());
+
+        assertThat(page.get("records")).hasToString("[{\"key\":[\"3\"],\"version\":\"3.17\",\"error\":\"too_large\"}]");
+        assertThat(new String(Base64.getUrlDecoder().decode(page.get("next").asString()), StandardCharsets.UTF_8))
+                .contains("[\"900\"]");
+    }
+
+    @Test
+    void theCursorOfAVeryLongKeyFitsInAUrl() {
+        List<String> longKey = List.of("0".repeat(100_000) + "3");
+        agent.lists = request -> new DataReply.Served(Stream.of(longKey, List.of("6"))
+                .skip(
+                        request.shard() > 0
+                                ? 2
+                                : request.after() == null ? 0 : request.after().equals(longKey) ? 1 : 2)
+                .map(key -> new RecordResult(RecordResult.Outcome.FOUND, key, FakeAgent.VERSION, "{}"))
+                .toList());
+        String next = Json.MAPPER
+                .readTree(get(PEOPLE + "?limit=1").body())
+                .get("next")
+                .asString();
+
+        assertThat(next.length()).isLessThan(8000);
+        assertThat(get(PEOPLE + "?after=" + next).body()).startsWith("{\"records\":[{\"key\":[\"6\"]");
     }
 
     @Test

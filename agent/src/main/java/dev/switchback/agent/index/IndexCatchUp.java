@@ -1,11 +1,11 @@
 package dev.switchback.agent.index;
 
-import dev.switchback.stores.api.Room;
 import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.search.IndexLayout;
 import dev.switchback.stores.api.Checkpoints;
 import dev.switchback.stores.api.Feed;
 import dev.switchback.stores.api.Ranges;
+import dev.switchback.stores.api.Room;
 import dev.switchback.stores.api.SearchStore;
 import dev.switchback.stores.api.StoreException;
 import java.time.Duration;

@@ -1,6 +1,5 @@
 package dev.switchback.agent.index;
 
-import dev.switchback.stores.api.Room;
 import dev.switchback.agent.traffic.Compaction;
 import dev.switchback.agent.traffic.Leeway;
 import dev.switchback.agent.traffic.Outage;
@@ -14,6 +13,7 @@ import dev.switchback.protocol.search.IndexLayout;
 import dev.switchback.protocol.spec.WhenDown;
 import dev.switchback.stores.api.Doors;
 import dev.switchback.stores.api.Feed;
+import dev.switchback.stores.api.Room;
 import dev.switchback.stores.api.SearchStore;
 import dev.switchback.stores.api.StoreException;
 import java.time.Duration;

@@ -1,6 +1,5 @@
 package dev.switchback.agent.move;
 
-import dev.switchback.stores.api.Room;
 import dev.switchback.agent.throttle.RangeClaims;
 import dev.switchback.protocol.orders.DatasetOrders;
 import dev.switchback.protocol.orders.MigrationOrders;
@@ -8,6 +7,7 @@ import dev.switchback.stores.api.LockAttempt;
 import dev.switchback.stores.api.Mirror;
 import dev.switchback.stores.api.Parcel;
 import dev.switchback.stores.api.Ranges;
+import dev.switchback.stores.api.Room;
 import dev.switchback.stores.api.Standing;
 import dev.switchback.stores.api.StoreException;
 import java.time.Duration;

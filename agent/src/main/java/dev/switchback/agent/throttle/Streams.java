@@ -1,8 +1,8 @@
 package dev.switchback.agent.throttle;
 
-import dev.switchback.stores.api.Room;
 import dev.switchback.protocol.orders.Throttle;
 import dev.switchback.stores.api.Mirror;
+import dev.switchback.stores.api.Room;
 import dev.switchback.stores.api.StoreException;
 import java.time.Duration;
 import java.util.Collections;

@@ -1,7 +1,7 @@
 package dev.switchback.agent.traffic;
 
-import dev.switchback.stores.api.Room;
 import dev.switchback.stores.api.OwnParcel;
+import dev.switchback.stores.api.Room;
 import dev.switchback.stores.api.StoreException;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -135,16 +135,18 @@ public final class Traffic {
         try {
             ListRequest rest = request;
             while (true) {
-                Answers answers = authority.list(rest);
+                Answers answers = slicing.target() == null ? authority.list(rest) : authority.listOfLink(rest);
                 if (!(answers.replies().getFirst() instanceof DataReply.Served(List<RecordResult> found))
                         || found.isEmpty()
                         || slicing.target() == null) {
                     return confirmer.confirm(request, answers);
                 }
                 List<RecordResult> own = found.stream()
-                        .filter(each -> slicing.sliceOf(Objects.requireNonNull(each.key()))
-                                        .shard()
-                                == shard)
+                        .filter(each -> each.outcome() == RecordResult.Outcome.PASSED
+                                ? request.takesKeysAlone()
+                                : slicing.sliceOf(Objects.requireNonNull(each.key()))
+                                                .shard()
+                                        == shard)
                         .limit(request.limit())
                         .toList();
                 if (!own.isEmpty()) {
@@ -157,7 +159,8 @@ public final class Traffic {
                         request.epochs(),
                         found.getLast().key(),
                         Math.max(request.limit(), SKIPPED_AT_ONCE),
-                        request.shapedAt());
+                        request.shapedAt(),
+                        request.takesKeysAlone());
             }
         } catch (StoreException e) {
             return CompletableFuture.completedFuture(failedRead(e));

@@ -1,9 +1,9 @@
 package dev.switchback.agent.worker;
 
-import dev.switchback.stores.api.Room;
 import dev.switchback.protocol.Blocker;
 import dev.switchback.protocol.ProblemException;
 import dev.switchback.protocol.search.AliasCodes;
+import dev.switchback.stores.api.Room;
 import dev.switchback.stores.api.StoreException;
 import java.time.Duration;
 import java.util.Optional;

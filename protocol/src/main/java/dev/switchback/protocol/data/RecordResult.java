@@ -20,6 +20,12 @@ public record RecordResult(
         FOUND,
         CREATED,
         UPDATED,
-        DELETED
+        DELETED,
+        /** Only in a list: the record is larger than a reply may be. */
+        TOO_LARGE,
+        /** Only in a list: the record has bytes that JSON cannot hold. */
+        NOT_UNICODE,
+        /** Only in a list, and alone: it has looked as far as this key, and found only other links' records. */
+        PASSED
     }
 }

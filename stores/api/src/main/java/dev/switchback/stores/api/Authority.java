@@ -12,6 +12,11 @@ public interface Authority {
 
     Answers list(ListRequest request);
 
+    /** In a move. It need not give the records of other links than the request's, and may say instead how far it has passed over them. */
+    default Answers listOfLink(ListRequest request) {
+        return list(request);
+    }
+
     /**
      * Commits independent writes together, in order, with one reply for each. A write that is stale or whose condition
      * fails does not affect the others; a {@link StoreException} is about all of them.

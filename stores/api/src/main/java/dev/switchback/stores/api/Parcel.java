@@ -12,6 +12,8 @@ import org.jspecify.annotations.Nullable;
 public record Parcel(int size, List<@Nullable String> parts) {
 
     public long chars() {
-        return parts.stream().mapToLong(part -> part == null ? 0 : part.length()).sum();
+        return parts.stream()
+                .mapToLong(part -> part == null ? 0 : part.length())
+                .sum();
     }
 }

@@ -5,7 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.switchback.protocol.Json;
 import dev.switchback.protocol.data.DataReply;
 import dev.switchback.protocol.data.Operation;
+import dev.switchback.protocol.data.RecordResult;
+import dev.switchback.protocol.spec.Placement;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -36,6 +39,43 @@ class LargeRecordTest {
                                 failed -> assertThat(failed.problem().status()).isEqualTo(body == null ? 502 : 413));
             }
             assertThat(rig.old.texts("SELECT id FROM notes WHERE n = 0")).containsExactly("21");
+        }
+    }
+
+    @Test
+    void aListingNamesWhatNoReplyCanHoldAndGoesOn() throws SQLException {
+        String schema = """
+                CREATE TABLE notes (id int PRIMARY KEY, body text);
+                INSERT INTO notes VALUES (1, repeat('x', 900000)), (2, repeat('x', 9000000)), (3, repeat('x', 10000000)), (4, repeat('"', 3000000)),
+                  (5, convert_from('\\x81', 'SQL_ASCII')), (6, '')""";
+        try (MoveRig rig = new MoveRig(
+                List.of(schema),
+                Json.MAPPER.readTree("{\"notes\": [\"id\"]}"),
+                null,
+                "ENCODING 'SQL_ASCII' LOCALE 'C' TEMPLATE template0")) {
+            List<String> listed = new ArrayList<>();
+            for (List<RecordResult> page = rig.page(0, null);
+                    !page.isEmpty();
+                    page = rig.page(0, page.getLast().key())) {
+                page.forEach(each -> listed.add(each.key().getFirst() + " " + each.outcome()));
+            }
+            assertThat(listed)
+                    .containsExactly("1 FOUND", "2 FOUND", "3 TOO_LARGE", "4 TOO_LARGE", "5 NOT_UNICODE", "6 FOUND");
+        }
+    }
+
+    @Test
+    void aLinksListingSaysHowFarItHasPassedOverTheOthersRecords() throws SQLException {
+        try (MoveRig rig = new MoveRig(
+                "CREATE TABLE notes (id int PRIMARY KEY); INSERT INTO notes SELECT generate_series(1, 150000)",
+                Json.MAPPER.readTree("{\"notes\": [\"id\"]}"))) {
+            rig.start(Json.MAPPER.createObjectNode(), 2, new Placement("id", Placement.Rule.RANGES, List.of(149_999L)));
+
+            RecordResult passed = rig.page(1, null).getFirst();
+            assertThat(passed.outcome()).isEqualTo(RecordResult.Outcome.PASSED);
+            assertThat(rig.page(1, passed.key()))
+                    .extracting(each -> each.key().getFirst())
+                    .containsExactly("149999", "150000");
         }
     }
 

@@ -465,6 +465,12 @@ final class MoveRig implements AutoCloseable {
         return all;
     }
 
+    /** One reply, as a router of this release asks for it. */
+    List<RecordResult> page(int shard, List<String> after) {
+        List<Epoch> epochs = Collections.nCopies(slicing.bucketsPerShard(), epoch);
+        return Rig.served(agent.serve(new ListRequest(orders.name(), shard, epochs, after, 1000, shapedAt, true)));
+    }
+
     Operation operation(Operation.Kind kind, List<String> key, String body) {
         return new Operation(kind, key, epoch, body, null, null);
     }

@@ -1,6 +1,5 @@
 package dev.switchback.stores.postgres;
 
-import dev.switchback.stores.api.Room;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.switchback.protocol.Epoch;
@@ -8,6 +7,7 @@ import dev.switchback.protocol.Json;
 import dev.switchback.stores.api.Outbox;
 import dev.switchback.stores.api.Parcel;
 import dev.switchback.stores.api.Ranges;
+import dev.switchback.stores.api.Room;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
@@ -46,7 +46,8 @@ class ParcelBytesTest {
     void theCopyAndListsOfKeysGoInParcels() {
         Ranges old = rig.side(true).ranges();
         assertThat(old.copyOut(new Ranges.Range(0, null, null, 0, 0, Epoch.NONE), 1000)
-                        .parcel().chars())
+                        .parcel()
+                        .chars())
                 .isLessThan(MOST_CHARS);
 
         List<Parcel> parcels = new ArrayList<>();
@@ -77,7 +78,8 @@ class ParcelBytesTest {
 
         try (var _ = Room.FOR_COURIERS.enter()) {
             assertThat(rig.side(true).outbox().take(List.of()).parcel().chars()).isGreaterThan(4_000_000);
-            assertThat(rig.side(true).ranges().parcels(KEYS).iterator().next().chars()).isGreaterThan(4_000_000);
+            assertThat(rig.side(true).ranges().parcels(KEYS).iterator().next().chars())
+                    .isGreaterThan(4_000_000);
         }
     }
 

@@ -44,6 +44,7 @@ record RoutedCode(Blueprint blueprint, LayoutCode layouts) {
                                                 ? ""
                                                 : scope.fill("_ignored := ${code}.mirror_forward(_keys, _records);"))
                         .with("beforeWrite", moving ? scope.render("move/move_outbox#before_write") : "")
+                        .with("isOfLink", moving ? scope.fill("${linkOfK} = _link") : "true")
                         .with("afterRead", moving ? scope.render("move/move_outbox#after_read") : "")
                         .with(
                                 "beforeList",

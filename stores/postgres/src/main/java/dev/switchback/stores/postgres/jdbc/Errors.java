@@ -9,6 +9,7 @@ import java.sql.SQLException;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.util.PSQLException;
@@ -37,6 +38,7 @@ public final class Errors {
     /** The classes in which a function says that it will not or cannot run, however often it is asked. */
     private static final Pattern LASTING = Pattern.compile("(0A|28|3F|42)...|55000");
 
+    private static final String UNDEFINED_FUNCTION = "42883";
     private static final Pattern READS_KEYS = Pattern.compile("\\.(keys|one_key)_of\\(");
 
     private Errors() {}
@@ -65,6 +67,18 @@ public final class Errors {
                 ? new StoreException(Kind.REJECTED, "refused_by_store", failure.getMessage(), cause)
                         .tellingTheWriter(failure.writersMessage())
                 : failure;
+    }
+
+    /** An earlier release's functions lack what the fuller call names. */
+    public static <T> T unlessUndefined(boolean wanted, Supplier<T> fuller, Supplier<T> plain) {
+        try {
+            return (wanted ? fuller : plain).get();
+        } catch (StoreException e) {
+            if (wanted && e.code().equals(UNDEFINED_FUNCTION)) {
+                return plain.get();
+            }
+            throw e;
+        }
     }
 
     static StoreException translate(SQLException error) {

@@ -36,16 +36,17 @@ public final class Parcels {
     /** The same as {@link #COLUMNS}, for {@link Session#queryWithin}. {@code besides} is a further text that comes with the parcel. */
     public static String columnsIfThereIsRoom(String besides) {
         return columns(ReplyLimit.ifThereIsRoom(
-                "(coalesce(octet_length((parcel).records), 0) + coalesce(octet_length(" + besides + "), 0))", "(parcel).size"));
+                "(coalesce(octet_length((parcel).records), 0) + coalesce(octet_length(" + besides + "), 0))",
+                "(parcel).size"));
     }
 
     private static String columns(String size) {
         return new Scope()
-            .with("size", size)
-            .with("keys", wrapped("(parcel).keys"))
-            .with("records", wrapped("(parcel).records"))
-            .with("unfit", wrapped("(parcel).unfit"))
-            .render("jdbc/parcels#columns");
+                .with("size", size)
+                .with("keys", wrapped("(parcel).keys"))
+                .with("records", wrapped("(parcel).records"))
+                .with("unfit", wrapped("(parcel).unfit"))
+                .render("jdbc/parcels#columns");
     }
 
     /** SQL for the text of an array or a record, in a form that reaches the agent whatever its bytes. */

@@ -1,17 +1,17 @@
 package dev.switchback.stores.postgres.jdbc;
 
-import java.util.regex.Pattern;
-import java.util.regex.Matcher;
-import java.sql.SQLException;
-import org.postgresql.util.PSQLException;
-import dev.switchback.stores.api.Room;
 import dev.switchback.protocol.FairShare;
+import dev.switchback.stores.api.Room;
 import dev.switchback.stores.api.StoreException;
 import dev.switchback.stores.api.StoreException.Kind;
 import dev.switchback.stores.postgres.sql.Scope;
+import java.sql.SQLException;
 import java.time.Duration;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongFunction;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.postgresql.util.PSQLException;
 import org.postgresql.util.ServerErrorMessage;
 
 /**
@@ -21,7 +21,7 @@ import org.postgresql.util.ServerErrorMessage;
  */
 public final class ReplyLimit {
     public static final int USUAL_BYTES = 1 << 20;
-    private static final int MOST_BYTES = 9 << 20;
+    public static final int MOST_BYTES = 9 << 20;
     public static final String MARKER = "switchback_reply_too_large";
     private static final String NO_ROOM = "switchback_no_room";
     private static final Pattern BYTES_WITH_NO_ROOM = Pattern.compile(NO_ROOM + " (\\d+)");
@@ -60,7 +60,11 @@ public final class ReplyLimit {
 
     /** SQL that gives the integer {@code number}, or fails if {@code bytes} are more than its parameter, which is for a {@link Room} to give. */
     public static String ifThereIsRoom(String bytes, String number) {
-        return new Scope().with("bytes", bytes).with("number", number).with("marker", NO_ROOM).render("jdbc/replies#if_there_is_room");
+        return new Scope()
+                .with("bytes", bytes)
+                .with("number", number)
+                .with("marker", NO_ROOM)
+                .render("jdbc/replies#if_there_is_room");
     }
 
     static void requireRoom(SQLException failure) {

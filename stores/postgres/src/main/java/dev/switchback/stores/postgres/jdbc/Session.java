@@ -1,7 +1,7 @@
 package dev.switchback.stores.postgres.jdbc;
 
-import dev.switchback.stores.api.Room;
 import dev.switchback.protocol.Json;
+import dev.switchback.stores.api.Room;
 import dev.switchback.stores.api.StoreException;
 import java.sql.Connection;
 import java.sql.PreparedStatement;

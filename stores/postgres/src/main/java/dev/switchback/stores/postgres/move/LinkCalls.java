@@ -1,9 +1,9 @@
 package dev.switchback.stores.postgres.move;
 
-import dev.switchback.stores.api.Room;
 import dev.switchback.stores.api.Parcel;
 import dev.switchback.stores.api.Ranges;
-import dev.switchback.stores.api.StoreException;
+import dev.switchback.stores.api.Room;
+import dev.switchback.stores.postgres.jdbc.Errors;
 import dev.switchback.stores.postgres.jdbc.Parcels;
 import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.shard.Site;
@@ -12,7 +12,6 @@ import java.time.Duration;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Calls a move's functions for one link, on the sessions for background work. */
@@ -20,19 +19,6 @@ record LinkCalls(Site site, int link) {
     private static final Duration REPLY_LIMIT = Duration.ofMinutes(2);
     private static final String COLUMNS = Parcels.columnsIfThereIsRoom("''");
     private static final int RECORDS_AT_ONCE = 500;
-    private static final String UNDEFINED_FUNCTION = "42883";
-
-    /** An earlier release's functions lack what the fuller call names. */
-    static <T> T unlessUndefined(boolean wanted, Supplier<T> fuller, Supplier<T> plain) {
-        try {
-            return (wanted ? fuller : plain).get();
-        } catch (StoreException e) {
-            if (wanted && e.code().equals(UNDEFINED_FUNCTION)) {
-                return plain.get();
-            }
-            throw e;
-        }
-    }
 
     /** As {@link #packFirst}, again and again. It keeps no parcel, and reads none before it is asked for. */
     Iterable<Parcel> packAll(String function, String arguments, List<List<String>> keys) {
@@ -63,11 +49,11 @@ record LinkCalls(Site site, int link) {
                 .with("arguments", arguments)
                 .with("keyWidth", keys.getFirst().size());
         Function<String, Ranges.Packed> packing = counted -> read(
-                        scope.with("counted", counted).render("move/move_ranges#pack_first"),
-                        row -> new Ranges.Packed(some.subList(0, row.getInt(1)), Parcels.read(row, 2)),
-                        Ranges.Packed::parcel,
-                        Parcels.parts(some));
-        return unlessUndefined(
+                scope.with("counted", counted).render("move/move_ranges#pack_first"),
+                row -> new Ranges.Packed(some.subList(0, row.getInt(1)), Parcels.read(row, 2)),
+                Ranges.Packed::parcel,
+                Parcels.parts(some));
+        return Errors.unlessUndefined(
                 true,
                 () -> packing.apply(scope.fill("${code}.keys_in_a_parcel(parts)")),
                 () -> packing.apply("coalesce(" + some.size() + ")"));
@@ -75,14 +61,18 @@ record LinkCalls(Site site, int link) {
 
     Ranges.Chunk chunk(String function, @Nullable Object... values) {
         return read(
-                        "SELECT ends, " + COLUMNS + " FROM ${code}." + function,
-                        row -> new Ranges.Chunk(Parcels.texts(row, 1), Parcels.read(row, 2)),
-                        Ranges.Chunk::parcel,
-                        values);
+                "SELECT ends, " + COLUMNS + " FROM ${code}." + function,
+                row -> new Ranges.Chunk(Parcels.texts(row, 1), Parcels.read(row, 2)),
+                Ranges.Chunk::parcel,
+                values);
     }
 
     Parcel parcel(String function, @Nullable Object... values) {
-        return read("SELECT " + COLUMNS + " FROM ${code}." + function + " parcel", row -> Parcels.read(row, 1), Function.identity(), values);
+        return read(
+                "SELECT " + COLUMNS + " FROM ${code}." + function + " parcel",
+                row -> Parcels.read(row, 1),
+                Function.identity(),
+                values);
     }
 
     /** It holds no connection while it waits for room. */
@@ -90,7 +80,8 @@ record LinkCalls(Site site, int link) {
         return Room.read(
                 allowed -> {
                     try (Session session = session()) {
-                        return session.queryWithin(allowed, inCode(sql), reader, Parcels.parameters(values)).getFirst();
+                        return session.queryWithin(allowed, inCode(sql), reader, Parcels.parameters(values))
+                                .getFirst();
                     }
                 },
                 result -> parcelOf.apply(result).chars());

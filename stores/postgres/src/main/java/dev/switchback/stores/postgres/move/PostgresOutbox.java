@@ -1,12 +1,13 @@
 package dev.switchback.stores.postgres.move;
 
-import dev.switchback.stores.api.Room;
 import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.Version;
 import dev.switchback.stores.api.Outbox;
 import dev.switchback.stores.api.OwnParcel;
 import dev.switchback.stores.api.Parcel;
+import dev.switchback.stores.api.Room;
 import dev.switchback.stores.api.StoreException;
+import dev.switchback.stores.postgres.jdbc.Errors;
 import dev.switchback.stores.postgres.jdbc.Parcels;
 import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.shard.Site;
@@ -52,7 +53,8 @@ public final class PostgresOutbox implements Outbox {
         // An earlier release's function gives neither steps nor covered, and those names then find the outer columns.
         String taking =
                 "SELECT taken.* FROM (SELECT NULL::text AS steps, NULL::integer AS covered) absent, LATERAL (SELECT admitted_at, reconciling, alone,"
-                        + " epochs, mark, more, " + Parcels.wrapped("steps") + ", covered, " + Parcels.columnsIfThereIsRoom("steps")
+                        + " epochs, mark, more, " + Parcels.wrapped("steps") + ", covered, "
+                        + Parcels.columnsIfThereIsRoom("steps")
                         + " FROM ${code}.take(?, ?, ?::text[]%s)) taken";
         take = scope.fill(taking.formatted(""));
         takeWithOptions = scope.fill(taking.formatted(", ?, true"));
@@ -71,7 +73,7 @@ public final class PostgresOutbox implements Outbox {
         boolean shuffled = undoingFailed.getAndSet(false);
         int limit = first.isEmpty() ? RECORDS_AT_ONCE : RECORDS_BESIDE_WAITERS;
         List<String> parts = Parcels.parts(first);
-        Taken taken = LinkCalls.unlessUndefined(
+        Taken taken = Errors.unlessUndefined(
                 shuffled || !first.isEmpty(),
                 () -> taken(takeWithOptions, link, limit, parts, shuffled),
                 () -> taken(take, link, limit, parts));
@@ -85,10 +87,13 @@ public final class PostgresOutbox implements Outbox {
         return Room.read(
                 allowed -> {
                     try (Session session = sending()) {
-                        Taken taken = session.queryWithin(allowed, sql, PostgresOutbox::taken, Parcels.parameters(values)).getFirst();
+                        Taken taken = session.queryWithin(
+                                        allowed, sql, PostgresOutbox::taken, Parcels.parameters(values))
+                                .getFirst();
                         if (session.isPooled() && !awaitedBehindPooler) {
                             // From before the cutover, since by the first write after it the pool may be full.
-                            awaitedBehindPooler = session.isTrue(scope.fill("SELECT built AND NOT is_old FROM ${move}.move"));
+                            awaitedBehindPooler =
+                                    session.isTrue(scope.fill("SELECT built AND NOT is_old FROM ${move}.move"));
                         }
                         return taken;
                     }
@@ -98,20 +103,20 @@ public final class PostgresOutbox implements Outbox {
 
     private static Taken taken(ResultSet row) throws SQLException {
         return new Taken(
-                                new Epoch(row.getLong(1)),
-                                row.getBoolean(2),
-                                row.getBoolean(3),
-                                Parcels.epochs(row, 4),
-                                row.getLong(5),
-                                row.getBoolean(6),
-                                Parcels.withSteps(Parcels.read(row, 9), row.getString(7)),
-                                Objects.requireNonNullElse(row.getObject(8, Integer.class), Taken.ALL));
+                new Epoch(row.getLong(1)),
+                row.getBoolean(2),
+                row.getBoolean(3),
+                Parcels.epochs(row, 4),
+                row.getLong(5),
+                row.getBoolean(6),
+                Parcels.withSteps(Parcels.read(row, 9), row.getString(7)),
+                Objects.requireNonNullElse(row.getObject(8, Integer.class), Taken.ALL));
     }
 
     @Override
     public Optional<Rejection> land(Parcel parcel) {
         Parcel bare = Parcels.withoutSteps(parcel);
-        return LinkCalls.unlessUndefined(
+        return Errors.unlessUndefined(
                         bare.parts().size() < parcel.parts().size(),
                         () -> call(landInSteps, PostgresOutbox::rejection, link, parcel),
                         () -> call(land, PostgresOutbox::rejection, link, bare))
@@ -236,7 +241,9 @@ public final class PostgresOutbox implements Outbox {
     }
 
     private Session sending() {
-        return awaitedBehindPooler ? site.server().awaitedCourier() : site.server().courier();
+        return awaitedBehindPooler
+                ? site.server().awaitedCourier()
+                : site.server().courier();
     }
 
     private <T> List<T> call(String sql, Session.Row<T> reader, @Nullable Object... values) {

@@ -38,6 +38,9 @@ final class PostgresAuthority implements Authority {
     /** A router's page ends there too. */
     private static final int LIST_BYTES = 1 << 20;
 
+    /** It leaves room for the rest of the agent's reply. */
+    private static final int LARGEST_LISTED_BYTES = ReplyLimit.MOST_BYTES - (4 << 10);
+
     /** Other requests may be queueing behind the one that waits. */
     private static final Duration STANDBYS_WAIT = Duration.ofMillis(1_500);
 
@@ -50,6 +53,7 @@ final class PostgresAuthority implements Authority {
     private final LoneCalls lone;
     private final String read;
     private final String list;
+    private final String listWithOptions;
     private final String write;
 
     PostgresAuthority(Site site) {
@@ -59,6 +63,7 @@ final class PostgresAuthority implements Authority {
         lone = new LoneCalls(scope);
         read = ReplyLimit.query(scope.fill("${code}.read(?::text[], ?)"));
         list = ReplyLimit.query(scope.fill("${code}.list(?::text[], ?, ?, ?)"));
+        listWithOptions = ReplyLimit.query(scope.fill("${code}.list(?::text[], ?, ?, ?, ?::integer, ?::integer)"));
         write = ReplyLimit.query(
                 scope.fill("${code}.write(?::text[], ?::text[], ?, ?::text[], ?::text[], ?::text[], ?, ?)"));
     }
@@ -116,6 +121,16 @@ final class PostgresAuthority implements Authority {
 
     @Override
     public Answers list(ListRequest request) {
+        return list(request, null);
+    }
+
+    @Override
+    public Answers listOfLink(ListRequest request) {
+        return list(request, request.shard());
+    }
+
+    private Answers list(ListRequest request, @Nullable Integer link) {
+        Integer largest = request.takesKeysAlone() ? LARGEST_LISTED_BYTES : null;
         String[] after =
                 request.after() == null ? new String[0] : request.after().toArray(String[]::new);
         long[] epochs = request.epochs().stream().mapToLong(Epoch::value).toArray();
@@ -123,7 +138,26 @@ final class PostgresAuthority implements Authority {
                 site.server(),
                 LIST_BYTES + ReplyLimit.USUAL_BYTES,
                 true,
-                allowed -> call(site.server()::foreground, list, allowed, after, request.limit(), epochs, LIST_BYTES)));
+                allowed -> Errors.unlessUndefined(
+                        link != null || largest != null,
+                        () -> call(
+                                site.server()::foreground,
+                                listWithOptions,
+                                allowed,
+                                after,
+                                request.limit(),
+                                epochs,
+                                LIST_BYTES,
+                                link,
+                                largest),
+                        () -> call(
+                                site.server()::foreground,
+                                list,
+                                allowed,
+                                after,
+                                request.limit(),
+                                epochs,
+                                LIST_BYTES))));
     }
 
     @Override

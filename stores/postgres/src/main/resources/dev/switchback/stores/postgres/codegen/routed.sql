@@ -173,13 +173,17 @@ BEGIN
 ${afterRead}
 END $switchback$;
 
-CREATE FUNCTION ${code}.list(_after text[], _limit integer, _epochs bigint[], _max_bytes integer)
+-- With a _link it gives only that link's records, or the key that it has PASSED if it finds none for long. With _largest it gives
+-- the key alone of a record that no reply can hold.
+CREATE FUNCTION ${code}.list(_after text[], _limit integer, _epochs bigint[], _max_bytes integer, _link integer DEFAULT NULL, _largest integer DEFAULT NULL)
 RETURNS SETOF ${code}.result LANGUAGE plpgsql STABLE ${pinned} SET lock_timeout = '2s' AS $switchback$
 #variable_conflict use_column
 DECLARE
   _key ${code}.key;
   _keys ${code}.key[];
+  _last ${code}.key;
   _listed integer := 0;
+  _passed integer := 0;
   _result ${code}.result;
   _ignored text := pg_advisory_xact_lock_shared(${structureLock});
 BEGIN
@@ -188,20 +192,47 @@ BEGIN
   END IF;
 ${beforeList}
   -- An empty page means the shard's end, so this goes on past root rows that give no record.
-  _key := (${code}.keys_of(_after))[1];
+  _last := (${code}.keys_of(_after))[1];
   LOOP
-    _keys := ${code}.keys_between(_key, NULL, CASE WHEN _keys IS NULL THEN _limit ELSE greatest(_limit, 1000) END);
+    _keys := ${code}.keys_between(_last, NULL, CASE WHEN _keys IS NULL THEN _limit ELSE greatest(_limit, 1000) END);
+    EXIT WHEN _keys = '{}';
+    _last := _keys[cardinality(_keys)];
+    _passed := _passed + cardinality(_keys);
+    IF _link IS NOT NULL THEN
+      _keys := ARRAY(SELECT ROW(k.*)::${code}.key FROM unnest(_keys) k WHERE ${isOfLink});
+    END IF;
     FOREACH _key IN ARRAY _keys LOOP
       SELECT 1, 'FOUND', ${shownEpoch}, coalesce(v.counter, 0), to_json(${loadAuthority})::text, ${code}.parts_of(_key)
       INTO _result
       FROM (SELECT (_key).*) k LEFT JOIN LATERAL (SELECT epoch, counter FROM ${state}.versions t WHERE ${versionMatches} OFFSET 0) v ON true;
       CONTINUE WHEN _result.record IS NULL;
+      -- The agent's reply escapes a record once more, which may double it. So a large one comes alone.
+      EXIT WHEN _listed > 0 AND octet_length(_result.record) > _largest / 4;
+      IF _largest IS NOT NULL AND getdatabaseencoding() <> 'UTF8' THEN
+        BEGIN
+          PERFORM convert_to(_result.record, 'UTF8');
+        EXCEPTION WHEN data_exception THEN
+          _result.outcome := 'NOT_UNICODE';
+        END;
+      END IF;
+      _max_bytes := _max_bytes - octet_length(_result.record);
+      IF _result.outcome = 'FOUND' AND octet_length(_result.record) > _largest / 4 THEN
+        IF octet_length(_result.record) > _largest OR octet_length(convert_to(to_json(_result.record)::text || to_json(_result.key)::text, 'UTF8')) > _largest THEN
+          _result.outcome := 'TOO_LARGE';
+        END IF;
+      END IF;
+      IF _result.outcome <> 'FOUND' THEN
+        _result.record := NULL;
+      END IF;
       RETURN NEXT _result;
       _listed := _listed + 1;
-      _max_bytes := _max_bytes - octet_length(_result.record);
       EXIT WHEN _max_bytes <= 0 OR _listed = _limit;
     END LOOP;
-    EXIT WHEN _listed > 0 OR _keys = '{}';
+    EXIT WHEN _listed > 0;
+    IF _link IS NOT NULL AND _passed >= 100000 THEN
+      RETURN NEXT ROW(1, 'PASSED', 0::bigint, 0::bigint, NULL::text, ${code}.parts_of(_last))::${code}.result;
+      EXIT;
+    END IF;
   END LOOP;
   IF current_setting('synchronous_standby_names') <> '' THEN
     _ignored := ${code}.tell_listed((${code}.keys_of(_after))[1], CASE WHEN _listed > 0 THEN _key END);
