@@ -20,15 +20,22 @@ Nearly every path took a fixed number of records. The copy and `take` did count 
 - `feed_batches.sql` does the same for an index, and also counts the documents as it makes them. A batch says whether more follow, since its length no longer does.
   The functions are added beside the old ones, so the feed keeps format 4 and earlier agents go on.
 - A scan lists ids only. Verification reads the records first, and then asks the index for that batch's documents. A reply of over 8 MiB is dropped, and asked for in smaller parts.
+- `Room` bounds the sum over an agent's shards: a sixteenth of the heap for couriers, and as much for background work. A shard is told how much it may send. If it has more
+  it says how much, and is asked again once there is room. Up to 128 KiB needs none, so ordinary writes never wait for large ones.
 - The driver refuses a reply of over 15% of the heap, so the call fails and the agent lives.
 
+Still open, by reading:
+- One record whose text is over 15% of the heap stops its link, or its shard's part of an index, until it is smaller or the heap larger.
+- So does a transaction on the new store that removes more than that, if the old store rejects it, since its undoing travels whole. Nothing refuses it beforehand.
+
 ## Test
-`ParcelBytesTest`, `CourierTest.aWaiterWhoseRecordDidNotFitWaitsForTheNextParcel`, `LookAheadTest.largeRecordsComeAFewAtATimeAndNoneIsPassedOver`,
+`RoomTest`, `ParcelBytesTest`, `CourierTest.aWaiterWhoseRecordDidNotFitWaitsForTheNextParcel`, `LookAheadTest.largeRecordsComeAFewAtATimeAndNoneIsPassedOver`,
 `FeedTest.aBatchEndsOnceItsRecordsOrItsDocumentsFillIt`, `IndexCourierTest.aBatchThatWasCutShortIsNotTakenForTheEndOfTheOutbox` and
 `ReadingTest.aReplyThatIsTooLargeIsDroppedAndItsDocumentsAreAskedForAgain`.
 
 ## Cost
 The shard reads each record once more, for the copy, for verification and for an index. An index's verification fetches documents by id and no longer in a scroll.
+A parcel of over 3 MiB is built twice, and leaves an error in the server's log. Links whose receiver hangs keep their room for up to 20 s, and enough of them hold up others' large parcels. None of this was measured.
 
 ## What failed on the way
 Nothing that was run. Measuring in doubling steps was dropped on paper: after 400 small records the next step would load 400 large ones into one array.

@@ -6,6 +6,7 @@ import dev.switchback.agent.move.Ends;
 import dev.switchback.agent.move.LinkTraffic;
 import dev.switchback.agent.move.LinkWork;
 import dev.switchback.agent.throttle.Hops;
+import dev.switchback.agent.throttle.SharedPace;
 import dev.switchback.agent.throttle.WriteLatency;
 import dev.switchback.agent.traffic.Admission;
 import dev.switchback.agent.traffic.Serving;
@@ -98,6 +99,7 @@ final class Shards implements AutoCloseable {
             Thread.ofPlatform().name("lane-", 0).daemon().factory());
     private final Admission admission = new Admission();
     private final Hops hops = new Hops();
+    private final SharedPace sharedPace = new SharedPace();
     private final Signal newOrders = new Signal();
     private final Loops loops = new Loops();
     private final Map<Id, ShardWorker> workers = new ConcurrentHashMap<>();
@@ -322,7 +324,7 @@ final class Shards implements AutoCloseable {
                     threads,
                     admission.ofShard(dataset.name(), index),
                     metrics.counter("switchback.agent.stale.rejections", "dataset", dataset.name()),
-                    new WriteLatency(hops),
+                    new WriteLatency(hops, sharedPace),
                     new ShadowReads());
             if (held.shape().move() != null) {
                 Ends ends = Ends.open(driver, dataset, index, threads);

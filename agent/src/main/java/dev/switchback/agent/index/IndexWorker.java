@@ -50,7 +50,7 @@ final class IndexWorker implements AutoCloseable {
     private final Sampler sampler;
     private final WriteLatency latency;
     private final Chores chores;
-    private final Streams streams = new Streams();
+    private final Streams streams;
     private final Rate rate = new Rate();
     private final Map<LayoutId, IndexWatch> watches = new ConcurrentHashMap<>();
     private final Map<LayoutId, IndexVitals> vitals = new ConcurrentHashMap<>();
@@ -67,6 +67,7 @@ final class IndexWorker implements AutoCloseable {
         this.news = news;
         this.switcher = shard == 0 ? new IndexSwitch(index) : null;
         this.latency = writes.fork();
+        this.streams = new Streams(latency.shared());
         this.sampler = new Sampler(feed::probe, latency);
         this.chores = new Chores(name, index::orders);
         this.applying = chores.newTrouble();

@@ -47,12 +47,17 @@ public final class Pace {
     /** Where round trips are slow, small chunks would keep every stream and connection busy and still miss the cap. */
     private static final int STREAMS_FOR_A_CAP = 2;
 
+    /** For a shard that has all of its own share. */
+    private static final Duration LONGEST_REST = Duration.ofSeconds(1);
+
+    private static final double NOTABLE_PART = 0.5;
     private static final Duration LAG_LIMIT = Duration.ofSeconds(2);
 
     private final Baseline p90 = new Baseline(0.7);
     private final Baseline p90WithNoWork = new Baseline(5);
     private final SlowWrites slowWrites = new SlowWrites();
     private final Lulls lulls = new Lulls();
+    private final SharedPace shared;
     private Throttle limits = Throttle.DEFAULT;
     private double unqueuedShare = FIRST_SHARE;
     private Work work = Work.COPY;
@@ -60,6 +65,10 @@ public final class Pace {
     private double turnSeconds = SHORTEST_TURN_SECONDS;
     private boolean swamped;
     private @Nullable String slowed;
+
+    Pace(SharedPace shared) {
+        this.shared = shared;
+    }
 
     /** A kind of chunk, and how long one should take as a part of the target. */
     public enum Work {
@@ -84,6 +93,13 @@ public final class Pace {
     void begin(Work next) {
         work = next;
         unqueuedShare = Math.clamp(unqueuedShare, FIRST_SHARE, CARRIED_SHARE);
+        if (!isOff()) {
+            shared.join(this, share());
+        }
+    }
+
+    void end() {
+        shared.leave(this);
     }
 
     /** Under a cap the share grows without being tried, so lifting the cap would otherwise start with a burst. */
@@ -107,18 +123,24 @@ public final class Pace {
     void observe(WriteLatency.Interval writes, Duration replicaLag) {
         if (isOff()) {
             slowed = null;
+            shared.leave(this);
             return;
         }
+        SharedPace.Strain strain = steer(writes, replicaLag);
+        shared.observe(this, share(), strain);
+    }
+
+    private SharedPace.Strain steer(WriteLatency.Interval writes, Duration replicaLag) {
         if (isSwamped(writes)) {
             account(writes, share() <= QUIET_SHARE, 1);
             unqueuedShare = QUIET_SHARE;
             slowed = "writes are queueing for over %.0f ms".formatted(limits.targetP99Millis() * SWAMPED_TARGETS);
-            return;
+            return SharedPace.Strain.SWAMPED;
         }
         if (lulls.isOn()) {
             account(writes, lulls.hasDrained(), Lulls.WEIGHT);
             lulls.pass(writes.seconds(), true);
-            return;
+            return SharedPace.Strain.CALM;
         }
         boolean quiet = share() <= QUIET_SHARE;
         account(writes, quiet, 1);
@@ -141,6 +163,7 @@ public final class Pace {
         }
         // A share that the debt keeps from being tried must not grow.
         unqueuedShare = Math.clamp(unqueuedShare, QUIET_SHARE, Math.max(QUIET_SHARE, affordedShare()));
+        return used > 1 ? SharedPace.Strain.QUEUEING : SharedPace.Strain.CALM;
     }
 
     /**
@@ -181,16 +204,32 @@ public final class Pace {
     }
 
     int streams() {
-        return (int) Math.ceil(share());
+        return (int) Math.ceil(share() * part());
     }
 
     /** How long a stream rests after a chunk, so that the streams together are busy for their share. */
     Duration restAfter(Duration took) {
-        return Duration.ofNanos((long) (took.toNanos() * (streams() / share() - 1)));
+        double part = part();
+        double share = share() * part;
+        return Duration.ofNanos((long) Math.min(
+                took.toNanos() * (Math.ceil(share) / share - 1),
+                LONGEST_REST.toNanos() * (part < 1 ? shared.shardsForEachStream() : 1)));
+    }
+
+    int probeSpacing() {
+        return shared.probeSpacing();
+    }
+
+    private double part() {
+        return isOff() ? 1 : shared.part();
     }
 
     Optional<String> slowed() {
         return Optional.ofNullable(slowed);
+    }
+
+    boolean isHeldBackByOthers() {
+        return part() < NOTABLE_PART;
     }
 
     private double share() {

@@ -27,7 +27,7 @@ public final class Sampler {
         int probes = 0;
         while (streams.working() && !routedTrafficSeen && end - System.nanoTime() > 0 && probe()) {
             probes++;
-            Thread.sleep(PROBE_INTERVAL);
+            Thread.sleep(PROBE_INTERVAL.multipliedBy(streams.probeSpacing()));
         }
         Thread.sleep(Duration.ofNanos(Math.max(0, end - System.nanoTime())));
         routedTrafficSeen = take(streams, replicaLag.get()) - probes >= WRITES_THAT_SPARE_THE_PROBE;

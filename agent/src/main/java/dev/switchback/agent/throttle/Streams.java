@@ -16,14 +16,18 @@ import java.util.stream.IntStream;
 
 /** Runs chunks of the copy or of verification side by side, as fast as the {@link Pace} allows. */
 public final class Streams {
-    private static final Duration LONGEST_REST = Duration.ofSeconds(1);
+    private static final Duration LONGEST_SLEEP = Duration.ofSeconds(1);
     private static final long RECHECK_MILLIS = 50;
 
-    private final Pace pace = new Pace();
+    private final Pace pace;
     private double recordsPerSecond;
     private long nextChunkNanos = System.nanoTime();
     private int busy;
     private boolean working;
+
+    public Streams(SharedPace shared) {
+        pace = new Pace(shared);
+    }
 
     public synchronized void limit(Throttle throttle, int shards) {
         pace.limit(throttle);
@@ -48,9 +52,14 @@ public final class Streams {
     }
 
     public synchronized Optional<String> slowed() {
-        return !working
-                ? Optional.empty()
-                : pace.slowed().or(() -> recordsPerSecond > 0 ? Optional.of("at the rate limit") : Optional.empty());
+        if (!working) {
+            return Optional.empty();
+        }
+        return pace.slowed()
+                .or(() -> recordsPerSecond > 0 ? Optional.of("at the rate limit") : Optional.empty())
+                .or(() -> pace.isHeldBackByOthers()
+                        ? Optional.of("the agent's shards share one budget")
+                        : Optional.empty());
     }
 
     /** Returns when no chunk is left, or {@code wanted} turns false. Fails with the first chunk that does. */
@@ -107,12 +116,26 @@ public final class Streams {
                 if (records > 0) {
                     attempt(follower, size);
                 }
-                Thread.sleep(restAfter(Duration.ofNanos(System.nanoTime() - began)));
+                rest(Duration.ofNanos(System.nanoTime() - began), goOn);
             } finally {
                 // A chunk that outgrows its size is catching up with inserts, which no cap may keep it from.
                 endTurn(size - Math.clamp(records, 0, size));
             }
         }
+    }
+
+    /** A rest among many shards may be long, so it ends as soon as the share has grown or the work is no longer wanted. */
+    private void rest(Duration took, BooleanSupplier goOn) throws InterruptedException {
+        long began = System.nanoTime();
+        for (Duration left = restAfter(took);
+                left.isPositive() && goOn.getAsBoolean();
+                left = restAfter(took).minusNanos(System.nanoTime() - began)) {
+            Thread.sleep(Collections.min(List.of(left, LONGEST_SLEEP)));
+        }
+    }
+
+    synchronized int probeSpacing() {
+        return pace.probeSpacing();
     }
 
     /** A chunk that meets a writer's lock gives way, and is simply run again. */
@@ -150,7 +173,7 @@ public final class Streams {
     }
 
     private synchronized Duration restAfter(Duration took) {
-        return Collections.min(List.of(pace.restAfter(took), LONGEST_REST));
+        return pace.restAfter(took);
     }
 
     private synchronized void endTurn(int unusedRecords) {
@@ -169,6 +192,7 @@ public final class Streams {
     }
 
     private synchronized void end() {
+        pace.end();
         working = false;
     }
 }

@@ -16,6 +16,7 @@ public final class WriteLatency implements AutoCloseable {
     private final Recorder recorder = new Recorder(2);
     private final List<WriteLatency> forks = new CopyOnWriteArrayList<>();
     private final Hops hops;
+    private final SharedPace shared;
     private final @Nullable WriteLatency source;
 
     /** The writes of a stretch of time. The percentiles are 0 when there were none. */
@@ -33,18 +34,24 @@ public final class WriteLatency implements AutoCloseable {
         }
     }
 
-    public WriteLatency(Hops hops) {
-        this(hops, null);
+    public WriteLatency(Hops hops, SharedPace shared) {
+        this(hops, shared, null);
     }
 
-    private WriteLatency(Hops hops, @Nullable WriteLatency source) {
+    private WriteLatency(Hops hops, SharedPace shared, @Nullable WriteLatency source) {
+        this.shared = shared;
         this.hops = hops;
         this.source = source;
     }
 
+    /** The budget that these writes help to steer. */
+    public SharedPace shared() {
+        return shared;
+    }
+
     /** The same writes for another throttle, which takes intervals of its own until it is closed. */
     public WriteLatency fork() {
-        WriteLatency fork = new WriteLatency(hops, this);
+        WriteLatency fork = new WriteLatency(hops, shared, this);
         forks.add(fork);
         return fork;
     }

@@ -49,7 +49,7 @@ public final class ShardWorker implements AutoCloseable {
     private final ShadowReads shadowReads;
     private final Signal news;
     private final Chores chores;
-    private final Streams streams = new Streams();
+    private final Streams streams;
     private final Rate rate = new Rate();
 
     private final AtomicBoolean callFailed = new AtomicBoolean();
@@ -77,6 +77,7 @@ public final class ShardWorker implements AutoCloseable {
         this.index = index;
         this.shard = shard;
         this.mirror = shard.mirror();
+        this.streams = new Streams(latency.shared());
         this.sampler = new Sampler(shard::probe, latency);
         this.shadowReads = shadowReads;
         this.news = news;

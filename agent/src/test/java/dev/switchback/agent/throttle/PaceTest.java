@@ -10,7 +10,7 @@ import org.junit.jupiter.api.Test;
 class PaceTest {
     private static final Duration CHUNK = Duration.ofMillis(10);
 
-    private final Pace pace = new Pace();
+    private final Pace pace = new Pace(new SharedPace());
 
     /** A tenth of a second with 100 writes, of which some met a stall of 50 ms. */
     private static WriteLatency.Interval writes(double usualMillis, int stalled) {

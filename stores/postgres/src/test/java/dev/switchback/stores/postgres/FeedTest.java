@@ -15,6 +15,7 @@ import dev.switchback.protocol.orders.MirrorFacts;
 import dev.switchback.stores.api.Checkpoints;
 import dev.switchback.stores.api.Feed;
 import dev.switchback.stores.api.Ranges;
+import dev.switchback.stores.api.Room;
 import dev.switchback.stores.api.SearchStore.Mark;
 import dev.switchback.stores.api.Verification;
 import dev.switchback.stores.postgres.shard.PostgresShard;
@@ -76,6 +77,12 @@ class FeedTest {
                         feed.documents(LAYOUT, new Ranges.Range(0, null, null, 0, 0, Epoch.NONE), 1000)))
                 .extracting(batch -> batch.entries().size() + " " + batch.passed() + " " + batch.more())
                 .containsOnly("5 5 true");
+        try (var _ = Room.FOR_COURIERS.enter()) {
+            rig.database.write("UPDATE orders SET note = repeat(note, 8) WHERE id = 1");
+            assertThat(feed.take(LAYOUT, 1000))
+                    .as("one that may be past the usual allowance")
+                    .isNotEmpty();
+        }
         List<List<String>> given = new ArrayList<>();
         feed.forEachBatch(LAYOUT, keys, batch -> batch.forEach(entry -> given.add(entry.key())));
         assertThat(given).isEqualTo(keys);

@@ -55,9 +55,21 @@ final class FeedCalls {
         }
     }
 
+    /** See {@link Session#queryWithin}. */
+    <T> List<T> patientlyWithin(int allowedBytes, String sql, Session.Row<T> reader, @Nullable Object... values) {
+        try (Session session = patient()) {
+            return session.queryWithin(allowedBytes, sql, reader, Parcels.parameters(values));
+        }
+    }
+
+    private Session patient() {
+        Session session = site.server().background();
+        session.awaitRepliesFor(REPLY_LIMIT);
+        return session;
+    }
+
     <T> List<T> patiently(String sql, Session.Row<T> reader, @Nullable Object... values) {
-        try (Session session = site.server().background()) {
-            session.awaitRepliesFor(REPLY_LIMIT);
+        try (Session session = patient()) {
             return session.query(scope.fill(sql), reader, Parcels.parameters(values));
         }
     }

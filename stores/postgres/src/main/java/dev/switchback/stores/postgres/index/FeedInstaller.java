@@ -124,7 +124,8 @@ public record FeedInstaller(Site site) {
         new HiddenDependencies(session, site.names()).requireNoneInDocuments(REHEARSED);
         long began = System.nanoTime();
         try {
-            List<Feed.Entry> entries = session.query(
+            List<Feed.Entry> entries = session.queryWithin(
+                    Integer.MAX_VALUE,
                     PostgresFeed.reading(scope, REHEARSED, PostgresFeed.BATCH_OF_RANGE),
                     PostgresFeed::entry,
                     null,

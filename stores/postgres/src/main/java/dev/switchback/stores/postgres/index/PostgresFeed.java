@@ -9,6 +9,7 @@ import dev.switchback.stores.api.Checkpoints;
 import dev.switchback.stores.api.Feed;
 import dev.switchback.stores.api.LockAttempt;
 import dev.switchback.stores.api.Ranges;
+import dev.switchback.stores.api.Room;
 import dev.switchback.stores.api.Sessions;
 import dev.switchback.stores.api.Source;
 import dev.switchback.stores.api.Suspensions;
@@ -19,6 +20,7 @@ import dev.switchback.stores.postgres.codegen.Partitions;
 import dev.switchback.stores.postgres.jdbc.ConfirmedReads;
 import dev.switchback.stores.postgres.jdbc.Parcels;
 import dev.switchback.stores.postgres.jdbc.Pulse;
+import dev.switchback.stores.postgres.jdbc.ReplyLimit;
 import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.model.Installed;
 import dev.switchback.stores.postgres.shard.FeedFormat;
@@ -36,6 +38,7 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -129,19 +132,22 @@ public final class PostgresFeed implements Feed {
                 _ -> Partitions.installed(scope.with("layout", layout)
                                 .with("read", reading(scope, layout, "batch_of_outbox(%s, ?, ?::text[])")))
                         .render("index/feed_sources#take"));
-        return batchOf(limit, calls.ifInstalled(session -> {
-            List<Taken> taken = session.query(
-                    take,
-                    row -> new Taken(
-                            batchRow(row), List.of((String[]) row.getArray(10).getArray())),
-                    limit,
-                    flat);
-            if (!taken.isEmpty()) {
-                new PostgresSource(calls, site, layout)
-                        .notePartitions(session, taken.getFirst().unknownPartitions());
-            }
-            return taken.stream().map(Taken::row).toList();
-        }));
+        return batchOf(
+                limit,
+                allowed -> calls.ifInstalled(session -> {
+                    List<Taken> taken = session.queryWithin(
+                            allowed,
+                            take,
+                            row -> new Taken(batchRow(row), List.of((String[])
+                                    row.getArray(10).getArray())),
+                            limit,
+                            flat);
+                    if (!taken.isEmpty()) {
+                        new PostgresSource(calls, site, layout)
+                                .notePartitions(session, taken.getFirst().unknownPartitions());
+                    }
+                    return taken.stream().map(Taken::row).toList();
+                }));
     }
 
     @Override
@@ -180,7 +186,8 @@ public final class PostgresFeed implements Feed {
         calls.upgradeOnce();
         return batchOf(
                 Integer.MAX_VALUE,
-                calls.patiently(
+                allowed -> calls.patientlyWithin(
+                        allowed,
                         reading(scope, layout, "batch_of_keys(%s, ?::text[])"),
                         PostgresFeed::batchRow,
                         Parcels.parts(keys)));
@@ -191,7 +198,8 @@ public final class PostgresFeed implements Feed {
         calls.upgradeOnce();
         return batchOf(
                 size,
-                calls.patiently(
+                allowed -> calls.patientlyWithin(
+                        allowed,
                         reading(scope, layout, BATCH_OF_RANGE),
                         PostgresFeed::batchRow,
                         range.from(),
@@ -344,6 +352,7 @@ public final class PostgresFeed implements Feed {
     static String reading(Scope scope, LayoutId layout, String call) {
         return scope.with("layout", layout)
                 .with("runIfStandbys", RUN_IF_STANDBYS)
+                .with("asked", ReplyLimit.ifThereIsRoom("all_bytes", "asked"))
                 .with("batch", call.formatted(layout))
                 .render("index/feed_batches#read");
     }
@@ -353,7 +362,13 @@ public final class PostgresFeed implements Feed {
     }
 
     /** Two spellings of a key, which were read apart, give the same entries. */
-    private Batch batchOf(int limit, List<BatchRow> rows) {
+    private Batch batchOf(int limit, IntFunction<List<BatchRow>> reading) {
+        List<BatchRow> rows = Room.read(
+                reading,
+                all -> all.stream()
+                        .map(row -> row.entry().source())
+                        .mapToLong(source -> source == null ? 0 : source.length())
+                        .sum());
         if (rows.isEmpty()) {
             return new Batch(List.of(), 0, false);
         }

@@ -70,10 +70,8 @@ public final class ReplyLimit {
     static void requireRoom(SQLException failure) {
         Matcher needed = BYTES_WITH_NO_ROOM.matcher(String.valueOf(failure.getMessage()));
         // A function's error may quote anything that a user has written.
-        if (failure instanceof PSQLException psql
-                && psql.getServerErrorMessage() instanceof ServerErrorMessage server
-                && server.getWhere() == null
-                && needed.find()) {
+        ServerErrorMessage server = failure instanceof PSQLException psql ? psql.getServerErrorMessage() : null;
+        if (server != null && server.getWhere() == null && needed.find()) {
             throw new Room.Exceeded(Long.parseLong(needed.group(1)));
         }
     }

@@ -66,6 +66,11 @@ public final class Session implements AutoCloseable {
                 + settings.eachTransaction());
     }
 
+    /** Commits and begins anew in one round trip, and so in the same server session behind a pooler too. */
+    public void renew(String lastStatements, String firstStatements) {
+        open(lastStatements + ";\nCOMMIT AND CHAIN;\n" + firstStatements + ";\n" + settings.eachTransaction());
+    }
+
     private Session open(String opening) {
         began = true;
         // The timeout frees the locks of an agent that is paused or cut off in the middle.

@@ -56,16 +56,16 @@ public final class Builder {
 
     /**
      * A concurrent build waits for the end of every transaction that it finds with a snapshot, and the holder's may have one at
-     * any time. The server cannot see that deadlock, so the holder gives way, and takes the lock again in a new transaction.
+     * any time. The server cannot see that deadlock, so the holder gives way, and goes on in a new transaction. The session itself holds the lock
+     * in between.
      */
     private static boolean keep(Session holder, Names names, CountDownLatch ended) {
         try {
             while (!ended.await(HEARTBEAT.toMillis(), TimeUnit.MILLISECONDS)) {
                 if (holder.isTrue(IS_AWAITED)) {
-                    holder.commit("");
-                    if (!lock(holder, names)) {
-                        return false;
-                    }
+                    holder.renew(
+                            names.scope().fill("SELECT pg_advisory_lock(${buildLock})"),
+                            names.scope().fill("SELECT pg_advisory_xact_lock(${buildLock}), pg_advisory_unlock(${buildLock})"));
                 }
             }
             return true;

@@ -7,18 +7,18 @@ BEGIN
 PERFORM set_config('lock_timeout', '2s', true);
 PERFORM FROM ${feed}.format FOR UPDATE;
 
--- The documents of the first of these keys. Each row says how many keys have been passed, and how many were asked for.
+-- The documents of the first of these keys. Each row says how many keys have been passed, how many were asked for, and the bytes so far.
 -- A _size of -1 takes the keys as they are spelled. The records are measured first, since the server must hold them too.
 CREATE OR REPLACE FUNCTION ${feed}.batch_of_keys(_layout bigint, _parts text[], _size integer DEFAULT 0)
-RETURNS TABLE (entry ${feed}.entry, passed integer, asked integer) LANGUAGE plpgsql STABLE ${pinned} SET lock_timeout = '2s' AS $batches$
+RETURNS TABLE (entry ${feed}.entry, passed integer, asked integer, bytes bigint) LANGUAGE plpgsql STABLE ${pinned} SET lock_timeout = '2s' AS $batches$
 DECLARE
   _ignored text := pg_advisory_xact_lock_shared(${structureLock});
   _fitting integer;
   _step integer := 1;
-  _bytes bigint := 0;
 BEGIN
   asked := cardinality(_parts) / ${keyWidth};
   passed := 0;
+  bytes := 0;
   IF asked > 1 THEN
     BEGIN
       _fitting := ${code}.fitting(${code}.keys_of(_parts), ${batchBytes});
@@ -30,7 +30,7 @@ BEGIN
   END IF;
   _fitting := coalesce(_fitting, asked);
   -- A document may be far larger than its record, so they are made a few at a time.
-  WHILE passed < _fitting AND _bytes <= ${batchBytes} LOOP
+  WHILE passed < _fitting AND bytes <= ${batchBytes} LOOP
     passed := passed + _step;
     FOR entry IN EXECUTE format('SELECT * FROM %s.documents_%s($1, NULL, NULL, $2)', ${feedName}, _layout)
                  USING _parts[(passed - _step) * ${keyWidth} + 1:passed * ${keyWidth}], _size LOOP
@@ -42,15 +42,15 @@ BEGIN
           entry.failure := 'its document has bytes that are no text in UTF-8';
         END;
       END IF;
-      _bytes := _bytes + coalesce(octet_length(entry.source), 0);
+      bytes := bytes + coalesce(octet_length(entry.source), 0);
       RETURN NEXT;
     END LOOP;
-    _step := least(_fitting - passed, 100, (${batchBytes} - _bytes) * passed / (_bytes + 1) + 1);
+    _step := least(_fitting - passed, 100, (${batchBytes} - bytes) * passed / (bytes + 1) + 1);
   END LOOP;
 END $batches$;
 
 CREATE OR REPLACE FUNCTION ${feed}.batch_of_range(_layout bigint, _from text[], _upto text[], _size integer)
-RETURNS TABLE (entry ${feed}.entry, passed integer, asked integer) LANGUAGE plpgsql STABLE ${pinned} SET lock_timeout = '2s' AS $batches$
+RETURNS TABLE (entry ${feed}.entry, passed integer, asked integer, bytes bigint) LANGUAGE plpgsql STABLE ${pinned} SET lock_timeout = '2s' AS $batches$
 DECLARE
   _ignored text := pg_advisory_xact_lock_shared(${structureLock});
 BEGIN
@@ -59,7 +59,7 @@ BEGIN
 END $batches$;
 
 CREATE OR REPLACE FUNCTION ${feed}.batch_of_outbox(_layout bigint, _limit integer, _held text[])
-RETURNS TABLE (entry ${feed}.entry, passed integer, asked integer) LANGUAGE plpgsql STABLE ${pinned} SET lock_timeout = '2s' AS $batches$
+RETURNS TABLE (entry ${feed}.entry, passed integer, asked integer, bytes bigint) LANGUAGE plpgsql STABLE ${pinned} SET lock_timeout = '2s' AS $batches$
 DECLARE
   _ignored text := pg_advisory_xact_lock_shared(${structureLock});
   _parts text[] := ${waiting};
@@ -75,4 +75,5 @@ SELECT to_regproc(${feedName} || '.batch_of_outbox') IS NOT NULL
 
 -- name: read
 -- In one statement, so that no document is older than its door.
-SELECT (entry).*, (SELECT door FROM ${feed}.layouts WHERE layout = ${layout}), passed, asked, ${runIfStandbys} FROM ${feed}.${batch}
+SELECT (entry).*, (SELECT door FROM ${feed}.layouts WHERE layout = ${layout}), passed, ${asked} AS asked, ${runIfStandbys}
+FROM (SELECT *, max(bytes) OVER () AS all_bytes FROM ${feed}.${batch}) batch
