@@ -65,7 +65,9 @@ public final class Builder {
                 if (holder.isTrue(IS_AWAITED)) {
                     holder.renew(
                             names.scope().fill("SELECT pg_advisory_lock(${buildLock})"),
-                            names.scope().fill("SELECT pg_advisory_xact_lock(${buildLock}), pg_advisory_unlock(${buildLock})"));
+                            names.scope()
+                                    .fill(
+                                            "SELECT pg_advisory_xact_lock(${buildLock}), pg_advisory_unlock(${buildLock})"));
                 }
             }
             return true;
