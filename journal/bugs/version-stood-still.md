@@ -20,6 +20,7 @@ Three tests in `VersionsTest`. The six cases of the first failed before. The oth
 
 ## Cost
 After such a statement, routed requests and wrapped SQL wait for the controllers, as after a restart. Every ETag of the shard changes, also after a retype that keeps each value.
+By reading, so it does at the first `VACUUM FULL` after a column was added with a default, since that alters the column's catalog row too.
 One more catalog query in each look. Not measured. The design of a move has a new optional field, and keeps its format.
 
 ## What failed on the way
