@@ -148,8 +148,9 @@ inline undo(p) {
   drop(p)
 }
 
-/* What the old store wrote before the new one became its mirror is the copy's to bring. */
-#define LISTED(s) (EPOCH_OF(st[s].version) >= ((s) == OLD -> layout : 1))
+/* What the old store wrote before the new one became its mirror is the copy's to bring. An emptied old store is sent even what nobody wrote. */
+#define TO_BE_FILLED (!st[OLD].version && !BROKEN(NO_FILL))
+#define LISTED(s) (EPOCH_OF(st[s].version) >= ((s) == OLD -> layout : 1) || ((s) == NEW && TO_BE_FILLED))
 #define RECONCILING(s, e) (VALID(s) && st[s].readmit == (e) && st[s].reconciling)
 
 /* An executor goes on to ship even where the old store, in doubt, has failed the new one's drain. */

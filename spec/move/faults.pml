@@ -18,7 +18,13 @@
  * of a layout that has since been emptied is of no use, and that store is emptied again. */
 proctype Restart() {
   Store snapshot; bit s; byte of_layout;
-  atomic { if :: s = OLD :: s = NEW fi; d_step { assign(snapshot, st[s]); of_layout = layout * s } }
+  atomic {
+    if :: s = OLD :: s = NEW fi;
+    if
+    :: d_step { assign(snapshot, st[s]); of_layout = layout * s }
+    :: EMPTIES && s == OLD -> snapshot.copied = 1
+    fi
+  }
   d_step {
     if :: s == NEW && of_layout != layout -> assign(snapshot, blank) :: else fi;
     if :: !GUARDS(OTHER(s)) && !(s == OLD && GUARDS_DETACHED(snapshot)) -> assignData(snapshot, st[s]) :: else fi;

@@ -229,7 +229,7 @@ public final class Detaches {
                 && detach.epoch().isAfter(facts.epoch());
     }
 
-    private static String latestRun(Dataset dataset, Shard link) {
+    static String latestRun(Dataset dataset, Shard link) {
         return dataset.lostSchema(link) ? EMPTIED : link.servers().oldBoot();
     }
 

@@ -7,6 +7,7 @@ import dev.switchback.core.state.State;
 import dev.switchback.protocol.Blocker;
 import dev.switchback.protocol.Problem;
 import dev.switchback.protocol.ProblemException;
+import dev.switchback.protocol.orders.MigrationOrders;
 import dev.switchback.protocol.orders.MirrorFacts;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -53,6 +54,9 @@ final class Gates {
                         "the store no longer holds the fences and versions of " + dataset.name(),
                         dataset.moving()
                                 ? "restore a later backup of it; the move's other store may hold the only copy of its writes"
+                                        + (dataset.isIn(MigrationOrders.Stage.MIRRORING)
+                                                ? "; or, once that is copied, make the tables again, empty, and they are filled from it"
+                                                : "")
                                 : "restore the shard, or release the dataset and adopt it again")));
         return blockers;
     }

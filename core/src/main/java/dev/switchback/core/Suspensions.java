@@ -113,11 +113,7 @@ public final class Suspensions {
         Dataset now = draft.state().dataset(before.name());
         List<String> names = before.namesOf(link -> hasWritesWithOneCopy(link)
                 && !Detaches.isHeld(before, link)
-                && !now.shards()
-                        .get(link.number())
-                        .servers()
-                        .oldBoot()
-                        .equals(link.servers().oldBoot()));
+                && !Detaches.latestRun(now, now.shards().get(link.number())).equals(Detaches.latestRun(before, link)));
         if (!names.isEmpty()) {
             draft.audit(
                     Draft.CONTROLLER,

@@ -15,6 +15,7 @@ import dev.switchback.protocol.operator.MigrationStatus.Phase;
 import dev.switchback.protocol.orders.MigrationOrders;
 import dev.switchback.protocol.orders.ShardFacts;
 import dev.switchback.protocol.orders.ShardOrders;
+import dev.switchback.protocol.orders.ShardReport;
 import dev.switchback.protocol.spec.WhenDown;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
@@ -74,6 +75,17 @@ class SuspensionsTest {
         assertThat(actions(move)).containsOnlyOnce("writes_may_be_lost");
         assertThat(move.status().phase()).isEqualTo(Phase.VERIFIED);
         assertThat(move.status().notes()).singleElement().asString().contains("main-0→leave-0", "are lost");
+    }
+
+    @Test
+    void soIsOneThatComesBackEmpty() {
+        MoveScenario move = outage(MoveScenario.verified());
+        ShardReport look = move.lookAtAll().getFirst();
+
+        move.rules.deliver(new ShardReport(
+                look.dataset(), look.shard(), 0, look.ordersEpoch(), null, true, look.progress(), null));
+
+        assertThat(actions(move)).contains("writes_may_be_lost");
     }
 
     @Test

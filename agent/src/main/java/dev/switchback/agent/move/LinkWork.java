@@ -47,6 +47,7 @@ public final class LinkWork implements Workplace {
     private final LinkSweep sweep;
     private final LinkMarks marks;
     private final CatchUp catchUp;
+    private final OldServerReturn oldReturn;
     private final LinkVitals vitals;
     private volatile boolean suspended;
     private volatile boolean maySweepAlone;
@@ -64,6 +65,7 @@ public final class LinkWork implements Workplace {
         this.marks = new LinkMarks(ends);
         this.sweep = new LinkSweep(ends, InstantSource.system());
         this.catchUp = new CatchUp(ends);
+        this.oldReturn = new OldServerReturn(ends);
         this.vitals = new LinkVitals(ends);
         this.detached = stage(orders) == MigrationOrders.Stage.DETACHED;
     }
@@ -199,6 +201,9 @@ public final class LinkWork implements Workplace {
     @Override
     public boolean isBehind(Sighting seen, DatasetOrders orders) {
         ShardOrders own = orders.shards().get(ends.link());
+        if (oldReturn.isDue(seen, orders)) {
+            return true;
+        }
         if (own.suspension()) {
             return catchUp.isBehind(seen, own);
         }
@@ -226,6 +231,9 @@ public final class LinkWork implements Workplace {
 
     @Override
     public void apply(DatasetOrders orders, LockAttempt attempt) throws InterruptedException {
+        if (oldReturn.run(orders, attempt)) {
+            return;
+        }
         if (orders.shards().get(ends.link()).suspension()) {
             catchUp.run(orders, attempt);
         } else {

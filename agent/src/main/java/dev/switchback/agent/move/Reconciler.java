@@ -9,6 +9,7 @@ import dev.switchback.stores.api.Parcel;
 import dev.switchback.stores.api.Ranges;
 import dev.switchback.stores.api.StoreException;
 import java.util.List;
+import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Sends each store of a link the records that it lacks, while both are reconciling at one epoch. */
@@ -46,12 +47,27 @@ final class Reconciler {
 
     /** Sends the records of which this end has the higher version. Its outbox must be drained. */
     void send(End from) throws InterruptedException {
-        send(from, suspects.aheadAt(from));
+        send(from, suspects.aheadAt(from), ends.other(from).ranges()::behindOn);
+        if (from.equals(ends.next()) && suspects.isOldUnfilled()) {
+            fillOld();
+        }
+    }
+
+    private void fillOld() throws InterruptedException {
+        if (!ends.next().ranges().isCopied()) {
+            throw new StoreException(
+                    StoreException.Kind.FAILED,
+                    "old_disk",
+                    ends.old().name() + " came back empty, and the copy in "
+                            + ends.next().name() + " is not whole",
+                    null);
+        }
+        send(ends.next(), suspects.recordsAt(ends.next()), ends.old().ranges()::unknownAmong);
     }
 
     /** The same for all of its versions of this epoch and later ones. */
     void send(End from, Epoch since) throws InterruptedException {
-        send(from, suspects.writtenAt(from, since));
+        send(from, suspects.writtenAt(from, since), ends.other(from).ranges()::behindOn);
     }
 
     /** Once the other end has all that this one has, it must also know what was forgotten, or a later restore would bring it back. */
@@ -63,10 +79,11 @@ final class Reconciler {
         }
     }
 
-    private void send(End from, Iterable<Parcel> pages) throws InterruptedException {
+    private void send(End from, Iterable<Parcel> pages, BiFunction<Epoch, Parcel, List<List<String>>> lacking)
+            throws InterruptedException {
         End to = ends.other(from);
         for (Parcel page : pages) {
-            List<List<String>> lost = to.ranges().behindOn(epoch, page);
+            List<List<String>> lost = lacking.apply(epoch, page);
             if (lost.isEmpty()) {
                 continue;
             }

@@ -66,6 +66,16 @@ final class Suspects {
                 pages(from -> end.ranges().listVersions(epoch, since, from)).iterator();
     }
 
+    /** Whether the old store may lack even the records that nobody has written. */
+    boolean isOldUnfilled() {
+        return ofOld.isUnfilled();
+    }
+
+    Iterable<Parcel> recordsAt(End end) {
+        return () ->
+                pages(from -> end.side().tombstones().listRecords(epoch, from)).iterator();
+    }
+
     /** This end's records, wherever the other one may have forgotten that they were deleted. */
     Iterable<Parcel> outlivingAt(End end) {
         // It has every delete from before its last mark.
@@ -75,8 +85,7 @@ final class Suspects {
         }
         Journal.Mark mark = common;
         if (mark == null) {
-            return () -> pages(from -> end.side().tombstones().listRecords(epoch, from))
-                    .iterator();
+            return recordsAt(end);
         }
         return () -> Stream.concat(changedAt(ends.old(), mark), changedAt(ends.next(), mark))
                 .map(page -> end.side().journal().recordsAmong(epoch, page))

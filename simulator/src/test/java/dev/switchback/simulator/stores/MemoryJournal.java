@@ -14,7 +14,8 @@ record MemoryJournal(MemorySide side) implements Journal {
         return new Past(
                 side.disk().move == null
                         ? List.of()
-                        : List.copyOf(side.link().marks.values()));
+                        : List.copyOf(side.link().marks.values()),
+                false);
     }
 
     @Override

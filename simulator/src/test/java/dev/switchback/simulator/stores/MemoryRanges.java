@@ -205,6 +205,16 @@ record MemoryRanges(MemorySide side) implements Ranges {
     }
 
     @Override
+    public boolean isCopied() {
+        return side.link().progress.isDone(Pass.COPY);
+    }
+
+    @Override
+    public List<List<String>> unknownAmong(Epoch readmit, Parcel records) {
+        throw new AssertionError("no old store is emptied");
+    }
+
+    @Override
     public List<List<String>> behindOn(Epoch readmit, Parcel versions) {
         side.requireReconciling(readmit);
         return Cargo.of(versions).items().stream()

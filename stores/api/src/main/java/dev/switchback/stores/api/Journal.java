@@ -21,8 +21,9 @@ public interface Journal {
      * What a disk remembers of having been in step with the other store.
      *
      * @param marks the last one under each readmit, oldest first
+     * @param isUnfilled an old store that was built again from empty tables, and has not been in step since
      */
-    record Past(List<Mark> marks) {
+    record Past(List<Mark> marks, boolean isUnfilled) {
         public Epoch first() {
             return marks.isEmpty() ? Epoch.NONE : marks.getFirst().readmit();
         }

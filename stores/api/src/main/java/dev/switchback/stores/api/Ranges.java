@@ -81,6 +81,9 @@ public interface Ranges {
     /** None while a readmit is under way. */
     List<Range> unfinished(Pass pass);
 
+    /** In the new store: whether the link's copy has finished. */
+    boolean isCopied();
+
     Chunk copyOut(Range range, int size);
 
     /** Stores those of which it holds nothing yet. False if the range has moved on. */
@@ -123,11 +126,14 @@ public interface Ranges {
 
     void voidVerdict();
 
-    /** The next page of versions from epoch {@code since} on. This and the next two fail once the readmit is over. */
+    /** The next page of versions from epoch {@code since} on. This and the next three fail once the readmit is over. */
     Chunk listVersions(Epoch readmit, Epoch since, @Nullable List<String> from);
 
     /** The keys for which it holds a lower version. */
     List<List<String>> behindOn(Epoch readmit, Parcel versions);
+
+    /** The keys of those of a page's records that this store has no version of. */
+    List<List<String>> unknownAmong(Epoch readmit, Parcel records);
 
     /** As {@link #parcels}. */
     Iterable<Parcel> packToReconcile(Epoch readmit, List<List<String>> keys);

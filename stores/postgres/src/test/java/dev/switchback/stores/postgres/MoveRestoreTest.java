@@ -42,6 +42,45 @@ class MoveRestoreTest {
         rig.close();
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anOldStoreThatHasNothingButItsTablesIsFilledFromTheNewOne(boolean cutOver) throws SQLException {
+        rig.start(Json.MAPPER.createObjectNode(), 2, new Placement("id", Placement.Rule.MODULO, List.of()))
+                .fill();
+        Rig.served((cutOver ? rig.cutOver() : rig).send(Kind.PATCH, "1", "{\"tries\": 5}"));
+        Rig.served(rig.send(Kind.DELETE, "2", null));
+        Database.Backup tablesAlone = rig.backUp(rig.old).writtenAtOnce("""
+                DO $$ BEGIN EXECUTE (SELECT 'DROP SCHEMA ' || string_agg(nspname, ', ') || ' CASCADE' FROM pg_namespace WHERE nspname ~ '^switchback'); END $$;
+                TRUNCATE jobs""");
+
+        rig.restore(tablesAlone);
+
+        assertThat(rig.old.rowsOf(List.of("jobs"))).containsExactlyInAnyOrder("jobs(1,5)", "jobs(3,0)", "jobs(4,0)");
+        Rig.served(rig.send(Kind.PATCH, "3", "{\"tries\": 6}"));
+        assertThat(rig.verify().faults()).isEmpty();
+        assertThat(rig.detach().remove().old.rowsOf(List.of("jobs"))).contains("jobs(3,6)");
+    }
+
+    @Test
+    void aDiskFromBeforeTheMoveIsFencedAfterCutoverThoughTheNewStoreIsDown() throws SQLException {
+        Database.Backup beforeStart = rig.backUp(rig.old);
+        rig.start().fill().cutOver();
+        next.alterAsSuperuser(Names.of(Fixtures.DATASET).scope().fill("ALTER TABLE ${state}.state RENAME TO gone"));
+
+        beforeStart.restore();
+
+        rig.awaitUntil(() -> isFenced(rig.old));
+    }
+
+    private static boolean isFenced(Database store) {
+        try {
+            store.write("UPDATE jobs SET tries = tries WHERE id = 1");
+            return false;
+        } catch (SQLException e) {
+            return "SB421".equals(e.getSQLState());
+        }
+    }
+
     @Test
     void aUniqueValueThatRecordsOfTwoLinksHaveSwappedIsTakenBack() throws SQLException {
         rig.old.alter("UPDATE jobs SET tries = id; ALTER TABLE jobs ADD UNIQUE (tries)");

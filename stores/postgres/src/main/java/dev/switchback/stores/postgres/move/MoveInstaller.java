@@ -3,7 +3,9 @@ package dev.switchback.stores.postgres.move;
 import dev.switchback.protocol.Json;
 import dev.switchback.protocol.ProblemException;
 import dev.switchback.protocol.orders.DatasetOrders;
+import dev.switchback.protocol.orders.MigrationOrders;
 import dev.switchback.protocol.spec.Layout;
+import dev.switchback.protocol.spec.TableSpec;
 import dev.switchback.stores.api.LockAttempt;
 import dev.switchback.stores.api.StoreException;
 import dev.switchback.stores.postgres.catalog.CatalogChange;
@@ -28,6 +30,7 @@ import dev.switchback.stores.postgres.shard.Site.LockMode;
 import dev.switchback.stores.postgres.sql.Scope;
 import dev.switchback.stores.postgres.sql.Sql;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -37,6 +40,7 @@ record MoveInstaller(Site site, Move move, LockAttempt attempt) {
 
     void install(DatasetOrders orders) {
         if (move.isOld()) {
+            adoptIfBare(orders);
             site.installed()
                     .filter(Installed::moving)
                     .ifPresent(installed -> leaveEarlierMove(installed, orders.layout()));
@@ -72,6 +76,39 @@ record MoveInstaller(Site site, Move move, LockAttempt attempt) {
         try (Session session = site.server().background()) {
             return session.texts(scope.fill("SELECT ${code}.fingerprint()")).getFirst();
         }
+    }
+
+    /** A detached store is no source to fill it from, and at contract it is no longer needed. */
+    private void adoptIfBare(DatasetOrders orders) {
+        if (Objects.requireNonNull(orders.migration()).stage() != MigrationOrders.Stage.MIRRORING) {
+            return;
+        }
+        List<String> names =
+                orders.layout().tables().stream().map(TableSpec::name).toList();
+        Scope scope = site.names().scope();
+        String hasRows;
+        try (Session session = site.server().brief()) {
+            if (!session.isTrue(scope.with("tables", Sql.textArray(names)).render("move/move_refill#is_bare"))) {
+                return;
+            }
+            hasRows = Sql.join(
+                    " OR ",
+                    names,
+                    name -> scope.with("table", Table.require(session, name).name())
+                            .render("move/move_refill#has_rows"));
+            if (session.isTrue("SELECT " + hasRows)) {
+                return;
+            }
+        }
+        new Installer(site, () -> List.of(site), orders, attempt).adopt(blueprint -> {
+            if (!isKnown(blueprint.old().fields())) {
+                throw ProblemException.refused(
+                        "schema_changed",
+                        "the empty tables do not have the fields of the plan",
+                        "make them as they were");
+            }
+            return "\n" + scope.with("hasRows", hasRows).render("move/move_refill#unadmit");
+        });
     }
 
     /** It is then as a disk from before this move, and its fences stay closed until the readmit. */

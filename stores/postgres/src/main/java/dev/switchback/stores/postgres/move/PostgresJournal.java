@@ -19,11 +19,13 @@ record PostgresJournal(LinkCalls calls) implements Journal {
     @Override
     public Past past() {
         if (!isKept()) {
-            return new Past(List.of());
+            return new Past(List.of(), false);
         }
         try (Session session = calls.session()) {
+            List<Mark> marks =
+                    session.records(names().scope().render("move/move_journal#marks"), Mark.class, calls.link());
             return new Past(
-                    session.records(names().scope().render("move/move_journal#marks"), Mark.class, calls.link()));
+                    marks, marks.isEmpty() && session.isTrue(names().scope().render("move/move_refill#was_emptied")));
         }
     }
 

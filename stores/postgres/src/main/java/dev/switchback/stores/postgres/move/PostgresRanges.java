@@ -45,6 +45,13 @@ record PostgresRanges(Site site, int link) implements Ranges {
     }
 
     @Override
+    public boolean isCopied() {
+        try (Session session = calls().session()) {
+            return session.isTrue(site.names().scope().render("move/move_refill#is_copied"), link);
+        }
+    }
+
+    @Override
     public Chunk copyOut(Range range, int size) {
         return calls().chunk("copy_out(?, ?::text[], ?::text[], ?)", link, range.from(), range.upto(), size);
     }
@@ -181,8 +188,17 @@ record PostgresRanges(Site site, int link) implements Ranges {
 
     @Override
     public List<List<String>> behindOn(Epoch readmit, Parcel versions) {
+        return keysAmong("behind_on", readmit, versions);
+    }
+
+    @Override
+    public List<List<String>> unknownAmong(Epoch readmit, Parcel records) {
+        return keysAmong("unknown_among", readmit, records);
+    }
+
+    private List<List<String>> keysAmong(String function, Epoch readmit, Parcel versions) {
         return calls().call(
-                        "SELECT * FROM ${code}.behind_on(?, ?, " + Parcels.ARGUMENT + ")",
+                        "SELECT * FROM ${code}." + function + "(?, ?, " + Parcels.ARGUMENT + ")",
                         Parcels::key,
                         link,
                         readmit.value(),

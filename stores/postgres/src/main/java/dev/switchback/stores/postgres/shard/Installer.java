@@ -36,6 +36,7 @@ import dev.switchback.stores.postgres.sql.Scope;
 import dev.switchback.stores.postgres.sql.Sql;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -76,7 +77,7 @@ public final class Installer {
         Optional<Installed> found = site.installed();
         if (found.isEmpty()) {
             if (dataset.stage() == DatasetOrders.Stage.ADOPTING) {
-                adopt();
+                adopt(_ -> fences() + finish());
             }
             return false;
         }
@@ -163,7 +164,8 @@ public final class Installer {
         return true;
     }
 
-    private void adopt() {
+    /** {@code ending} gives the statements that end its transaction, under the lock. */
+    public void adopt(Function<Blueprint, String> ending) {
         List<String> tables =
                 dataset.layout().tables().stream().map(TableSpec::name).toList();
         site.step(tables, LockMode.WRITERS, session -> {
@@ -181,8 +183,7 @@ public final class Installer {
             session.commit(site.lock(blueprint.tableNames(), LockMode.WRITERS, attempt)
                     + code.activate(blueprint)
                     + code.seal()
-                    + fences()
-                    + finish()
+                    + ending.apply(blueprint)
                     + "\n" + keys.scope().render("shard/shard#unlog_boot"));
         });
     }

@@ -113,6 +113,15 @@ BEGIN
   WHERE ${linkOfK} = _link;
 END $switchback$;
 
+CREATE FUNCTION ${code}.unknown_among(_link integer, _epoch bigint, _parcel ${code}.parcel) RETURNS SETOF text[]
+LANGUAGE plpgsql STABLE ${pinned} SET lock_timeout = '2s' AS $switchback$
+BEGIN
+  PERFORM ${code}.require_reconciling(_link, _epoch);
+  RETURN QUERY
+    SELECT ${code}.parts_of(ROW(${keyOfK})::${code}.key) FROM unnest(_parcel.keys::${code}.key[]) k
+    WHERE NOT EXISTS (SELECT FROM ${state}.versions t WHERE ${versionMatches} OFFSET 0);
+END $switchback$;
+
 CREATE FUNCTION ${code}.recall_deletes(_link integer, _epoch bigint, _parcel ${code}.parcel) RETURNS void LANGUAGE plpgsql ${pinned} SET lock_timeout = '2s' AS $switchback$
 #variable_conflict use_column
 DECLARE
