@@ -9,7 +9,7 @@ DO $switchback$ BEGIN
     CREATE TABLE ${state}.least_epoch (only_row boolean PRIMARY KEY DEFAULT true CHECK (only_row), epoch bigint NOT NULL);
     INSERT INTO ${state}.least_epoch (epoch) VALUES (0);
     -- A row for each such statement that has yet to get its epoch.
-    CREATE TABLE ${state}.overhauls (id uuid PRIMARY KEY DEFAULT gen_random_uuid());
+    CREATE TABLE ${state}.overhauls (id text PRIMARY KEY DEFAULT gen_random_uuid()::text);
     -- As the last look found them. In the rows of a restored dump, home is not this table, and the rest means nothing.
     CREATE TABLE ${state}.columns (relation text, name text, place text, altered_by text, files text, home oid, PRIMARY KEY (relation, name));
   END IF;

@@ -110,7 +110,7 @@ CREATE FUNCTION ${code}.note_freed(k ${code}.key, _relation oid, _hash bigint, _
 DECLARE
   _link integer := ${linkOfK};
   -- The fraction keeps one transaction's spots apart.
-  _spot numeric := pg_current_xact_id()::text::numeric + abs(hashtextextended(gen_random_uuid()::text, 0)::numeric) * 1e-19;
+  _spot numeric := pg_current_xact_id()::text::numeric + abs(hashtextextended(concat(_row, clock_timestamp()), _hash)::numeric) * 1e-19;
 BEGIN
   IF _link IS NULL THEN
     RETURN;
