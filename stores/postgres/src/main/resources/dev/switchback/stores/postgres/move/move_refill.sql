@@ -19,7 +19,7 @@ END $switchback$;
 UPDATE ${state}.boot SET admitted = false;
 
 -- name: was_emptied
-SELECT epoch = 0 FROM ${state}.state
+SELECT epoch = 0 AND is_old FROM ${state}.state, ${move}.move
 
 -- name: is_copied
 SELECT bool_and(copied) IS TRUE FROM ${move}.ranges WHERE link = ?
