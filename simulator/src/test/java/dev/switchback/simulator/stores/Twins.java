@@ -1,5 +1,6 @@
 package dev.switchback.simulator.stores;
 
+import dev.switchback.stores.api.Parcel;
 import dev.switchback.stores.api.Ranges;
 import dev.switchback.stores.api.StoreDriver;
 import dev.switchback.stores.api.StoreException;
@@ -15,7 +16,9 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import java.util.stream.StreamSupport;
 
 /**
  * The contract between the stores in memory and the real ones: every call of a run goes to both, and their answers must
@@ -124,7 +127,11 @@ public final class Twins implements Stores {
 
     private static Object outcome(Supplier<Object> call) {
         try {
-            return call.get();
+            Object answer = call.get();
+            // Parcels are made as they are asked for, and both stores must make them from the same state.
+            return answer instanceof Iterable<?> lazy && !(answer instanceof Collection<?>)
+                    ? StreamSupport.stream(lazy.spliterator(), false).toList()
+                    : answer;
         } catch (RuntimeException e) {
             return e;
         }
@@ -135,6 +142,10 @@ public final class Twins implements Stores {
             transactions.put(one.id(), other.id());
         } else if (ours instanceof Optional<?> one && model instanceof Optional<?> other && one.isPresent()) {
             link(one.get(), other.orElseThrow());
+        } else if (ours instanceof List<?> some
+                && model instanceof List<?> others
+                && some.stream().allMatch(Parcel.class::isInstance)) {
+            IntStream.range(0, some.size()).forEach(i -> link(some.get(i), others.get(i)));
         } else if (ours instanceof Record
                 && ours.getClass().getPackageName().equals(StoreDriver.class.getPackageName())) {
             counterparts.put(ours, model);
