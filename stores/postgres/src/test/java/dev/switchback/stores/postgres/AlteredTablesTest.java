@@ -82,6 +82,10 @@ class AlteredTablesTest {
             assertThat(rig.mirror().faults())
                     .extracting(Blocker::message)
                     .containsExactly("public.staff lost the column name");
+            assertThat(rig.mirror().faults().getFirst().next()).startsWith("run rollback --all");
+            rig.database.alter("ALTER TABLE staff ADD name text");
+            assertThat(rig.mirror().faults().getFirst().next()).startsWith("run rollback --all");
+            rig.database.alter("ALTER TABLE staff DROP name");
             assertThat(rig.discard().get("1").record()).contains("1.10");
         }
     }

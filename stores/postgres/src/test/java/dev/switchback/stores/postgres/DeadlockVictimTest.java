@@ -15,6 +15,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -68,6 +69,25 @@ class DeadlockVictimTest {
         awaitStepsWait(step, "200 ms");
 
         rig.database.write("COMMIT");
+
+        transaction.get();
+        assertGaveWay(step);
+    }
+
+    @Test
+    void aTransactionWasWaitingAlreadyForOneThatThenWaitsForTheStep() throws Exception {
+        rig.database.write("BEGIN; SELECT pg_advisory_xact_lock(1)");
+        Future<?> transaction = inBackground(new FutureTask<>(() -> {
+            Database.execute(application, "SELECT pg_advisory_xact_lock(1); COMMIT");
+            return true;
+        }));
+        await(
+                transaction,
+                "SELECT 1 " + WAITING + "'ExclusiveLock' AND waitstart < clock_timestamp() - interval '400 ms'");
+        Future<?> step = step("first,second");
+        awaitStepsWait(step, "0");
+
+        rig.database.write(TAKE_FIRST + "; COMMIT");
 
         transaction.get();
         assertGaveWay(step);

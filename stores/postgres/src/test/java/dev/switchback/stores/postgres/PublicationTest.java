@@ -75,6 +75,23 @@ class PublicationTest {
     }
 
     @Test
+    void soDoesOneThatIsPublishedWithARowFilterOutsideItsKey() throws Exception {
+        try (Rig rig = new Rig(ITEMS, TABLES).adopt()) {
+            rig.expand(plan(GOODS)).copy().verify();
+            rig.database.alterAsSuperuser("CREATE PUBLICATION by_key FOR TABLE goods WHERE (id > 0)");
+            rig.mirror();
+            assertThat(rig.database.texts("SELECT relreplident FROM pg_class WHERE relname = 'goods'"))
+                    .containsExactly("d");
+
+            rig.database.alterAsSuperuser("CREATE PUBLICATION coded FOR TABLE goods WHERE (code <> '')");
+            rig.mirror();
+            rig.database.write("UPDATE items SET code = 'new' WHERE id = 1");
+            assertThat(rig.database.texts(NEW_ROWS)).startsWith("(1,new)");
+            assertThat(rig.mirror().faults()).isEmpty();
+        }
+    }
+
+    @Test
     void anIndexIsFedUnderAPublicationOfAllTables() throws Exception {
         try (Rig rig = new Rig(ITEMS, TABLES)) {
             rig.database.alterAsSuperuser(PUBLISH_ALL);

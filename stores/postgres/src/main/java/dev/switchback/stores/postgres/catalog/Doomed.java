@@ -87,6 +87,11 @@ public record Doomed(String table, @Nullable String column) {
                 .toList();
     }
 
+    /** For the gate alone: once contract is committed, a guess from a function's text must not hold it up. */
+    public static Optional<Blocker> triggersUsing(Session session, List<Doomed> doomed) {
+        return StayingTriggers.inTheWay(session, wholeTables(doomed));
+    }
+
     /** The objects that stand in the way of dropping these, as one blocker. */
     public static Optional<Blocker> dependents(Session session, Names names, List<Doomed> doomed) {
         List<String> objects = session.texts(scope(names).render("catalog/catalog#dependents"), Json.text(doomed));

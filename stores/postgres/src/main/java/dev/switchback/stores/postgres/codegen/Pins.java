@@ -1,8 +1,11 @@
 package dev.switchback.stores.postgres.codegen;
 
+import dev.switchback.protocol.Blocker;
 import dev.switchback.stores.postgres.catalog.MappedTable;
 import dev.switchback.stores.postgres.catalog.Mapping;
 import dev.switchback.stores.postgres.catalog.Table;
+import dev.switchback.stores.postgres.jdbc.Session;
+import dev.switchback.stores.postgres.sql.Names;
 import dev.switchback.stores.postgres.sql.Sql;
 import java.util.List;
 import java.util.stream.Stream;
@@ -13,6 +16,18 @@ import java.util.stream.Stream;
  * write, or cut a value.
  */
 public record Pins(Blueprint blueprint) {
+    /** After a DROP ... CASCADE has taken one of the views, neither amend nor verify leads on, even if the column is put back. */
+    public static Blocker advise(Session session, Names names, Blocker fault) {
+        return List.of("schema_changed", "verdict_void").contains(fault.code())
+                        && session.isTrue(names.scope().render("shard/changes#has_lost_a_pin"))
+                ? new Blocker(
+                        fault.code(),
+                        fault.message(),
+                        fault.keys(),
+                        "run rollback --all: a CASCADE has dropped a view of ours, and that table's writes fail until then")
+                : fault;
+    }
+
     /** The statements that make the views. */
     String views() {
         if (!inUse()) {

@@ -113,11 +113,16 @@ public record SequenceBlock(
     }
 
     public String capOld() {
-        return setMax(">= " + start, start - 1);
+        return cap(name, start);
+    }
+
+    /** Keeps the old store's sequence, if it is there, below a block that begins at {@code start}. */
+    public static String cap(String name, long start) {
+        return setMax(name, ">= " + start, start - 1);
     }
 
     public String uncapOld() {
-        return setMax("= " + (start - 1), options.max());
+        return setMax(name, "= " + (start - 1), options.max());
     }
 
     public String note() {
@@ -126,7 +131,7 @@ public record SequenceBlock(
                 + ". The old store's stay below that, so none is given out twice.";
     }
 
-    private String setMax(String ifMaxIs, long max) {
+    private static String setMax(String name, String ifMaxIs, long max) {
         return new Scope()
                 .with("name", name)
                 .with("literal", Sql.literal(name))

@@ -13,6 +13,7 @@ import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.model.Expansion;
 import dev.switchback.stores.postgres.model.Installed;
 import dev.switchback.stores.postgres.model.Moving;
+import dev.switchback.stores.postgres.model.SequenceBlock;
 import dev.switchback.stores.postgres.model.Skips;
 import dev.switchback.stores.postgres.model.Stamp;
 import dev.switchback.stores.postgres.model.Transplant;
@@ -23,6 +24,7 @@ import dev.switchback.stores.postgres.shard.Site;
 import dev.switchback.stores.postgres.shard.Site.LockMode;
 import dev.switchback.stores.postgres.sql.Names;
 import dev.switchback.stores.postgres.sql.Scope;
+import dev.switchback.stores.postgres.sql.Sql;
 import java.util.List;
 import java.util.function.Predicate;
 
@@ -64,7 +66,17 @@ public record PostgresRemnant(Site site, Predicate<Moving> isMeant, boolean star
                 + salvage.ofTablesAndOutbox(installed.tables())
                 + new Skips(site.names()).atContract()
                 + Shelf.dropSchemasOf(site.names())
-                + drop;
+                + drop
+                + capSequencesThatStay(moving);
+    }
+
+    /** The new store goes on giving out its block's values. */
+    private static String capSequencesThatStay(Moving moving) {
+        return "\n"
+                + Sql.lines(
+                        Transplant.of(moving.structures()).sequences(),
+                        sequence ->
+                                sequence.start() == null ? "" : SequenceBlock.cap(sequence.name(), sequence.start()));
     }
 
     private String clearNew(Session session, Installed installed, Moving moving, Salvage salvage) {

@@ -192,7 +192,7 @@ record Origin(
                 .forEach(draw -> remarks.warn(
                         "crossing",
                         "the sequence " + draw.sequence() + " also feeds " + draw.table() + "." + draw.column()
-                                + ", which stays. Each store gets its own copy, and after contract the old one may in time reach the new one's values",
+                                + ", which stays. Each store gets its own copy, and the old one keeps a MAXVALUE below the new one's values, also after contract",
                         "give " + draw.table() + " a sequence of its own before contract"));
         return names.stream()
                 .map(name -> SequenceState.read(session, real, name, draws.getOrDefault(true, List.of()), old))

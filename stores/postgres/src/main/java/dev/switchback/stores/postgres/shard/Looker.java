@@ -14,6 +14,7 @@ import dev.switchback.stores.postgres.catalog.Doomed;
 import dev.switchback.stores.postgres.codegen.Arrivals;
 import dev.switchback.stores.postgres.codegen.Bypasses;
 import dev.switchback.stores.postgres.codegen.Changes;
+import dev.switchback.stores.postgres.codegen.Pins;
 import dev.switchback.stores.postgres.codegen.Spellings;
 import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.model.Expansion;
@@ -32,7 +33,6 @@ import org.jspecify.annotations.Nullable;
 public record Looker(Site site) {
 
     private static final Duration SHORTEST_QUIET = Duration.ofSeconds(2);
-    private static final Duration LONGEST_QUIET = Duration.ofHours(1);
 
     private record Seen(
             Installed installed,
@@ -105,6 +105,7 @@ public record Looker(Site site) {
                                                             voided(session, seen)))
                                     .stream()
                                     .map(fault -> Bypasses.advise(session, site.names(), fault))
+                                    .map(fault -> Pins.advise(session, site.names(), fault))
                                     .toList(),
                             seen.open() && migration != null
                                     ? contractBlockers(session, seen, migration.plan())
@@ -165,18 +166,19 @@ public record Looker(Site site) {
             blockers.add(Blocker.of(
                     "old_layout_written",
                     "plain SQL wrote the old layout within the last " + quietSeconds + " s",
-                    "move that application to the new tables"));
+                    "move that application to the new tables, and let that time pass"));
         }
         return blockers;
     }
 
     static long quietSeconds(Plan plan) {
-        return Math.clamp(plan.reversibleFor().toSeconds(), SHORTEST_QUIET.toSeconds(), LONGEST_QUIET.toSeconds());
+        return Math.max(plan.reversibleFor().toSeconds(), SHORTEST_QUIET.toSeconds());
     }
 
     /** {@code strays} is a condition that finds rows which belong to no record. */
     public static List<Blocker> inTheWayOfDropping(Session session, Names names, List<Doomed> doomed, String strays) {
         List<Blocker> blockers = new ArrayList<>(Doomed.inTheWay(session, names, doomed));
+        Doomed.triggersUsing(session, doomed).ifPresent(blockers::add);
         // In a transaction for its lock timeout: a look that gave up would leave its server process waiting.
         if (!strays.equals("false") && session.begin("").isTrue("SELECT " + strays)) {
             blockers.add(Blocker.of(

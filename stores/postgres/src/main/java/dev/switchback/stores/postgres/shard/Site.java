@@ -56,6 +56,8 @@ public record Site(Server server, Names names, Slicing slicing, int index) {
         return scope.render("shard/locks#weakly") + "\n"
                 + scope.with("waitMillis", attempt.patience().toMillis())
                         .with("ownCalls", ownCalls)
+                        .with("checksOfWaiters", scope.render("shard/locks#checks_of_waiters"))
+                        .with("wait", scope.render("shard/locks#wait"))
                         .with("mode", mode.sql)
                         .with("stopsReaders", mode == LockMode.EVERYONE)
                         .with("holding", !first.isBlank())

@@ -3,6 +3,7 @@
 -- name: identities
 -- An UPDATE or DELETE fails on a published table that has no replica identity. Ours always get one, and so do the
 -- layouts' tables if they are published while there are two, since the mirror updates rows that the application only inserts.
+-- They fail too under a row filter on a column outside the identity. FULL mends that, unless a column list would then leave some of it out.
 SELECT format('ALTER TABLE %s REPLICA IDENTITY FULL;', c.oid::regclass) AS statement, age(c.xmin) <= 0 AS is_new, published
 FROM (SELECT true AS ours, oid FROM (${ourRelations}) o
       UNION ALL
@@ -11,7 +12,15 @@ FROM (SELECT true AS ours, oid FROM (${ourRelations}) o
         LATERAL (SELECT to_regclass(t.name) UNION ALL SELECT inhrelid FROM pg_inherits WHERE pg_partition_root(inhrelid) = to_regclass(t.name)) m(member)
       WHERE EXISTS (SELECT FROM pg_publication) AND (s.expansion IS NOT NULL OR to_regnamespace(${moveName}) IS NOT NULL)) t,
      LATERAL (SELECT oid, xmin FROM pg_class WHERE oid = t.oid AND relkind = 'r' AND relpersistence = 'p' AND relreplident <> 'f' AND NOT EXISTS (
-                SELECT FROM pg_index WHERE indrelid = t.oid AND indisvalid AND indimmediate AND (indisreplident OR indisprimary AND relreplident = 'd') OFFSET 0) OFFSET 0) c,
+                SELECT FROM pg_index WHERE indrelid = t.oid AND indisvalid AND indimmediate AND (indisreplident OR indisprimary AND relreplident = 'd')
+                  AND CASE WHEN ours THEN true ELSE (
+                    SELECT bool_or(r.prattrs IS NOT NULL) OR bool_and(a.attnum = ANY (indkey)) IS NOT FALSE
+                    FROM pg_publication_rel r JOIN pg_publication p ON p.oid = r.prpubid AND (pubupdate OR pubdelete)
+                    JOIN pg_depend d ON (d.classid, d.objid, d.refclassid) = (r.tableoid, r.oid, 'pg_class'::regclass) AND d.refobjsubid > 0
+                    JOIN pg_attribute named ON (named.attrelid, named.attnum) = (d.refobjid, d.refobjsubid)
+                    JOIN pg_attribute a ON (a.attrelid, a.attname) = (indrelid, named.attname)
+                    WHERE r.prrelid IN (indrelid, pg_partition_root(indrelid))) END
+                OFFSET 0) OFFSET 0) c,
      LATERAL (SELECT EXISTS (
        SELECT FROM pg_publication p, pg_class a
        WHERE (pubupdate OR pubdelete) AND a.oid = ANY (c.oid || ARRAY(SELECT relid::oid FROM pg_partition_ancestors(c.oid)))

@@ -74,6 +74,11 @@ ON CONFLICT (holder, kind, name) DO UPDATE SET amendment = excluded.amendment, m
 -- name: agree_on_built
 SELECT ${code}.agree(json_agg(r)) FROM (SELECT holder, kind, name FROM ${code}.redefined WHERE kind = 'index' AND was IS NULL) r;
 
+-- name: has_lost_a_pin
+-- Functions that have no such views at all are an earlier release's.
+SELECT count(*) BETWEEN 1 AND (SELECT cardinality(tables) - 1 FROM ${state}.state) FROM pg_class
+WHERE relnamespace = ${codeName}::regnamespace AND relname ~ '^migration_in_progress_[0-9]+$'
+
 -- name: dropped_rules
 SELECT holder, kind, name FROM ${code}.carried WHERE kind IN ('constraint', 'index')
 

@@ -9,6 +9,17 @@ LOCK TABLE ${tables} IN SHARE UPDATE EXCLUSIVE MODE;
 -- Our own calls take the structure lock before any table, so none of them is left holding one table and wanting the next.
 SELECT pg_advisory_xact_lock(${structureLock});
 
+-- name: checks_of_waiters
+-- When the holders of our tables that wait for someone else will look for a deadlock. That other one may be waiting for us by then.
+(WITH held AS MATERIALIZED (TABLE pg_locks)
+ SELECT array_agg(waitstart + current_setting('deadlock_timeout')::interval) FROM held
+ WHERE NOT granted AND pid IN (SELECT pid FROM held WHERE granted AND relation = ANY (_tables)))
+
+-- name: wait
+-- For one lock, while we hold another. It ends a little before any of those checks.
+set_config('lock_timeout', greatest(1, ceil(1000 * extract(epoch FROM least(
+  _patience, _left, (SELECT min(due) FROM unnest(_checks) due WHERE due > clock_timestamp()) - _safe / 8 - clock_timestamp()))))::text, true)
+
 -- name: strongly
 -- A session looks for a deadlock once, when it has waited for deadlock_timeout, and is itself the victim of any that it finds.
 -- So once we hold a table, each wait must end before a session that waits for us, and is in our way, has waited that long.
@@ -28,9 +39,10 @@ DECLARE
   _clear timestamptz := _began;
   _holding boolean := ${holding};
   _left interval;
+  _checks timestamptz[] := CASE WHEN _holding OR cardinality(_tables) > 1 THEN ${checksOfWaiters} END;
 BEGIN
   IF _holding THEN
-    PERFORM set_config('lock_timeout', ceil(extract(epoch FROM _patience) * 1000)::text, true);
+    PERFORM ${wait};
     EXECUTE ${first};
   END IF;
   -- The last turn is for the fence lock, which a wrapped transaction takes before any table.
@@ -48,11 +60,13 @@ BEGIN
                      ELSE relation = ANY (_tables[_n:]) AND (${stopsReaders} OR mode NOT IN ('AccessShareLock', 'RowShareLock')) END)
         THEN
           _left := _safe;
+          _checks := ${checksOfWaiters};
         ELSIF _n <= cardinality(_tables) THEN
           RAISE lock_not_available USING MESSAGE = 'a transaction that waits for one of the tables holds another';
         END IF;
       END IF;
-      PERFORM set_config('lock_timeout', greatest(1, ceil(extract(epoch FROM least(_patience, _left)) * 1000))::text, true);
+      _checks := CASE WHEN _n <= cardinality(_tables) THEN _checks END;
+      PERFORM ${wait};
     END IF;
     EXIT WHEN _n > cardinality(_tables);
     EXECUTE format('LOCK TABLE ONLY %s IN ${mode} MODE', _tables[_n]);

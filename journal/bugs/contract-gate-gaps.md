@@ -1,0 +1,28 @@
+# Contract's gate missed a nightly writer of the old layout, and a trigger that needs a table which goes
+Status: partly fixed. Row: admitted entry 30. Checks: none
+
+## Who found it
+The project's own documents admitted it. Both cases were reproduced on PostgreSQL by the tests below.
+
+## How it showed
+With `reversible_for: 48h`, a write of the old layout from 20 hours before gave no blocker. Nor did a trigger on another table that reads a table which contract drops, though every write of its table fails afterwards.
+
+## Cause
+The gate remembered a writer for an hour at most. PostgreSQL records no dependency for a function's body, so neither the gate nor the `DROP` saw the trigger.
+
+## Fix
+A writer is remembered for the whole window. The gate reads the functions of enabled triggers on the tables that stay (`StayingTriggers`), and gives `dependents` if one has a table that goes
+after `FROM`, `JOIN`, `UPDATE` or `INTO` of a write. That holds for a move's old store too.
+
+## Test
+`ContractGateTest`, whose first two cases fail without the fix.
+
+## Cost
+Two new refusals of contract. One stray write of the old layout starts the whole window again. Each look after cutover has one more query of the catalog, which was not measured.
+
+## What is left
+Nothing shows who only reads, or a job that has not run within the window. Nor does the gate follow a function that a trigger calls, a statement in a string, a table after a comma, or a dropped column.
+A function that no trigger runs may be dead, so it does not block.
+
+## What failed on the way
+`plan`'s search takes every word for a possible table. That suits a warning, but no flag skips a gate, and a column or a variable with a table's name would have barred contract.

@@ -1,0 +1,81 @@
+package dev.switchback.stores.postgres;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.switchback.protocol.Blocker;
+import dev.switchback.protocol.Json;
+import dev.switchback.protocol.spec.Plan;
+import java.sql.SQLException;
+import org.junit.jupiter.api.Test;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/** What stays behind, and still needs what contract takes away. */
+class ContractGateTest {
+    private static final JsonNode TABLES = Json.MAPPER.readTree("{\"items\": [\"id\"]}");
+    private static final String SCHEMA = """
+            CREATE SEQUENCE ids;
+            CREATE TABLE items (id integer PRIMARY KEY DEFAULT nextval('ids'), code text);
+            CREATE TABLE sales (id integer PRIMARY KEY DEFAULT nextval('ids'), items integer);
+            GRANT USAGE ON ids TO application;
+            INSERT INTO items (code) VALUES ('a');""";
+    private static final Plan TO_GOODS = Fixtures.plan(Json.MAPPER.readTree("""
+            {"create": "CREATE TABLE goods (id bigint PRIMARY KEY, code text)", "tables": {"goods": {"record_key": ["id"]}},
+             "record": "TABLE goods"}"""));
+    private static final String ON_SALES = """
+            CREATE OR REPLACE FUNCTION sold() RETURNS trigger LANGUAGE plpgsql AS $$
+            DECLARE items integer; BEGIN %s; RETURN NEW; END $$;
+            CREATE OR REPLACE TRIGGER sold BEFORE INSERT ON sales FOR EACH ROW EXECUTE FUNCTION sold()""";
+
+    @Test
+    void aJobThatWroteTheOldLayoutLastNightBlocksContractForTheWholeWindow() throws SQLException {
+        ObjectNode plan = Json.MAPPER.<ObjectNode>valueToTree(TO_GOODS).put("reversible_for", "PT48H");
+        try (Rig rig = new Rig(SCHEMA, TABLES).adopt().migrate(Json.MAPPER.treeToValue(plan, Plan.class))) {
+            String backdate = "SELECT setval('switchback_things.old_layout_written_at', last_value - %d * 3600000)"
+                    + " FROM switchback_things.old_layout_written_at";
+            rig.database.write("UPDATE items SET code = 'b'");
+
+            rig.database.alter(backdate.formatted(20));
+            assertThat(rig.mirror().contractBlockers())
+                    .extracting(Blocker::code)
+                    .containsExactly("old_layout_written");
+
+            rig.database.alter(backdate.formatted(29));
+            assertThat(rig.mirror().contractBlockers()).isEmpty();
+        }
+    }
+
+    @Test
+    void soDoesATriggerOnATableThatStaysUntilItNoLongerUsesATableThatGoes() throws SQLException {
+        try (Rig rig = new Rig(SCHEMA + ON_SALES.formatted("NEW.items := (SELECT count(*) FROM public.Items)"), TABLES)
+                .adopt()
+                .migrate(TO_GOODS)) {
+            assertThat(rig.mirror().contractBlockers())
+                    .singleElement()
+                    .asString()
+                    .contains("sold on sales", "public.items");
+
+            rig.database.alter(
+                    ON_SALES.formatted(
+                            "/* FROM items */ SELECT count(*) INTO items FROM goods WHERE 0 IS DISTINCT FROM items; NEW.items := items"));
+            assertThat(rig.mirror().contractBlockers()).isEmpty();
+            rig.verify().contract().database.write("INSERT INTO sales DEFAULT VALUES");
+        }
+    }
+
+    @Test
+    void aSequenceThatStaysNeverReachesTheIdsOfAMovesNewStore() throws SQLException {
+        try (MoveRig rig = new MoveRig(SCHEMA, TABLES).start().fill().cutOver().contract()) {
+            Database next = rig.next.getFirst();
+            next.alter("INSERT INTO items DEFAULT VALUES");
+            long given = Long.parseLong(next.texts("SELECT max(id) FROM items").getFirst());
+            rig.old.write("INSERT INTO sales DEFAULT VALUES");
+
+            rig.old.alter("SELECT setval('ids', " + (given - 1) + ")");
+
+            assertThatThrownBy(() -> rig.old.write("INSERT INTO sales DEFAULT VALUES"))
+                    .hasMessageContaining("reached maximum value");
+        }
+    }
+}
