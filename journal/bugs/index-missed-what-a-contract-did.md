@@ -18,7 +18,7 @@ regard to an integer's or a `varchar`'s width. A look from before the contract c
 
 The layout is added by the statements that agents send, so the feed's format stays 4.
 
-Still open: a `document` whose result depends on an integer's width, as `to_hex` of a negative number does. `verify` finds that.
+A `document` whose result depends on an integer's width was [fixed later](document-showed-an-integers-width.md).
 
 ## Test
 `SourceTest.theContractOfARetypeChangesDocumentsUnlessItOnlyChangesAWidth` and `theContractOfASplitChangesDocumentsOnlyIfItNormalizes`. Three of their

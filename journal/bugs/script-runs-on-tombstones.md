@@ -1,24 +1,27 @@
-# A query's script runs on tombstones, and fails the search
-Status: open. Row: none. Checks: `client-search-trips-on-tombstones`
+# A query's script ran on tombstones, and failed the search
+Status: fixed, for searches through a router. Row: none. Checks: `client-search-trips-on-tombstones`
 
 ## Who found it
 An independent tester (a model) of the clients.
 
 ## How it showed
-A script inside `bool.should` read a field that every record has. The search got 400, where a plain index of the same documents answered.
+A script inside `bool.should` read a field that every record has. The search got 400, where a plain index of the same documents answered. `significant_terms` gave other scores.
 
 ## Cause
-The alias's filter excludes tombstones from the result. It does not keep Lucene from testing the query on them first.
+The alias's filter excludes tombstones from the result. It does not keep Lucene from testing a clause on them first, and does not apply to an aggregation's background.
 
 ## Fix
-None. The failure is loud, and a script that asks for the field's size first works.
+`LiveOnly` puts each clause that runs a script into a conjunction with the filter, so the script is reached only on a live document wherever the clause stands. The filter is inside a
+`function_score`, which Lucene does not take apart. A significance aggregation gets it as its background. Other searches are sent as they came.
+
+Left: searches past the routers, and scripts inside a `wrapper` query or a derived field.
 
 ## Test
-None in the project yet. The trial below wrote 10,000 documents, each hundredth a tombstone, merged the segments, and searched with `doc.age.value >= 0`.
+`LiveOnlyTest` compares eleven searches with a plain index. Four differed without the fix: two with a script in `should`, and both backgrounds.
 
 ## Cost
-None.
+A body that has the word `script` is read once more. Not measured.
 
 ## What failed on the way
-Wrapping the filter in `function_score`, so that Lucene cannot merge it into the query, cured the script inside `should`. The same script under two
-`must_not` still failed, so the change, which touches every search, was not kept. A cure probably has to wrap the client's query too.
+Wrapping only the alias's filter in `function_score` cured a script inside `should`, but not one under two `must_not`. Wrapping the whole query was rejected on paper:
+`minimum_should_match` advances each clause by itself.

@@ -280,15 +280,18 @@ final class Shards implements AutoCloseable {
         }
     }
 
-    /** Whether every store of the shard or link answers a look. */
+    /** Whether every store of the shard or link answers a look, which may find nothing installed yet. */
     boolean reaches(Trial trial) {
+        if (trial.index() != null) {
+            return indexes.reachesStoreOf(trial.index());
+        }
         Held dataset = held().get(trial.dataset());
         if (dataset == null || trial.shard() >= dataset.orders().shards().size()) {
             return false;
         }
         try {
             Workplace.Sighting seen = open(dataset, trial.shard()).workplace().look(dataset.orders());
-            return seen.look().isPresent() || seen.released();
+            return seen.look().isPresent() || seen.waiting() == null;
         } catch (StoreException | ProblemException outOfReach) {
             return false;
         }

@@ -81,12 +81,12 @@ final class Agents {
         return !live.isEmpty() && live.stream().allMatch(agent -> agent.release() < release);
     }
 
-    private static boolean isUpgraded(Agent agent) {
+    static boolean isUpgraded(Agent agent) {
         return agent.release() >= AgentCall.RELEASE;
     }
 
     /**
-     * Live agents first, then among those the ones that are not cut off, the upgraded ones, and the near ones. The rest of the order is a rotation over all agents, live or
+     * Live agents first, then among those the ones that are not cut off from the shard, nor from an index, the upgraded ones, and the near ones. The rest of the order is a rotation over all agents, live or
      * not, so that one agent's silence moves only its own shards. A link ranks them as its old shard does.
      */
     static List<Agent> ranked(State state, Dataset dataset, Shard shard) {
@@ -97,8 +97,9 @@ final class Agents {
         Collections.rotate(agents, -home);
         Map<Integer, List<Agent>> byRank = agents.stream()
                 .collect(Collectors.groupingBy(
-                        agent -> (agent.live() ? 0 : 8)
-                                + (agent.cutOff().contains(name) ? 4 : 0)
+                        agent -> (agent.live() ? 0 : 16)
+                                + (agent.cutOff().contains(name) ? 8 : 0)
+                                + (Takeovers.lacksAnIndex(state, dataset, agent) ? 4 : 0)
                                 + (isUpgraded(agent) ? 0 : 2)
                                 + (agent.near().contains(shardName) ? 0 : 1),
                         TreeMap::new,

@@ -8,6 +8,7 @@ import dev.switchback.core.state.Leaving;
 import dev.switchback.core.state.State;
 import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.ProblemException;
+import dev.switchback.protocol.Route;
 import dev.switchback.protocol.operator.Command;
 import dev.switchback.protocol.search.IndexLayout;
 import dev.switchback.protocol.search.IndexOrders;
@@ -32,7 +33,13 @@ final class Rebuilds {
             if (index.cutOver()) {
                 return Indexes.set(draft, index, "searches of " + index.name() + " are already cut over");
             }
-            Gates.require(Gates.cutover(draft.state(), Subject.of(draft.state(), index), _ -> true));
+            // It calls off a rollback that waits for a suspended layout, which may never come back.
+            Route wanted = index.serving();
+            Route served = index.served();
+            Index judged = wanted != null && served != null && index.isSuspended(wanted.authority())
+                    ? index.withServing(served)
+                    : index;
+            Gates.require(Gates.cutover(draft.state(), Subject.of(draft.state(), judged), _ -> true));
             return Commands.changed(
                     "switching searches of " + index.name() + " to layout " + command.migration(),
                     IndexSteps.switchTo(draft, index, index.running().layoutId()));
@@ -54,8 +61,7 @@ final class Rebuilds {
             Gates.requireContract(draft, Subject.of(draft.state(), index), unseen);
             Leaving old = leaving(Objects.requireNonNull(index.own()).layout(), name, true);
             String stays = old.kept()
-                    ? ". " + old.layout().concreteIndex() + " was adopted, so it stays in the store, "
-                            + (old.layout().wasAdoptedByName() ? "closed" : "and is no longer written")
+                    ? ". " + old.layout().concreteIndex() + " was adopted, so it stays in the store, closed"
                     : "";
             return Commands.changed(
                     "contracting " + name + "; it can no longer be rolled back" + stays,
@@ -93,11 +99,14 @@ final class Rebuilds {
                 .lostByRollback()
                 .map("; "::concat)
                 .orElse("");
-        if (switching) {
+        if (switching || (!index.switched() && !index.running().detached())) {
             refuseIfOldIsSuspended(index, own, command);
+        }
+        if (switching) {
             Epoch epoch = IndexSteps.switchTo(draft, index, own.layout().id());
             if (!command.all() && !command.detach()) {
-                return Commands.changed("rolling back; " + back + lost, epoch);
+                String when = index.isSuspended(own.layout().id()) ? ", once it is no longer suspended" : "";
+                return Commands.changed("rolling back; " + back + when + lost, epoch);
             }
             index = draft.state().search().index(index.name());
         }
@@ -122,9 +131,12 @@ final class Rebuilds {
                         "detaching the layout of " + name + "; " + back + lost);
     }
 
-    /** A detach from a cluster that has gone takes nothing from searches, and the fence stays closed until the old layout is whole. */
+    /**
+     * A plain rollback waits for the old layout, and the new one answers meanwhile. Only giving that one up is refused. A detach
+     * from a cluster that has gone takes nothing from searches, and the fence stays closed until the old layout is whole.
+     */
     private static void refuseIfOldIsSuspended(Index index, IndexOrders.Attached old, Command.Rollback command) {
-        if (!command.detach() || !index.isSuspended(index.running().layoutId())) {
+        if (command.detach() ? !index.isSuspended(index.running().layoutId()) : command.all()) {
             Gates.require(
                     IndexSuspensions.blocker(index, old.layout().id()).stream().toList());
         }

@@ -2,11 +2,14 @@ package dev.switchback.core;
 
 import dev.switchback.core.state.Agent;
 import dev.switchback.core.state.Dataset;
+import dev.switchback.core.state.Index;
 import dev.switchback.core.state.Shard;
 import dev.switchback.core.state.State;
+import dev.switchback.protocol.Blocker;
 import dev.switchback.protocol.orders.Trial;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -16,8 +19,8 @@ import java.util.TreeSet;
 import java.util.stream.Stream;
 
 /**
- * Moves a shard from an agent that cannot reach it. Only another agent's success tells that from a shard that is down,
- * which would gain nothing from being passed around.
+ * Moves a shard from an agent that cannot reach it, or one of its indexes. Only another agent's success tells that from a
+ * store that is down, which would gain nothing from being passed around.
  */
 public final class Takeovers {
     private static final int DEPUTIES = 3;
@@ -28,24 +31,32 @@ public final class Takeovers {
 
     /** What agents have said of their trials. */
     public interface Trials {
-        /** For how long the agent has reached the shard without a break, if it does now. */
+        /** For how long the agent has reached it without a break, if it does now. */
         Optional<Duration> reached(String agent, Trial trial);
     }
 
-    /** The shards that each agent should try: those it was cut off from, and those that their own agent cannot reach. */
+    /**
+     * Something that a shard's agent must reach.
+     *
+     * @param name as {@link Agent#cutOff} has it
+     * @param candidates the shard's own agent and the live ones next in rank, while the first seems not to reach it
+     */
+    private record Need(Trial trial, String name, List<Agent> candidates) {}
+
+    /** What each agent should try: all that it was cut off from, and all that it is a candidate for. */
     public static Map<String, List<Trial>> wanted(State state, Progress progress) {
-        Map<String, List<Trial>> trials = new TreeMap<>();
+        Map<String, Set<Trial>> trials = new TreeMap<>();
         List<Agent> marked = marked(state);
-        for (Dataset dataset : state.datasets().values()) {
-            for (Shard shard : dataset.shards()) {
-                Stream.concat(
-                                marked.stream().filter(agent -> agent.cutOff().contains(dataset.nameOf(shard))),
-                                deputies(state, progress, dataset, shard).stream())
-                        .forEach(agent -> trials.computeIfAbsent(agent.name(), _ -> new ArrayList<>())
-                                .add(new Trial(dataset.name(), shard.number())));
-            }
+        for (Need need : needs(state, progress)) {
+            Stream.concat(
+                            marked.stream().filter(agent -> agent.cutOff().contains(need.name())),
+                            need.candidates().stream())
+                    .forEach(agent -> trials.computeIfAbsent(agent.name(), _ -> new LinkedHashSet<>())
+                            .add(need.trial()));
         }
-        return trials;
+        Map<String, List<Trial>> lists = new TreeMap<>();
+        trials.forEach((agent, own) -> lists.put(agent, List.copyOf(own)));
+        return lists;
     }
 
     private static List<Agent> marked(State state) {
@@ -58,26 +69,20 @@ public final class Takeovers {
     public static Optional<Input> due(State state, Progress progress, Trials trials) {
         Map<String, Set<String>> cutOff = new TreeMap<>();
         List<Agent> marked = marked(state);
-        marked.forEach(agent -> cutOff.put(agent.name(), new TreeSet<>()));
-        for (Dataset dataset : state.datasets().values()) {
-            for (Shard shard : dataset.shards()) {
-                Trial trial = new Trial(dataset.name(), shard.number());
-                List<Agent> blind = new ArrayList<>(marked);
-                blind.removeIf(agent -> !agent.cutOff().contains(dataset.nameOf(shard))
-                        || trials.reached(agent.name(), trial).isPresent());
-                deputies(state, progress, dataset, shard).stream()
-                        .filter(deputy -> trials.reached(deputy.name(), trial)
-                                .filter(lasted -> lasted.compareTo(HEAD_START) >= 0)
-                                .isPresent())
-                        .findFirst()
-                        .ifPresent(able -> Agents.ranked(state, dataset, shard).stream()
-                                .takeWhile(agent -> !agent.equals(able))
-                                .filter(agent ->
-                                        trials.reached(agent.name(), trial).isEmpty())
-                                .forEach(blind::add));
-                blind.forEach(agent -> cutOff.computeIfAbsent(agent.name(), _ -> new TreeSet<>())
-                        .add(dataset.nameOf(shard)));
-            }
+        for (Need need : needs(state, progress)) {
+            List<Agent> suspects = new ArrayList<>(marked);
+            suspects.removeIf(agent -> !agent.cutOff().contains(need.name()));
+            need.candidates().stream()
+                    .filter(candidate -> trials.reached(candidate.name(), need.trial())
+                            .filter(lasted -> lasted.compareTo(HEAD_START) >= 0)
+                            .isPresent())
+                    .findFirst()
+                    .ifPresent(able -> suspects.addAll(
+                            need.candidates().subList(0, need.candidates().indexOf(able))));
+            suspects.stream()
+                    .filter(agent -> trials.reached(agent.name(), need.trial()).isEmpty())
+                    .forEach(agent -> cutOff.computeIfAbsent(agent.name(), _ -> new TreeSet<>())
+                            .add(need.name()));
         }
         Map<String, List<String>> changed = new TreeMap<>();
         for (Agent agent : state.agents().values()) {
@@ -89,19 +94,66 @@ public final class Takeovers {
         return changed.isEmpty() ? Optional.empty() : Optional.of(new Input.CutOff(changed));
     }
 
-    /** The live agents next in rank, while the shard's own reports that it is out of reach. */
-    private static List<Agent> deputies(State state, Progress progress, Dataset dataset, Shard shard) {
-        boolean outOfReach = progress.of(dataset.name(), shard.number())
+    /** Whether it cannot reach the store of one of the dataset's indexes. */
+    static boolean lacksAnIndex(State state, Dataset dataset, Agent agent) {
+        return !agent.cutOff().isEmpty()
+                && state.search().indexesOf(dataset.name()).stream()
+                        .anyMatch(index -> agent.cutOff().contains(storeOf(index)));
+    }
+
+    private static String storeOf(Index index) {
+        return "the store of index " + index.name();
+    }
+
+    private static List<Need> needs(State state, Progress progress) {
+        List<Need> needs = new ArrayList<>();
+        for (Dataset dataset : state.datasets().values()) {
+            for (Shard shard : dataset.shards()) {
+                needs.add(new Need(
+                        new Trial(dataset.name(), shard.number()),
+                        dataset.nameOf(shard),
+                        isOutOfReach(progress, dataset, shard) ? candidates(state, dataset, shard) : List.of()));
+            }
+        }
+        for (Index index : state.search().indexes().values()) {
+            Dataset dataset = state.dataset(index.dataset());
+            for (Shard shard : dataset.shards()) {
+                // An earlier release does not know this trial, and would seem to fail it.
+                needs.add(new Need(
+                        new Trial(dataset.name(), 0, index.name()),
+                        storeOf(index),
+                        isFailing(progress, index, shard)
+                                ? candidates(state, dataset, shard).stream()
+                                        .filter(Agents::isUpgraded)
+                                        .toList()
+                                : List.of()));
+            }
+        }
+        return needs;
+    }
+
+    private static boolean isOutOfReach(Progress progress, Dataset dataset, Shard shard) {
+        return progress.of(dataset.name(), shard.number())
                 .filter(heard -> heard.recent()
                         && heard.reach() != Progress.Reach.ALL
                         && !dataset.shapedAt().isAfter(heard.ordersEpoch()))
                 .isPresent();
-        return outOfReach
-                ? Agents.ranked(state, dataset, shard).stream()
-                        .skip(1)
-                        .limit(DEPUTIES)
-                        .filter(Agent::live)
-                        .toList()
-                : List.of();
+    }
+
+    /** The index is suspended for it, holds its writes up, or cannot be made. */
+    private static boolean isFailing(Progress progress, Index index, Shard shard) {
+        return progress.ofIndex(index.name(), shard.number())
+                .filter(heard -> heard.recent()
+                        && (heard.figures().waitsFor(Blocker.MIRROR_UNAVAILABLE)
+                                || heard.figures().waitsFor("store_unreachable")
+                                || index.suspensions().stream().anyMatch(each -> index.isSuspended(each.layout()))))
+                .isPresent();
+    }
+
+    private static List<Agent> candidates(State state, Dataset dataset, Shard shard) {
+        return Agents.ranked(state, dataset, shard).stream()
+                .limit(1 + DEPUTIES)
+                .filter(Agent::live)
+                .toList();
     }
 }

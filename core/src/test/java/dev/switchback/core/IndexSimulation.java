@@ -241,7 +241,10 @@ final class IndexSimulation {
 
     private static boolean hasNoWayBack(Index index, Command command) {
         return command instanceof Command.Rollback rollback
-                && index.cutOver()
+                && (rollback.all() || rollback.detach())
+                && index.migration() != null
+                && index.own() != null
+                && (index.cutOver() || (!index.switched() && !index.running().detached()))
                 && index.isSuspended(index.own().layout().id())
                 && !(rollback.detach() && index.isSuspended(index.running().layoutId()));
     }

@@ -90,16 +90,32 @@ class IndexSuspensionsTest {
     }
 
     @Test
-    void noRollbackLeadsToASuspendedLayoutButARebuildCanReplaceIt() {
+    void theOnlyLayoutThatAnswersIsNotGivenUpButCanReplaceASuspendedOne() {
         IndexScenario world = IndexScenario.serving();
         lose(world, world.newest());
         world.run(IndexScenario.start(REBUILD)).settle().run(CUTOVER).settle();
 
-        for (Command back : List.of(ROLLBACK, DETACH, IndexScenario.rollback(REBUILD, true, false))) {
+        for (Command back : List.of(DETACH, IndexScenario.rollback(REBUILD, true, false))) {
             assertThat(refusal(world, back)).containsExactly("suspended");
         }
         world.run(VERIFY).settle().run(APPROVE).rules.pass(Scenario.WINDOW);
         assertThat(world.run(CONTRACT).settle().orders().suspensions()).isEmpty();
+    }
+
+    @Test
+    void aRollbackToASuspendedLayoutWaitsForItAndACutoverCallsThatOff() {
+        IndexScenario world = IndexScenario.cutOver();
+        lose(world, oldest(world));
+
+        assertThat(world.run(ROLLBACK).settle().fence.authority()).isEqualTo(world.newest());
+        assertThat(codes(world.status(REBUILD).blockers())).contains("suspended");
+        for (Command givingUp : List.of(DETACH, IndexScenario.rollback(REBUILD, true, false))) {
+            assertThat(refusal(world, givingUp)).containsExactly("suspended");
+        }
+        assertThat(world.run(CUTOVER).settle().status(REBUILD).busy()).isFalse();
+
+        mend(world.run(ROLLBACK));
+        assertThat(world.fence.authority()).isEqualTo(oldest(world));
     }
 
     @Test

@@ -3,6 +3,7 @@ package dev.switchback.core;
 import static dev.switchback.core.Scenario.DATASET;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.switchback.protocol.orders.ShardOrders;
 import dev.switchback.protocol.orders.ShardProgress;
 import dev.switchback.protocol.orders.Trial;
 import java.time.Duration;
@@ -34,7 +35,7 @@ class TakeoversTest {
     @Test
     void aShardThatNobodyReachesOrThatHasJustComeBackStaysWithItsAgent() {
         assertThat(Takeovers.wanted(scenario.state, scenario.progress()))
-                .isEqualTo(Map.of("b", List.of(SHARD), "c", List.of(SHARD)));
+                .isEqualTo(Map.of("a", List.of(SHARD), "b", List.of(SHARD), "c", List.of(SHARD)));
         assertThat(agentOnceReachedBy(Map.of())).isEqualTo("a");
         assertThat(agentOnceReachedBy(Map.of("b", Duration.ofMillis(200)))).isEqualTo("a");
     }
@@ -49,13 +50,48 @@ class TakeoversTest {
         assertThat(agentOnceReachedBy(Map.of("a", Duration.ZERO))).isEqualTo("a");
     }
 
+    /** A link gives no look until it is installed, however well its agent reaches it. */
+    @Test
+    void anAgentThatReachesItsShardKeepsItThoughItHasNoLook() {
+        assertThat(agentOnceReachedBy(Map.of("a", Duration.ZERO, "b", LONG))).isEqualTo("a");
+    }
+
+    @Test
+    void anAgentThatAloneCannotReachAnIndexGivesUpTheDatasetsShardsUntilItCan() {
+        IndexScenario world = IndexScenario.serving();
+        Scenario rules = world.rules;
+        List.of("a", "b").forEach(name -> rules.input(new Input.EnrolAgent(name, "http://" + name, List.of())));
+        Trial store = new Trial(DATASET, 0, IndexScenario.INDEX);
+        assertThat(Takeovers.wanted(rules.state, rules.progress())).isEmpty();
+
+        world.clusterDown = true;
+        world.outageLasts = true;
+        world.settle();
+        assertThat(Takeovers.wanted(rules.state, rules.progress()))
+                .isEqualTo(Map.of("a", List.of(store), "b", List.of(store)));
+        assertThat(agentsOnceReachedBy(rules, store, Map.of())).contains("a", "b");
+        assertThat(agentsOnceReachedBy(rules, store, Map.of("a", LONG, "b", LONG)))
+                .contains("a", "b");
+        assertThat(agentsOnceReachedBy(rules, store, Map.of("b", LONG))).containsOnly("b");
+
+        world.clusterDown = false;
+        world.settle();
+        assertThat(agentsOnceReachedBy(rules, store, Map.of())).containsOnly("b");
+        assertThat(agentsOnceReachedBy(rules, store, Map.of("a", Duration.ZERO)))
+                .contains("a", "b");
+    }
+
     private String agentOnceReachedBy(Map<String, Duration> reached) {
+        return agentsOnceReachedBy(scenario, SHARD, reached).getFirst();
+    }
+
+    private static List<String> agentsOnceReachedBy(Scenario scenario, Trial tried, Map<String, Duration> reached) {
         Takeovers.due(
                         scenario.state,
                         scenario.progress(),
                         (agent, trial) ->
-                                Optional.ofNullable(reached.get(agent)).filter(_ -> trial.equals(SHARD)))
+                                Optional.ofNullable(reached.get(agent)).filter(_ -> trial.equals(tried)))
                 .ifPresent(scenario::input);
-        return scenario.orders().shards().getFirst().agent();
+        return scenario.orders().shards().stream().map(ShardOrders::agent).toList();
     }
 }

@@ -7,6 +7,7 @@ import dev.switchback.protocol.data.DataReply;
 import dev.switchback.protocol.data.DataRequest;
 import dev.switchback.protocol.data.Packed;
 import dev.switchback.protocol.search.SearchReply;
+import dev.switchback.protocol.search.SearchRequest;
 import dev.switchback.router.AgentLink.Outcome;
 import dev.switchback.router.Forwarder.Safety;
 import io.vertx.core.Future;
@@ -80,20 +81,48 @@ final class AgentCall implements Channel.Receiver {
     }
 
     private void overdue() {
-        long leftMillis = timeout.minus(link.all().suspicions().length()).toMillis();
-        timer = link.all().vertx().setTimer(leftMillis, _ -> {
-            if (request != null && link.isSilentOverHttp() && (write || !link.awaitsWritesOverHttp())) {
-                // The other end may be gone without a word, and TCP would take minutes to notice. A read
-                // leaves the closing to a write, which may yet be answered in its own, longer time.
-                var _ = request.connection().close();
-            }
-            finish(new Outcome.Lost(link + " did not answer in " + timeout.toMillis() + " ms"));
-        });
+        expireAfter(timeout.minus(link.all().suspicions().length()));
         link.probe().onSuccess(answered -> {
             if (!answered && !write && impatient) {
                 finish(new Outcome.Lost(link + " is not answering"));
             }
         });
+    }
+
+    private void expireAfter(Duration left) {
+        timer = link.all().vertx().setTimer(left.toMillis(), _ -> {
+            if (search
+                    && System.nanoTime() - sentNanos
+                            < SearchRequest.STORE_LIMIT.plus(timeout).toNanos()) {
+                awaitSlowSearch();
+            } else {
+                expire();
+            }
+        });
+    }
+
+    /** The store may be working on it, and the agent gives up by itself on one that hangs. */
+    private void awaitSlowSearch() {
+        link.probe().onSuccess(answered -> {
+            if (finished) {
+                return;
+            }
+            if (answered && !link.isSilentOverHttp()) {
+                expireAfter(timeout);
+            } else {
+                expire();
+            }
+        });
+    }
+
+    private void expire() {
+        if (request != null && link.isSilentOverHttp() && (write || !link.awaitsWritesOverHttp())) {
+            // The other end may be gone without a word, and TCP would take minutes to notice. A read
+            // leaves the closing to a write, which may yet be answered in its own, longer time.
+            var _ = request.connection().close();
+        }
+        long waitedMillis = Duration.ofNanos(System.nanoTime() - sentNanos).toMillis();
+        finish(new Outcome.Lost(link + " did not answer in " + waitedMillis + " ms"));
     }
 
     @Override

@@ -43,7 +43,7 @@ final class Forwarder {
     enum Safety {
         /** Sent again, also when the agent has lost the store's answer. */
         READ,
-        /** As a read, but it may take as long as a write, because an agent holds it during a switch. */
+        /** As a read, but an agent may hold it as long as a write during a switch, and then the store takes its own time. */
         SEARCH,
         /** Sent again, but an agent that says "unknown" has the last word. */
         SETTLE,

@@ -3,6 +3,7 @@ package dev.switchback.router;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.switchback.protocol.Epoch;
+import dev.switchback.protocol.Json;
 import dev.switchback.protocol.Problem;
 import dev.switchback.protocol.data.DataReply;
 import dev.switchback.protocol.search.SearchReply;
@@ -11,7 +12,10 @@ import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.time.Duration;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 
 class SearchTest extends RouterFixture {
@@ -51,6 +55,16 @@ class SearchTest extends RouterFixture {
         assertThat(get(SEARCH).body()).isEqualTo(HITS.body());
 
         agent.close();
+        assertThat(get(SEARCH).body()).isEqualTo(HITS.body());
+    }
+
+    @Test
+    void aSearchMayTakeLongerThanAWriteWhileItsAgentAnswersProbes() throws IOException {
+        start(limits(Duration.ZERO, SHORT, SHORT.multipliedBy(2), SHORT.multipliedBy(2)));
+        agent.script.add(request -> CompletableFuture.delayedExecutor(
+                        SHORT.multipliedBy(5).toMillis(), TimeUnit.MILLISECONDS)
+                .execute(() -> request.response().end(Json.text(HITS))));
+
         assertThat(get(SEARCH).body()).isEqualTo(HITS.body());
     }
 

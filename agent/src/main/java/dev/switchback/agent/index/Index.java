@@ -94,6 +94,13 @@ final class Index {
         return layouts().filter(layout -> layout.id().equals(id)).findFirst();
     }
 
+    /** A layout that was added before these orders, and is not attached in them, never will be. */
+    boolean hasPassed(LayoutId id) {
+        IndexOrders now = orders;
+        return id.value() <= now.epoch().value()
+                && now.attached().stream().noneMatch(each -> each.layout().id().equals(id));
+    }
+
     IndexCourier courier(int shard, IndexLayout layout) {
         return couriers.computeIfAbsent(
                 new CourierId(shard, layout.id()), _ -> new IndexCourier(this, shard, layout, threads));

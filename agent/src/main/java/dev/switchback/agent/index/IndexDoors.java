@@ -13,9 +13,13 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Sees that each shard has an open door to one layout of an index, and changes the doors to collect its tombstones. */
 record IndexDoors(SearchStore store, IndexLayout layout, List<Checkpoints> shards) {
+
+    private static final Logger LOG = LoggerFactory.getLogger(IndexDoors.class);
 
     /** Writes that are on their way to an old door get through it, and need not be sent again. */
     private static final Duration GRACE = Duration.ofSeconds(2);
@@ -62,8 +66,15 @@ record IndexDoors(SearchStore store, IndexLayout layout, List<Checkpoints> shard
     }
 
     /** Afterwards no document that was read before it can land. It needs every shard, and the rights that a collection needs. */
-    void change() throws InterruptedException {
-        change(shards.stream().map(Checkpoints::door).flatMap(Optional::stream).toList());
+    void shutOutLateWrites() throws InterruptedException {
+        try {
+            change(shards.stream()
+                    .map(Checkpoints::door)
+                    .flatMap(Optional::stream)
+                    .toList());
+        } catch (StoreException e) {
+            LOG.warn("late writes to {} are not shut out: {}", layout.concreteIndex(), e.getMessage());
+        }
     }
 
     private void change(List<Long> given) throws InterruptedException {

@@ -16,6 +16,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 
 /** Tries an index plan on a sample of real records, and changes nothing. */
@@ -36,10 +37,8 @@ public record IndexRehearsal(StoreDriver tables, SearchDriver search) {
                     .rehearse(
                             plan,
                             request.first(),
-                            made.stream()
-                                    .map(entry ->
-                                            new SearchStore.Document(Documents.idOf(entry.key()), 1, entry.source()))
-                                    .toList());
+                            made.stream().map(IndexRehearsal::documentOf).toList(),
+                            (ids, each) -> makeDocuments(request, ids, each));
         } catch (StoreException e) {
             throw ProblemException.refused(
                     "store_unreachable",
@@ -79,6 +78,22 @@ public record IndexRehearsal(StoreDriver tables, SearchDriver search) {
                         rehearsed.notes(),
                         null),
                 rehearsed.design());
+    }
+
+    private void makeDocuments(IndexInspection request, List<String> ids, Consumer<SearchStore.Document> each) {
+        int width = request.slicing().keyColumns().size();
+        tables.forEachDocument(
+                request,
+                ids.stream().flatMap(id -> Documents.keyOf(id, width).stream()).toList(),
+                entry -> {
+                    if (entry.source() != null) {
+                        each.accept(documentOf(entry));
+                    }
+                });
+    }
+
+    private static SearchStore.Document documentOf(Feed.Entry entry) {
+        return new SearchStore.Document(Documents.idOf(entry.key()), 1, entry.source());
     }
 
     /** Each document is written whole, and nothing keeps what it held before. */

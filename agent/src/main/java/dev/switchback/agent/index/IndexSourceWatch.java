@@ -155,11 +155,7 @@ final class IndexSourceWatch implements AutoCloseable {
         due.values().forEach(state -> state.keeper().keep(mark));
         behind = null;
         // A document that was read before the change may still be on its way, at a version that would win.
-        try {
-            doors.change();
-        } catch (StoreException e) {
-            LOG.warn("late writes to {} are not shut out: {}", layout.concreteIndex(), e.getMessage());
-        }
+        doors.shutOutLateWrites();
         catchUp.documentsSince(mark);
     }
 

@@ -16,6 +16,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -32,13 +33,14 @@ final class IndexSwitch {
     /** Giving up on a target that is only as slow as usual would hold the same searches twice. */
     private static final int HOLD_PER_CATCH_UP = 4;
 
-    /** A slow agent's late move of the alias, or making of an index, is no fence's concern, so it is put right now and then. */
+    /** A slow agent's late making of an index, or an old disk's alias, is no fence's concern, so it is put right now and then. */
     private static final Duration ALIAS_INTERVAL = Duration.ofSeconds(10);
 
     private static final Duration SHUT_INTERVAL = Duration.ofSeconds(2);
 
     private final Index index;
     private final Feed fence;
+    private final Predicate<LayoutId> isStale;
     private final Set<LayoutId> removed = ConcurrentHashMap.newKeySet();
     private volatile @Nullable Route serving;
     private volatile boolean underWay;
@@ -46,7 +48,9 @@ final class IndexSwitch {
     private long aliasDueNanos;
     private long shutDueNanos = System.nanoTime();
 
-    IndexSwitch(Index index) {
+    /** {@code isStale} tells whether a layout has been known for some time to be behind the records. */
+    IndexSwitch(Index index, Predicate<LayoutId> isStale) {
+        this.isStale = isStale;
         this.index = index;
         this.fence = index.feed(0);
     }
@@ -56,7 +60,7 @@ final class IndexSwitch {
         return serving;
     }
 
-    /** Whether the fence was last seen other than open on the layout that should serve. */
+    /** Whether the fence was last seen other than open on the layout that should serve, or that one's aliases are to be shut. */
     boolean isUnderWay() {
         return underWay;
     }
@@ -93,17 +97,23 @@ final class IndexSwitch {
                 handOver(wanted, target, index.layout(found.serving()).orElse(null));
             }
         }
-        if ((!wanted.equals(serving) || System.nanoTime() - aliasDueNanos > 0) && isOpenAt(fence.fence(), wanted)) {
-            index.store().pointAlias(target);
+        if (wanted.equals(serving) && isStale.test(target.id())) {
+            underWay = true;
+            aliasDueNanos = System.nanoTime();
+            shutAliases(target);
+        } else if ((!wanted.equals(serving) || System.nanoTime() - aliasDueNanos > 0)
+                && isOpenAt(fence.fence(), wanted)
+                && index.store().pointAlias(target, wanted.epoch(), () -> isOpenAt(fence.fence(), wanted))) {
             serving = wanted;
             aliasDueNanos = System.nanoTime() + ALIAS_INTERVAL.toNanos();
             hold = FIRST_HOLD;
-            dropUnfinished();
+            index.store().dropUnfinished(index.orders().name(), index::hasPassed);
         }
     }
 
     /** No promise rests on it, so it is not tried on a cluster that may hang, and its failure stops nothing. */
     private void shutAliases(IndexLayout layout) {
+        index.pulse(layout).beat();
         if (index.pulse(layout).answers() && System.nanoTime() - shutDueNanos >= 0) {
             shutDueNanos = System.nanoTime() + SHUT_INTERVAL.toNanos();
             try {
@@ -112,17 +122,6 @@ final class IndexSwitch {
                 LOG.debug("the aliases of {} still answer", layout.concreteIndex(), e);
             }
         }
-    }
-
-    /** A layout that was added before these orders, and is not attached in them, never will be. */
-    private void dropUnfinished() {
-        IndexOrders orders = index.orders();
-        index.store()
-                .dropUnfinished(
-                        orders.name(),
-                        id -> id.value() <= orders.epoch().value()
-                                && orders.attached().stream()
-                                        .noneMatch(each -> each.layout().id().equals(id)));
     }
 
     void removeLayouts() {

@@ -15,6 +15,10 @@ import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 
 /**
  * Keeps a search's reply from counting unless it came from primaries that had caught up before it began. Runs that an
@@ -23,6 +27,7 @@ import java.util.concurrent.Executor;
 final class IndexTrust {
 
     private static final Duration POLL = Duration.ofMillis(50);
+    private static final Duration BETWEEN_LOOKS = Duration.ofSeconds(1);
     private static final Duration LAST_TRY = Duration.ofSeconds(1);
 
     /** What is running, and whether that is trusted. */
@@ -39,47 +44,72 @@ final class IndexTrust {
     }
 
     /** Empty if it must be tried again, because the layout has restarted or is catching up. */
-    Optional<SearchStore.Result> search(IndexLayout layout, SearchRequest request, long deadlineNanos)
+    Optional<SearchStore.Result> search(IndexLayout layout, SearchRequest request, Patience patience)
             throws InterruptedException {
-        Runs before = trustedRuns(layout, deadlineNanos).orElse(null);
+        Runs before = trustedRuns(layout, patience).orElse(null);
         if (before == null) {
             return Optional.empty();
         }
-        SearchStore.Result result = request.eventual()
+        FutureTask<SearchStore.Result> running = new FutureTask<>(() -> request.eventual()
                 ? index.store().searchAnyCopy(layout, request.parameters(), request.body())
-                : index.store().search(layout, request.parameters(), request.body());
-        return look(layout, deadlineNanos).runs().continues(before) ? Optional.of(result) : Optional.empty();
+                : index.store().search(layout, request.parameters(), request.body()));
+        Thread.startVirtualThread(running);
+        try {
+            // A slow search is told from a store that hangs by the looks in between.
+            while (true) {
+                long began = System.nanoTime();
+                Optional<SearchStore.Result> result = resultSoon(running);
+                patience.noteStoreWorked(began);
+                if (!look(layout, patience).runs().continues(before)) {
+                    return Optional.empty();
+                }
+                if (result.isPresent()) {
+                    return result;
+                }
+            }
+        } finally {
+            running.cancel(true);
+        }
     }
 
-    private Optional<Runs> trustedRuns(IndexLayout layout, long deadlineNanos) throws InterruptedException {
+    private static Optional<SearchStore.Result> resultSoon(Future<SearchStore.Result> running)
+            throws InterruptedException {
+        try {
+            return Optional.of(running.get(BETWEEN_LOOKS.toMillis(), TimeUnit.MILLISECONDS));
+        } catch (TimeoutException slow) {
+            return Optional.empty();
+        } catch (ExecutionException e) {
+            throw e.getCause() instanceof RuntimeException failure ? failure : new IllegalStateException(e);
+        }
+    }
+
+    private Optional<Runs> trustedRuns(IndexLayout layout, Patience patience) throws InterruptedException {
         Runs known = trusted.get(layout.id());
         if (known != null) {
             return Optional.of(known);
         }
-        Sight sight = look(layout, deadlineNanos);
+        Sight sight = look(layout, patience);
         if (sight.trusted()) {
             return Optional.of(sight.runs());
         }
-        return awaitCatchUp(layout, "has restarted or failed over, and has yet to catch up", deadlineNanos);
+        return awaitCatchUp(layout, "has restarted or failed over, and has yet to catch up", patience);
     }
 
     /** Pauses before another try, or fails early enough for this reason to be the one that the client hears. */
-    static <T> Optional<T> awaitCatchUp(IndexLayout layout, String why, long deadlineNanos)
-            throws InterruptedException {
-        if (deadlineNanos - System.nanoTime() < LAST_TRY.toNanos()) {
+    static <T> Optional<T> awaitCatchUp(IndexLayout layout, String why, Patience patience) throws InterruptedException {
+        if (patience.left().compareTo(LAST_TRY) < 0) {
             throw new ProblemException(503, IndexReport.BEHIND, "the index " + layout.concreteIndex() + " " + why);
         }
         Thread.sleep(POLL);
         return Optional.empty();
     }
 
-    private Sight look(IndexLayout layout, long deadlineNanos) throws InterruptedException {
+    private Sight look(IndexLayout layout, Patience patience) throws InterruptedException {
         looks.keySet().removeIf(id -> index.layout(id).isEmpty());
         trusted.keySet().retainAll(looks.keySet());
         Rounds<Sight> rounds = looks.computeIfAbsent(layout.id(), _ -> looksAt(layout));
         try {
-            return rounds.next(Duration.ofNanos(deadlineNanos - System.nanoTime()))
-                    .get();
+            return rounds.next(patience.left()).get();
         } catch (ExecutionException late) {
             throw new ProblemException(
                     503, "search_unavailable", rounds.trouble().orElse("the index did not answer in time"));

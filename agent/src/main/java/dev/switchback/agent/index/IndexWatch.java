@@ -3,7 +3,9 @@ package dev.switchback.agent.index;
 import dev.switchback.agent.worker.Loops;
 import dev.switchback.agent.worker.Signal;
 import dev.switchback.protocol.Blocker;
+import dev.switchback.protocol.LayoutId;
 import dev.switchback.protocol.search.IndexLayout;
+import dev.switchback.protocol.search.IndexOrders;
 import dev.switchback.protocol.search.IndexReport;
 import dev.switchback.stores.api.Checkpoints;
 import dev.switchback.stores.api.SearchStore.Disk;
@@ -14,6 +16,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -36,6 +39,9 @@ final class IndexWatch implements AutoCloseable {
     /** An alias that somebody adds shows tombstones for about as long. */
     private static final Duration ALIAS_INTERVAL = Duration.ofSeconds(1);
 
+    /** Searches through an alias may lag by about as much anyway, and would gain nothing by failing. */
+    private static final Duration STALE_AFTER = Duration.ofSeconds(2);
+
     private static final Duration DRAIN_PATIENCE = Duration.ofSeconds(10);
 
     private final Index index;
@@ -48,6 +54,7 @@ final class IndexWatch implements AutoCloseable {
     private @Nullable Runs lastRuns;
     private @Nullable Runs trustedRuns;
     private long door;
+    private @Nullable Long behindSinceNanos;
     private volatile @Nullable String behind;
     private volatile @Nullable String failure;
 
@@ -101,6 +108,16 @@ final class IndexWatch implements AutoCloseable {
                                 + (obstacle == null ? "" : ", which is held up: " + obstacle),
                         "wait for it; it needs every shard, and the search cluster"))
                 .or(sources::blocker);
+    }
+
+    /** Whether it has been behind for long. To be asked several times a second. */
+    synchronized boolean isStale() {
+        if (blocker().isEmpty()) {
+            behindSinceNanos = null;
+            return false;
+        }
+        behindSinceNanos = Objects.requireNonNullElseGet(behindSinceNanos, System::nanoTime);
+        return System.nanoTime() - behindSinceNanos > STALE_AFTER.toNanos();
     }
 
     private void look() throws InterruptedException {
@@ -166,6 +183,9 @@ final class IndexWatch implements AutoCloseable {
             LOG.warn("{} {}, and is being caught up", layout.concreteIndex(), why);
         }
         behind = why;
+        if (disk != Disk.WITNESSED) {
+            closeRevived();
+        }
         IndexCatchUp catchUp = new IndexCatchUp(index, layout);
         if (disk == Disk.WITNESSED && shards.stream().allMatch(Checkpoints::writesSuffice)) {
             catchUp.recentWrites();
@@ -175,8 +195,25 @@ final class IndexWatch implements AutoCloseable {
             behind = why + " before its copy had ended";
             return false;
         }
+        if (disk == Disk.OLD) {
+            // It has brought back the doors of its time, and none of the tombstones that have been collected since.
+            doors.shutOutLateWrites();
+        }
         catchUp.everything();
         return true;
+    }
+
+    /** They are not dropped, since one may be an index that was adopted. Those that are being removed are left to that. */
+    private void closeRevived() {
+        IndexOrders orders = index.orders();
+        List<LayoutId> leaving = Stream.concat(orders.dropped().stream(), orders.kept().stream())
+                .map(IndexLayout::id)
+                .toList();
+        try {
+            index.store().closeRevived(orders.name(), id -> index.hasPassed(id) && !leaving.contains(id));
+        } catch (StoreException e) {
+            LOG.warn("an earlier layout of {} may be back, and stays open: {}", orders.name(), e.getMessage());
+        }
     }
 
     /** The places are read before the witness is written, and kept only once that is trusted. */

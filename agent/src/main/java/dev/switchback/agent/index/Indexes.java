@@ -13,6 +13,7 @@ import dev.switchback.protocol.search.SearchReply;
 import dev.switchback.protocol.search.SearchRequest;
 import dev.switchback.stores.api.SearchDriver;
 import dev.switchback.stores.api.StoreDriver;
+import dev.switchback.stores.api.StoreException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -145,6 +146,19 @@ public final class Indexes implements AutoCloseable {
                 .ofIndex(request.index())
                 .admitSearch(
                         request.body().length(), () -> held.index().searches().search(request));
+    }
+
+    /** Whether the cluster answers, whatever state the layouts are in. */
+    public boolean reachesStoreOf(String index) {
+        Held held = indexes.get(index);
+        try {
+            if (held != null) {
+                held.index().store().greet(index);
+            }
+            return held != null;
+        } catch (StoreException | ProblemException outOfReach) {
+            return false;
+        }
     }
 
     public void askForLook(String index, int shard) {

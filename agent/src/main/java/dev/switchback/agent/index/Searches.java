@@ -99,13 +99,13 @@ final class Searches {
     }
 
     private SearchReply search(SearchRequest request, long arrived) throws InterruptedException {
-        long deadline = arrived + PATIENCE.toNanos();
+        Patience patience = new Patience(arrived, PATIENCE);
         Feed.Fence seen = known;
-        Feed.Fence fence = seen != null && seen.open() && !isSuspended(request, seen) ? seen : check(deadline);
+        Feed.Fence fence = seen != null && seen.open() && !isSuspended(request, seen) ? seen : check(patience);
         while (true) {
             if (isSuspended(request, fence)) {
                 sitOutOrRefuse(request, arrived);
-                fence = check(deadline);
+                fence = check(patience);
                 continue;
             }
             if (request.layout() == null && (!fence.open() || wasTakenBack(fence))) {
@@ -113,19 +113,19 @@ final class Searches {
                     throw unavailable("index_not_ready", "the index has not been built yet");
                 }
                 Thread.sleep(CLOSED_POLL);
-                fence = check(deadline);
+                fence = check(patience);
                 continue;
             }
             Optional<SearchReply> reply;
             try {
-                reply = run(request, fence, arrived, deadline);
+                reply = run(request, fence, arrived, patience);
             } catch (StoreException e) {
-                if (check(deadline).equals(fence)) {
+                if (check(patience).equals(fence)) {
                     throw unavailable("search_unavailable", e.getMessage());
                 }
                 reply = Optional.empty();
             }
-            Feed.Fence after = check(deadline);
+            Feed.Fence after = check(patience);
             if (reply.isPresent() && after.equals(fence)) {
                 servedNanos = request.layout() == null ? System.nanoTime() : servedNanos;
                 return reply.get();
@@ -162,7 +162,7 @@ final class Searches {
     }
 
     /** Empty if the fence moved while it waited, or the layout has restarted. */
-    private Optional<SearchReply> run(SearchRequest request, Feed.Fence fence, long arrived, long deadline)
+    private Optional<SearchReply> run(SearchRequest request, Feed.Fence fence, long arrived, Patience patience)
             throws InterruptedException {
         IndexLayout layout = request.layout() == null
                 ? index.layout(fence.serving())
@@ -181,23 +181,23 @@ final class Searches {
         }
         CompletableFuture<IndexSources.Answers> asked = index.sources().ask(layout.id(), !request.eventual());
         Refreshes shared = refreshes(layout);
-        if (!request.eventual() && !shared.cover(arrived) && !awaitRefresh(shared, fence, deadline)) {
+        if (!request.eventual() && !shared.cover(arrived) && !awaitRefresh(shared, fence, patience)) {
             return Optional.empty();
         }
         IndexSources.Answers answers = asked.join();
         if (!request.eventual() && !answers.silent().isEmpty()) {
             return IndexTrust.awaitCatchUp(
-                    layout, "may be behind shard " + answers.silent().getFirst() + ", which does not answer", deadline);
+                    layout, "may be behind shard " + answers.silent().getFirst() + ", which does not answer", patience);
         }
         if (!answers.changed().isEmpty()) {
             return IndexTrust.awaitCatchUp(
-                    layout, "has yet to catch up with records that changed with no write", deadline);
+                    layout, "has yet to catch up with records that changed with no write", patience);
         }
-        if (!turns.tryAcquire(deadline - System.nanoTime(), TimeUnit.NANOSECONDS)) {
+        if (!turns.tryAcquire(patience.left().toNanos(), TimeUnit.NANOSECONDS)) {
             throw unavailable("search_unavailable", "too many searches are running");
         }
         try {
-            return trust.search(layout, request, deadline)
+            return trust.search(layout, request, patience)
                     .map(result -> new SearchReply(result.status(), result.body(), layout.name(), fence.epoch()));
         } finally {
             turns.release();
@@ -213,8 +213,8 @@ final class Searches {
         copied.add(layout.id());
     }
 
-    private boolean awaitRefresh(Refreshes shared, Feed.Fence fence, long deadline) throws InterruptedException {
-        CompletableFuture<Done> refreshed = shared.next(left(deadline));
+    private boolean awaitRefresh(Refreshes shared, Feed.Fence fence, Patience patience) throws InterruptedException {
+        CompletableFuture<Done> refreshed = shared.next(left(patience));
         while (true) {
             try {
                 refreshed.get(FENCE_POLL.toMillis(), TimeUnit.MILLISECONDS);
@@ -224,7 +224,7 @@ final class Searches {
                         "search_unavailable",
                         shared.trouble().orElse("the index did not get the writes of every shard in time"));
             } catch (TimeoutException slow) {
-                if (!check(deadline).equals(fence)) {
+                if (!check(patience).equals(fence)) {
                     // Or it would be made all the same, and slow the switch's own.
                     refreshed.cancel(false);
                     return false;
@@ -233,9 +233,9 @@ final class Searches {
         }
     }
 
-    private Feed.Fence check(long deadline) throws InterruptedException {
+    private Feed.Fence check(Patience patience) throws InterruptedException {
         try {
-            Feed.Fence fence = checks.next(left(deadline)).get();
+            Feed.Fence fence = checks.next(left(patience)).get();
             known = fence;
             latestSwitch.accumulateAndGet(fence.epoch().value(), Math::max);
             return fence;
@@ -245,12 +245,12 @@ final class Searches {
         }
     }
 
-    private static Duration left(long deadline) {
-        long nanos = deadline - System.nanoTime();
-        if (nanos <= 0) {
+    private static Duration left(Patience patience) {
+        Duration left = patience.left();
+        if (!left.isPositive()) {
             throw unavailable("search_unavailable", "the index is being switched, or does not answer");
         }
-        return Duration.ofNanos(nanos);
+        return left;
     }
 
     private static ProblemException unavailable(String code, String why) {

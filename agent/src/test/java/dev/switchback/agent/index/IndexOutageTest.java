@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -29,7 +30,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What an agent does with the work that another left half done. */
-class IndexOutageTest {
+public class IndexOutageTest {
     private static final LayoutId OLD = new LayoutId(2);
     private static final IndexLayout NEW = new IndexLayout(new LayoutId(5), null, new IndexDesign("staff", 0));
     private static final Route WANTED = new Route(new Epoch(7), NEW.id());
@@ -72,16 +73,45 @@ class IndexOutageTest {
         assertThat(opened).isEmpty();
     }
 
-    private IndexSwitch switchFrom(Feed.Fence fence) {
-        return new IndexSwitch(index(fake(
-                Feed.class,
+    @Test
+    void theAliasesFailForAsLongAsTheServingLayoutIsKnownToBeBehind() throws InterruptedException {
+        List<String> calls = new CopyOnWriteArrayList<>();
+        IndexLayout layout = SearchesTest.layout("new", NEW.id().value());
+        Feed.Fence open = new Feed.Fence(WANTED.epoch(), WANTED.epoch(), 3, true, NEW.id(), List.of());
+        SearchStore store = fake(
+                SearchStore.class,
                 Map.of(
-                        "fence",
-                        _ -> fence,
-                        "take",
-                        _ -> new Feed.Batch(List.of(), 0, false),
-                        "open",
-                        values -> opened.add(List.of(values))))));
+                        "runs", _ -> new SearchStore.Runs(Map.of()),
+                        "dropUnfinished", _ -> true,
+                        "pointAlias", _ -> calls.add("open"),
+                        "shutAliases", _ -> calls.add("shut")));
+        Index index = index(fake(Feed.class, Map.of("fence", _ -> open)), store, layout);
+        index.pulse(layout).beat();
+        while (!index.pulse(layout).answers()) {
+            Thread.sleep(1);
+        }
+        AtomicBoolean stale = new AtomicBoolean();
+        IndexSwitch switcher = new IndexSwitch(index, _ -> stale.get());
+
+        for (boolean isStale : List.of(false, true, false)) {
+            stale.set(isStale);
+            switcher.switchSearches();
+        }
+        assertThat(calls).containsExactly("open", "shut", "open");
+    }
+
+    private IndexSwitch switchFrom(Feed.Fence fence) {
+        return new IndexSwitch(
+                index(fake(
+                        Feed.class,
+                        Map.of(
+                                "fence",
+                                _ -> fence,
+                                "take",
+                                _ -> new Feed.Batch(List.of(), 0, false),
+                                "open",
+                                values -> opened.add(List.of(values))))),
+                _ -> false);
     }
 
     private static Index index(Feed feed) {
@@ -109,7 +139,7 @@ class IndexOutageTest {
     }
 
     /** Any other call finds the store down. */
-    static <T> T fake(Class<T> type, Map<String, Function<Object[], Object>> answers) {
+    public static <T> T fake(Class<T> type, Map<String, Function<Object[], Object>> answers) {
         return type.cast(Proxy.newProxyInstance(type.getClassLoader(), new Class<?>[] {type}, (_, method, values) -> {
             if (!answers.containsKey(method.getName())) {
                 throw new StoreException(StoreException.Kind.UNREACHABLE, "store_unreachable", "down", null);

@@ -26,6 +26,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntConsumer;
 import org.junit.jupiter.api.AfterEach;
@@ -93,6 +94,16 @@ class SearchesTest {
 
         searches.search(new SearchRequest("staff", Map.of(), "", true, "new"));
         assertThat(runs).hasValue(2);
+    }
+
+    @Test
+    void theTimeThatTheStoreTakesOverASearchIsNotCountedAsWaiting() throws InterruptedException {
+        fence.set(openAt(NEW));
+        duringSearch = () -> LockSupport.parkNanos(Duration.ofMillis(7_100).toNanos());
+
+        assertThat(searches.search(new SearchRequest("staff", Map.of(), "", false, null))
+                        .status())
+                .isEqualTo(200);
     }
 
     private Object search(Object[] values) {
@@ -236,7 +247,7 @@ class SearchesTest {
         return new Feed.Fence(epoch, epoch, epoch.value(), true, layout.id(), List.of());
     }
 
-    private static IndexLayout layout(String name, long id) {
+    static IndexLayout layout(String name, long id) {
         return new IndexLayout(
                 new LayoutId(id),
                 new IndexPlan(

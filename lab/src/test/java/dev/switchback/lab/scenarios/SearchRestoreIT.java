@@ -70,6 +70,10 @@ class SearchRestoreIT extends SearchScenario {
                     () -> cluster.status().troubles().toString().contains("has caught up"));
         }
         expectTheChanges();
+        String own = "switchback-" + concreteIndex(first);
+        assertThat(openSearch.call("GET", "/_alias/" + own, "").findValuesAsString("is_write_index"))
+                .as("the door that the disk brought back takes no late write")
+                .containsExactly("false");
         assertThat(awaitBlocker("verdict_void").message()).contains("old or empty disk");
         assertThat(refused("cutover").codes()).contains("verdict_void");
         steerVerification(whenDown, "resume", migration);

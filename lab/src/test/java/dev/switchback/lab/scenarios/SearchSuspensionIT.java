@@ -77,7 +77,7 @@ class SearchSuspensionIT extends SearchScenario {
         records.put(ANN, named("Anna")).expect(200);
         expectSuspended(first);
         assertThat(nameFound(ANN)).containsExactly("Anna");
-        assertThat(refused("rollback").codes()).containsExactly("suspended");
+        assertThat(refused("rollback", "--all").codes()).containsExactly("suspended");
         blockWrites(first, false);
         awaitAttached();
 

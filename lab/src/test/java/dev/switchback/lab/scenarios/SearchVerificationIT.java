@@ -1,6 +1,7 @@
 package dev.switchback.lab.scenarios;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.switchback.lab.job.Operator;
 import dev.switchback.protocol.Blocker;
@@ -202,6 +203,9 @@ class SearchVerificationIT extends SearchScenario {
         startAndCutOver();
         finish();
         assertThat(indexes(INDEX)).containsExactly(concreteIndex(migration));
+        assertThatThrownBy(() -> openSearch.call("POST", "/staff_v7/_search", Searches.EVERYTHING))
+                .hasMessageContaining("index_closed_exception");
+        openSearch.call("POST", "/staff_v7/_open?wait_for_active_shards=1", "");
         assertThat(openSearch
                         .call("POST", "/staff_v7/_search", Searches.EVERYTHING)
                         .toString())

@@ -14,11 +14,6 @@ public record IndexLayout(LayoutId id, IndexPlan plan, IndexDesign design) {
         return plan.migration();
     }
 
-    /** Its plan adopted it by the name of the index itself, and not by an alias. */
-    public boolean wasAdoptedByName() {
-        return concreteIndex().equals(plan.existing());
-    }
-
     public String concreteIndex() {
         return design.adopted() != null ? design.adopted() : plan.index() + "-" + id;
     }

@@ -1,5 +1,6 @@
 package dev.switchback.protocol.search;
 
+import java.time.Duration;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -19,5 +20,8 @@ public record SearchRequest(
         String body,
         boolean eventual,
         @Nullable String layout) {
+    /** How long the store may take over one. */
+    public static final Duration STORE_LIMIT = Duration.ofSeconds(30);
+
     public static final String PATH = "/v1/search";
 }

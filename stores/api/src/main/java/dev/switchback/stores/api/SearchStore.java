@@ -1,5 +1,6 @@
 package dev.switchback.stores.api;
 
+import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.LayoutId;
 import dev.switchback.protocol.operator.PlanPreview;
 import dev.switchback.protocol.search.IndexDesign;
@@ -9,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -40,7 +42,7 @@ public interface SearchStore {
      * What a rehearsal found.
      *
      * @param rejected the reason for each sample document that would be a misfit, by id
-     * @param unmatchedFields the fields that an index to be adopted stores, and that no sample document has
+     * @param unmatchedFields the fields that an index to be adopted stores, and that its documents would not keep
      */
     record Rehearsed(
             IndexDesign design,
@@ -111,8 +113,14 @@ public interface SearchStore {
         void close();
     }
 
+    /** The documents that a plan would make. */
+    interface Planned {
+        /** It passes over an id that has no record, or whose record has no document. */
+        void forEach(List<String> ids, Consumer<Document> document);
+    }
+
     /** Leaves nothing behind. Fails with a {@code ProblemException} that names each obstacle. */
-    Rehearsed rehearse(IndexPlan plan, boolean first, List<Document> sample);
+    Rehearsed rehearse(IndexPlan plan, boolean first, List<Document> sample, Planned planned);
 
     /**
      * Makes the layout ready for writes, unless it is. An adopted index's aliases start to hide tombstones.
@@ -136,6 +144,9 @@ public interface SearchStore {
 
     /** The primaries were such at some moment of the call, whatever any one node believes. Later reads go to no earlier ones. */
     Runs runs(IndexLayout layout);
+
+    /** Returns if the cluster answers a question about this index, which need not exist. */
+    void greet(String index);
 
     /** Returns once every shard of the layout has answered something that takes no work. */
     void ping(IndexLayout layout);
@@ -188,8 +199,15 @@ public interface SearchStore {
     /**
      * Moves the plan's stable alias to this layout, in one step with the index's other aliases. It fails with a {@code
      * ProblemException} that names any that cannot follow.
+     *
+     * @param epoch of the switch that brought searches to the layout
+     * @param stillServing however late the call is, it moves nothing if another switch has been followed since this held
+     * @return false if that did not hold
      */
-    void pointAlias(IndexLayout layout);
+    boolean pointAlias(IndexLayout layout, Epoch epoch, BooleanSupplier stillServing);
+
+    /** Closes these layouts of an index, which an old disk has brought back and nobody writes. */
+    void closeRevived(String index, Predicate<LayoutId> gone);
 
     /** From the aliases that somebody has given the layout since. */
     void hideTombstones(IndexLayout layout);

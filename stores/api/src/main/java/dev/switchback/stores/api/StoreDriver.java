@@ -11,6 +11,7 @@ import dev.switchback.protocol.spec.Slicing;
 import dev.switchback.protocol.spec.StoreSpec;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** One kind of store. */
@@ -43,6 +44,9 @@ public interface StoreDriver extends AutoCloseable {
 
     /** Changes nothing. Fails with a {@code ProblemException} that names each obstacle. */
     Feed.Sample sampleDocuments(IndexInspection request);
+
+    /** Likewise for these keys, of which any may be malformed. */
+    void forEachDocument(IndexInspection request, List<List<String>> keys, Consumer<Feed.Entry> each);
 
     /** One end of a link of the dataset's move. */
     Side openSide(DatasetOrders dataset, int link, boolean old);

@@ -5,6 +5,7 @@ import dev.switchback.protocol.Problem;
 import dev.switchback.protocol.ProblemException;
 import dev.switchback.protocol.search.IndexPlan;
 import dev.switchback.stores.api.SearchStore.Document;
+import dev.switchback.stores.api.SearchStore.Planned;
 import java.util.List;
 import java.util.Set;
 import tools.jackson.databind.JsonNode;
@@ -75,8 +76,7 @@ final class Adoption {
         notes.add("no rollback gives " + name + " its documents or their versions back: each is overwritten, at a"
                 + " version above any that it has, so a writer that gives external versions would need a new index");
         notes.add("point clients that name " + name + " itself at " + plan.alias() + ": under its own name it shows"
-                + " deleted documents, and once a rebuild is contracted it is "
-                + (name.equals(plan.existing()) ? "closed" : "no longer written"));
+                + " deleted documents, and once a rebuild is contracted it is closed");
     }
 
     private void checkAlias(String alias, JsonNode definition, List<Blocker> blockers, List<String> notes) {
@@ -109,12 +109,12 @@ final class Adoption {
     /**
      * What its documents hold.
      *
-     * @param unmatchedFields those that the sample's documents would not keep
+     * @param unmatchedFields those that the plan's documents would not keep
      */
     record Contents(long versionBase, Set<String> unmatchedFields) {}
 
     /** Reads every document, since OpenSearch can neither sort nor aggregate by version, and need not map what it stores. */
-    Contents read(List<Document> sample) {
+    Contents read(List<Document> sample, Planned planned) {
         long highest = 0;
         StoredFields fields = new StoredFields(sample);
         ObjectNode search = Reply.JSON
@@ -132,7 +132,7 @@ final class Adoption {
                 });
             }
         }
-        return new Contents(versionBaseAbove(highest), fields.unmatched());
+        return new Contents(versionBaseAbove(highest), fields.unmatched(planned));
     }
 
     private long versionBaseAbove(long highest) {

@@ -2,9 +2,12 @@ package dev.switchback.stores.opensearch;
 
 import dev.switchback.protocol.search.IndexLayout;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ArrayNode;
@@ -13,6 +16,7 @@ import tools.jackson.databind.node.ObjectNode;
 /** Makes and removes indexes, and changes their aliases. */
 final class Indexes {
     static final String WRITABLE = "is_write_index";
+    static final String MARKER = ".serves.";
     private static final String OWN_PREFIX = "switchback-";
     // OpenSearch gives up on a change of the cluster's state after 30 s, and then says so.
     private static final Duration CHANGE_LIMIT = Duration.ofSeconds(40);
@@ -27,6 +31,13 @@ final class Indexes {
 
     Indexes(Cluster cluster) {
         this.cluster = cluster;
+    }
+
+    /** An index that has one of our own aliases, as {@link #describe} gives it. */
+    record Held(String name, long id, JsonNode index) {
+        boolean has(String alias) {
+            return index.path("aliases").has(alias);
+        }
     }
 
     /** An index is ours to write and to drop only while it has this alias. */
@@ -46,6 +57,24 @@ final class Indexes {
     JsonNode describe(String name) {
         Reply reply = cluster.send(Call.get(Call.path(name, "?flat_settings=true&expand_wildcards=all")));
         return reply.status() == 404 && reply.fault().isMissingIndex() ? Reply.JSON.createObjectNode() : reply.json();
+    }
+
+    /** Of all of an index's layouts. The groups are the layout's id, and what follows that. */
+    static Pattern ownAliases(String index) {
+        return Pattern.compile(Pattern.quote(ownAlias(index)) + "-(\\d{1,18})(\\..+)?");
+    }
+
+    List<Held> layouts(String index) {
+        List<Held> layouts = new ArrayList<>();
+        describe(ownAlias(index) + "-*").forEachEntry((name, found) -> {
+            for (String alias : found.path("aliases").propertyNames()) {
+                Matcher own = ownAliases(index).matcher(alias);
+                if (own.matches() && own.group(2) == null) {
+                    layouts.add(new Held(name, Long.parseLong(own.group(1)), found));
+                }
+            }
+        });
+        return layouts;
     }
 
     /** The index comes with its alias or not at all. */
@@ -124,6 +153,7 @@ final class Indexes {
         Set<String> others = new HashSet<>(index.path("aliases").propertyNames());
         List<String> ours = others.stream()
                 .filter(alias -> alias.equals(ownAlias(layout))
+                        || alias.startsWith(ownAlias(layout) + MARKER)
                         || AliasDoors.isLaterDoor(layout, alias)
                         || Primaries.isRunAlias(layout, alias))
                 .toList();
@@ -150,8 +180,8 @@ final class Indexes {
             add(actions, name, alias, definition);
         }
         apply(actions);
-        // Clients that know it by this name, as its plan did, would otherwise go on reading what no longer changes.
-        if (superseded && layout.wasAdoptedByName()) {
+        // Clients that know it by this name would otherwise go on reading what no longer changes.
+        if (superseded) {
             close(name);
         }
     }

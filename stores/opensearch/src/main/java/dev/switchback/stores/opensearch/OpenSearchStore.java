@@ -1,5 +1,6 @@
 package dev.switchback.stores.opensearch;
 
+import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.LayoutId;
 import dev.switchback.protocol.search.IndexLayout;
 import dev.switchback.protocol.search.IndexPlan;
@@ -35,8 +36,8 @@ final class OpenSearchStore implements SearchStore {
     }
 
     @Override
-    public Rehearsed rehearse(IndexPlan plan, boolean first, List<Document> sample) {
-        return new Rehearsal(cluster, indexes, plan).run(first, sample);
+    public Rehearsed rehearse(IndexPlan plan, boolean first, List<Document> sample, Planned planned) {
+        return new Rehearsal(cluster, indexes, plan).run(first, sample, planned);
     }
 
     @Override
@@ -62,6 +63,12 @@ final class OpenSearchStore implements SearchStore {
     @Override
     public Runs runs(IndexLayout layout) {
         return primaries(layout).runs();
+    }
+
+    @Override
+    public void greet(String index) {
+        cluster.send(Call.get(Call.path(Indexes.ownAlias(index) + "-*", "/_alias")))
+                .json();
     }
 
     @Override
@@ -157,9 +164,16 @@ final class OpenSearchStore implements SearchStore {
     }
 
     @Override
-    public void pointAlias(IndexLayout layout) {
+    public boolean pointAlias(IndexLayout layout, Epoch epoch, BooleanSupplier stillServing) {
         shutter(layout).open();
-        aliases(layout).pointAt(layout);
+        return aliases(layout).pointAt(layout, epoch, stillServing);
+    }
+
+    @Override
+    public void closeRevived(String index, Predicate<LayoutId> gone) {
+        indexes.layouts(index).stream()
+                .filter(held -> gone.test(new LayoutId(held.id())) && !Indexes.isClosed(held.index()))
+                .forEach(held -> indexes.close(held.name()));
     }
 
     @Override

@@ -7,6 +7,7 @@ import dev.switchback.protocol.operator.PlanPreview;
 import dev.switchback.protocol.search.IndexDesign;
 import dev.switchback.protocol.search.IndexPlan;
 import dev.switchback.stores.api.SearchStore.Document;
+import dev.switchback.stores.api.SearchStore.Planned;
 import dev.switchback.stores.api.SearchStore.Refusal;
 import dev.switchback.stores.api.SearchStore.Rehearsed;
 import java.time.Duration;
@@ -46,7 +47,7 @@ final class Rehearsal {
         this.plan = plan;
     }
 
-    Rehearsed run(boolean first, List<Document> sample) {
+    Rehearsed run(boolean first, List<Document> sample, Planned planned) {
         IndexDesign design = new IndexDesign(null, 0);
         Set<String> unmatchedFields = Set.of();
         if (plan.existing() == null) {
@@ -64,7 +65,7 @@ final class Rehearsal {
                 }
             });
             tryOut(settings, adoption.index().path("mappings").asObject(), sample);
-            Adoption.Contents contents = adoption.read(sample);
+            Adoption.Contents contents = adoption.read(sample, planned);
             design = new IndexDesign(adoption.name(), contents.versionBase());
             unmatchedFields = contents.unmatchedFields();
         }

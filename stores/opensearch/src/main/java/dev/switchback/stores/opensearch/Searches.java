@@ -1,8 +1,8 @@
 package dev.switchback.stores.opensearch;
 
 import dev.switchback.protocol.search.IndexLayout;
+import dev.switchback.protocol.search.SearchRequest;
 import dev.switchback.stores.api.SearchStore.Result;
-import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
@@ -17,7 +17,6 @@ final class Searches {
     /** For our own searches: an index's default pipeline may hide documents, or change them. */
     static final String AS_STORED = "&search_pipeline=_none";
 
-    private static final Duration LIMIT = Duration.ofSeconds(30);
     private static final String PARTIAL = "allow_partial_search_results";
     private static final String PREFERENCE = "preference";
     private static final Pattern CHOICE_OF_SHARDS = Pattern.compile("_shards:[^|]*");
@@ -69,10 +68,11 @@ final class Searches {
         if (forbidden.isPresent()) {
             return refuse(forbidden.get(), REFUSED_IN_BODY);
         }
+        String sent = body.isBlank() ? "" : LiveOnly.search(body);
         return primaries.read((node, alias) -> {
-            Call call = Call.of("POST", Call.path(alias, rest.toString()), body.isBlank() ? "" : body);
+            Call call = Call.of("POST", Call.path(alias, rest.toString()), sent);
             try (SearchRoom room = new SearchRoom()) {
-                Reply reply = node.send(call.within(LIMIT).readBy(room));
+                Reply reply = node.send(call.within(SearchRequest.STORE_LIMIT).readBy(room));
                 room.requireReplyWasKept();
                 return resultOf(reply, layout);
             }

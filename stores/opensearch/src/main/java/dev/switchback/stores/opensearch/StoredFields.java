@@ -1,8 +1,11 @@
 package dev.switchback.stores.opensearch;
 
 import dev.switchback.stores.api.SearchStore.Document;
+import dev.switchback.stores.api.SearchStore.Planned;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Stream;
@@ -10,21 +13,27 @@ import tools.jackson.databind.JsonNode;
 
 /**
  * Finds the fields of an index that a plan's documents would not keep. Every document has the same outer fields. Inner ones
- * may differ from record to record, so only a sampled record tells of those.
+ * may differ from record to record, so the records of a few documents that store one are asked about it.
  */
 final class StoredFields {
     /** A field's name may be data, and then there is no end of them. */
     private static final int MOST_KEPT = 10_000;
 
+    private static final int MOST_ASKED_ABOUT = 1_000;
+    private static final int HOLDERS_ASKED = 3;
+
+    private final Map<Value, Set<String>> holders = new LinkedHashMap<>();
     private final Set<String> sampledIds = new HashSet<>();
     private final Set<String> planned = new HashSet<>();
     private final Set<String> unmatched = new TreeSet<>();
 
     StoredFields(List<Document> sample) {
-        for (Document document : sample) {
-            sampledIds.add(document.id());
-            valuesOf(document).forEach(value -> planned.addAll(value.paths()));
-        }
+        sample.forEach(this::learn);
+    }
+
+    private void learn(Document made) {
+        sampledIds.add(made.id());
+        valuesOf(made).forEach(value -> planned.addAll(value.paths()));
     }
 
     /** One value of a document, by its name as OpenSearch spells it, where a dot in a key is an object too. */
@@ -41,19 +50,43 @@ final class StoredFields {
     }
 
     void compare(Document stored) {
-        int depth = sampledIds.contains(stored.id()) ? Integer.MAX_VALUE : 1;
+        boolean sampled = sampledIds.contains(stored.id());
         valuesOf(stored)
-                .filter(Value::present)
-                .flatMap(value -> value.paths().stream()
-                        .limit(depth)
-                        .filter(path -> !planned.contains(path))
-                        .limit(1))
-                .filter(_ -> unmatched.size() < MOST_KEPT)
-                .forEach(unmatched::add);
+                .filter(value -> value.present() && !planned.contains(value.name()))
+                .forEach(value -> {
+                    noteUnmatched(value.paths().stream().limit(sampled ? Integer.MAX_VALUE : 1));
+                    if (!sampled
+                            && value.name().contains(".")
+                            && (holders.size() < MOST_ASKED_ABOUT || holders.containsKey(value))) {
+                        Set<String> ids = holders.computeIfAbsent(value, _ -> new HashSet<>());
+                        if (ids.size() < HOLDERS_ASKED) {
+                            ids.add(stored.id());
+                        }
+                    }
+                });
     }
 
-    Set<String> unmatched() {
+    /** To be called once, after the last document. */
+    Set<String> unmatched(Planned documents) {
+        if (!holders.isEmpty()) {
+            documents.forEach(
+                    holders.values().stream().flatMap(Set::stream).distinct().toList(), this::learn);
+        }
+        holders.forEach((value, ids) -> {
+            if (ids.stream().anyMatch(sampledIds::contains)) {
+                noteUnmatched(value.paths().stream());
+            }
+        });
+        unmatched.removeAll(planned);
         return unmatched;
+    }
+
+    private void noteUnmatched(Stream<String> outermostFirst) {
+        outermostFirst
+                .filter(path -> !planned.contains(path))
+                .findFirst()
+                .filter(_ -> unmatched.size() < MOST_KEPT)
+                .ifPresent(unmatched::add);
     }
 
     private static Stream<Value> valuesOf(Document document) {

@@ -1,19 +1,21 @@
 package dev.switchback.stores.opensearch;
 
 import dev.switchback.protocol.Blocker;
+import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.Problem;
 import dev.switchback.protocol.ProblemException;
 import dev.switchback.protocol.search.AliasCodes;
 import dev.switchback.protocol.search.IndexLayout;
 import dev.switchback.protocol.search.IndexPlan;
+import dev.switchback.stores.opensearch.Indexes.Held;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
-import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import tools.jackson.databind.JsonNode;
@@ -26,13 +28,6 @@ import tools.jackson.databind.node.ObjectNode;
  */
 record UserAliases(Cluster cluster, Indexes indexes, IndexPlan plan) {
     private static final String SEARCH_PIPELINE = "index.search.default_pipeline";
-
-    /** An index that has one of our own aliases, as {@link Indexes#describe} gives it. */
-    private record Held(String name, long id, JsonNode index) {
-        boolean has(String alias) {
-            return index.path("aliases").has(alias);
-        }
-    }
 
     static Blocker aliasIsIndex(String alias, String next) {
         return Blocker.of(
@@ -47,11 +42,15 @@ record UserAliases(Cluster cluster, Indexes indexes, IndexPlan plan) {
      * In one step, from the layout that has the stable alias, and from older ones. An alias that only a newer layout has
      * was put there to try it.
      */
-    void pointAt(IndexLayout layout) {
+    boolean pointAt(IndexLayout layout, Epoch epoch, BooleanSupplier stillServing) {
         List<Held> layouts = layouts();
+        if (!stillServing.getAsBoolean()) {
+            return false;
+        }
         Held target = find(layouts, layout).orElseThrow(() -> Fault.missing(Indexes.ownAlias(layout)));
         passOnPipeline(layouts);
         ArrayNode actions = Reply.JSON.createArrayNode();
+        moveMarker(actions, layouts, target, Indexes.ownAlias(layout) + Indexes.MARKER + epoch);
         if (serving(layouts).isEmpty()) {
             requireNameIsFree();
             place(actions, target, plan.alias(), Reply.JSON.missingNode());
@@ -69,6 +68,25 @@ record UserAliases(Cluster cluster, Indexes indexes, IndexPlan plan) {
         indexes.apply(actions);
         if (!obstacles.isEmpty()) {
             throw new ProblemException(Problem.refused(obstacles));
+        }
+        return true;
+    }
+
+    /** Each switch replaces the marker, also where the aliases stay. So a late call finds none to remove, and fails whole. */
+    private void moveMarker(ArrayNode actions, List<Held> layouts, Held target, String marker) {
+        for (Held each : layouts) {
+            String prefix = Indexes.ownAlias(plan.index() + "-" + each.id()) + Indexes.MARKER;
+            each.index().path("aliases").propertyNames().stream()
+                    .filter(alias -> alias.startsWith(prefix) && !alias.equals(marker))
+                    .forEach(
+                            alias -> Indexes.remove(actions, each.name(), alias).put("must_exist", true));
+        }
+        if (!target.has(marker)) {
+            Indexes.add(
+                    actions,
+                    target.name(),
+                    marker,
+                    Indexes.hiding(Reply.JSON.createObjectNode()).put(Indexes.WRITABLE, false));
         }
     }
 
@@ -207,16 +225,7 @@ record UserAliases(Cluster cluster, Indexes indexes, IndexPlan plan) {
     }
 
     private List<Held> layouts() {
-        List<Held> layouts = new ArrayList<>();
-        indexes.describe(Indexes.ownAlias(plan.index()) + "-*").forEachEntry((name, index) -> {
-            for (String alias : index.path("aliases").propertyNames()) {
-                Matcher own = ours().matcher(alias);
-                if (own.matches() && own.group(2) == null) {
-                    layouts.add(new Held(name, Long.parseLong(own.group(1)), index));
-                }
-            }
-        });
-        return layouts;
+        return indexes.layouts(plan.index());
     }
 
     private Optional<Held> serving(List<Held> layouts) {
@@ -231,14 +240,10 @@ record UserAliases(Cluster cluster, Indexes indexes, IndexPlan plan) {
 
     /** All but our own. */
     private Map<String, JsonNode> aliasesOf(JsonNode index) {
-        Pattern ours = ours();
+        Pattern ours = Indexes.ownAliases(plan.index());
         return index.path("aliases")
                 .propertyStream()
                 .filter(alias -> !ours.matcher(alias.getKey()).matches())
                 .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue, (first, _) -> first, TreeMap::new));
-    }
-
-    private Pattern ours() {
-        return Pattern.compile(Pattern.quote(Indexes.ownAlias(plan.index())) + "-(\\d{1,18})(\\..+)?");
     }
 }

@@ -2,6 +2,7 @@ package dev.switchback.stores.opensearch;
 
 import static dev.switchback.stores.opensearch.Fixtures.document;
 import static dev.switchback.stores.opensearch.Fixtures.layout;
+import static dev.switchback.stores.opensearch.Fixtures.pointAlias;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.switchback.protocol.search.IndexLayout;
@@ -13,7 +14,7 @@ class AliasShutterTest extends OnAServer {
     @Test
     void shutAliasesFailWhileTheLayoutCatchesUpAndOtherSearchesGoOn() {
         IndexLayout layout = created("shop");
-        store.pointAlias(layout);
+        pointAlias(store, layout);
         behind.call("PUT", "/shop-1/_alias/shop_quiet", "{'is_hidden':true}");
         store.shutAliases(layout);
         behind.call("PUT", "/shop-1/_alias/shop_late", "");
@@ -31,7 +32,7 @@ class AliasShutterTest extends OnAServer {
                 .isEmpty();
         assertThat(scanned(store, layout, 1)).containsExactly("a");
 
-        store.pointAlias(layout);
+        pointAlias(store, layout);
         assertThat(behind.visible("shop")).containsExactly("a");
         assertThat(behind.visible("shop_quiet")).containsExactly("a");
     }
@@ -41,10 +42,10 @@ class AliasShutterTest extends OnAServer {
         IndexLayout old = created("stall");
         IndexLayout rebuilt = layout("stall", 2);
         store.create(rebuilt, () -> true);
-        store.pointAlias(old);
+        pointAlias(store, old);
 
         store.shutAliases(old);
-        store.pointAlias(rebuilt);
+        pointAlias(store, rebuilt);
         assertThat(behind.indexes("stall")).containsExactly("stall-2");
 
         store.shutAliases(rebuilt);
@@ -55,9 +56,11 @@ class AliasShutterTest extends OnAServer {
     @Test
     void aSuspendedLayoutCanBeRebuilt() {
         IndexLayout layout = created("booth");
-        store.pointAlias(layout);
+        pointAlias(store, layout);
         store.shutAliases(layout);
-        assertThat(store.rehearse(layout.plan(), false, List.of()).design().adopted())
+        assertThat(store.rehearse(layout.plan(), false, List.of(), NO_RECORDS)
+                        .design()
+                        .adopted())
                 .isNull();
     }
 }

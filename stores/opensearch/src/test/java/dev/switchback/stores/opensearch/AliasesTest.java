@@ -5,11 +5,13 @@ import static dev.switchback.stores.opensearch.Fixtures.adopting;
 import static dev.switchback.stores.opensearch.Fixtures.building;
 import static dev.switchback.stores.opensearch.Fixtures.document;
 import static dev.switchback.stores.opensearch.Fixtures.layout;
+import static dev.switchback.stores.opensearch.Fixtures.pointAlias;
 import static dev.switchback.stores.opensearch.Fixtures.tombstone;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import dev.switchback.protocol.Blocker;
+import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.LayoutId;
 import dev.switchback.protocol.ProblemException;
 import dev.switchback.protocol.search.IndexLayout;
@@ -17,6 +19,7 @@ import dev.switchback.protocol.search.IndexPlan;
 import dev.switchback.stores.api.Doors;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -41,13 +44,13 @@ class AliasesTest extends OnAServer {
         assertThat(attached.propertyNames())
                 .containsExactlyInAnyOrder("crew", "crew_red", "crew_all", "crew_quiet", "crew_late");
 
-        store.pointAlias(rebuilt);
+        pointAlias(store, rebuilt);
         assertThat(aliasesOf(rebuilt)).isEqualTo(attached);
         assertThat(aliasesOf(old)).isEmpty();
         assertThat(behind.visible("crew_red")).containsExactly("r");
         assertThat(behind.indexes("crew_all")).containsExactlyInAnyOrder("crew_archive", "crew-2");
 
-        store.pointAlias(old);
+        pointAlias(store, old);
         assertThat(aliasesOf(old)).isEqualTo(attached);
         assertThat(aliasesOf(rebuilt)).isEmpty();
     }
@@ -57,13 +60,13 @@ class AliasesTest extends OnAServer {
         IndexLayout old = adopted("gang", "'gang':{}", "gang");
         IndexLayout abandoned = filled(layout("gang", 2));
         behind.call("PUT", "/gang-2/_alias/gang_trial", "");
-        store.pointAlias(old);
+        pointAlias(store, old);
         assertThat(behind.indexes("gang_trial")).containsExactly("gang-2");
-        store.pointAlias(abandoned);
+        pointAlias(store, abandoned);
         store.drop(abandoned);
 
         IndexLayout rebuilt = filled(layout("gang", 3));
-        store.pointAlias(rebuilt);
+        pointAlias(store, rebuilt);
         behind.call("PUT", "/gang_v1/_alias/gang_last", "");
         store.leave(old);
 
@@ -78,7 +81,7 @@ class AliasesTest extends OnAServer {
         assertThat(behind.visible("band_v1")).hasSize(2);
 
         IndexLayout old = adopted("choir", "", "choir_v1");
-        store.pointAlias(filled(layout("choir", 2)));
+        pointAlias(store, filled(layout("choir", 2)));
         store.leave(old);
         store.leave(old);
         assertThat(behind.attempt("GET", "/choir_v1/_search", "").text()).contains("index_closed_exception");
@@ -87,28 +90,62 @@ class AliasesTest extends OnAServer {
     }
 
     @Test
+    void soIsOneThatWasAdoptedByAnAlias() {
+        IndexLayout old = adopted("cast", "'cast':{}", "cast");
+        pointAlias(store, filled(layout("cast", 2)));
+        store.leave(old);
+
+        assertThat(behind.attempt("GET", "/cast_v1/_search", "").text()).contains("index_closed_exception");
+        assertThat(behind.visible("cast")).containsExactlyInAnyOrder("r", "b");
+    }
+
+    @Test
+    void aCutoversLateCallMovesNothingAfterTheRollback() {
+        IndexLayout old = filled(layout("tardy", 1));
+        IndexLayout rebuilt = filled(layout("tardy", 2));
+        store.pointAlias(old, new Epoch(3), () -> true);
+
+        BooleanSupplier overtaken = () -> store.pointAlias(old, new Epoch(5), () -> true);
+        Fixtures.failure(() -> store.pointAlias(rebuilt, new Epoch(4), overtaken));
+        assertThat(store.pointAlias(rebuilt, new Epoch(4), () -> false)).isFalse();
+        assertThat(behind.indexes("tardy")).containsExactly("tardy-1");
+    }
+
+    @Test
+    void aLayoutThatAnOldDiskBroughtBackIsClosedAndGivesUpItsAliases() {
+        IndexLayout revived = filled(layout("ghoul", 1));
+        pointAlias(store, revived);
+        IndexLayout serving = filled(layout("ghoul", 2));
+
+        store.closeRevived("ghoul", revived.id()::equals);
+        assertThat(behind.attempt("GET", "/ghoul-1/_search", "").text()).contains("index_closed_exception");
+        pointAlias(store, serving);
+        assertThat(behind.visible("ghoul")).containsExactlyInAnyOrder("r", "b");
+    }
+
+    @Test
     void anAliasThatWouldShowOtherDocumentsIsRefusedByName() {
         IndexLayout old = adopted("troop", "'troop':{},'troop_red':" + RED, "troop");
         String renamed = "{'dynamic':false,'properties':{'colour':{'type':'keyword'}}}";
         for (String mappings : List.of(renamed, "{'properties':{'team':{'type':'long'}}}")) {
             expect(
-                    refusal(() -> store.rehearse(building("troop", "{}", mappings), false, List.of())),
+                    refusal(() -> store.rehearse(building("troop", "{}", mappings), false, List.of(), NO_RECORDS)),
                     "alias_does_not_fit",
                     "troop_red");
         }
-        assertThat(store.rehearse(building("troop", "{}", MAPPINGS), false, List.of())
+        assertThat(store.rehearse(building("troop", "{}", MAPPINGS), false, List.of(), NO_RECORDS)
                         .notes())
                 .anyMatch(note -> note.contains("troop_red"));
 
         IndexLayout rebuilt = filled(layout(building("troop", "{}", renamed), 2));
-        expect(refusal(() -> store.pointAlias(rebuilt)), "alias_does_not_fit", "troop_red");
+        expect(refusal(() -> pointAlias(store, rebuilt)), "alias_does_not_fit", "troop_red");
         assertThat(behind.indexes("troop")).containsExactly("troop-2");
         assertThat(behind.visible("troop_red")).containsExactly("r");
 
         behind.call("PUT", "/troop_v1/_alias/troop_red", "{'routing':'x'}");
-        expect(refusal(() -> store.pointAlias(rebuilt)), "alias_does_not_fit", "routing");
+        expect(refusal(() -> pointAlias(store, rebuilt)), "alias_does_not_fit", "routing");
         behind.call("PUT", "/troop-2/_alias/troop_new", "{'filter':{'term':{'colour':'red'}}}");
-        store.pointAlias(old);
+        pointAlias(store, old);
         assertThat(behind.indexes("troop")).containsExactly("troop_v1");
     }
 
@@ -120,7 +157,7 @@ class AliasesTest extends OnAServer {
                 "/_index_template/squad",
                 "{'index_patterns':['squad-2'],'template':{'aliases':{'squad_all':{}}}}");
         filled(layout("squad", 2));
-        store.pointAlias(old);
+        pointAlias(store, old);
         assertThat(behind.visible("squad_all")).containsExactlyInAnyOrder("r", "b");
     }
 
@@ -147,9 +184,9 @@ class AliasesTest extends OnAServer {
                 "/_search/pipeline/only_blue",
                 "{'request_processors':[{'filter_query':{'query':{'term':{'team':'blue'}}}}]}");
         IndexLayout old = adopted("club", "'club':{}", "club");
-        store.pointAlias(filled(layout(building("club", "{'search.default_pipeline':'only_blue'}", MAPPINGS), 2)));
+        pointAlias(store, filled(layout(building("club", "{'search.default_pipeline':'only_blue'}", MAPPINGS), 2)));
 
-        store.pointAlias(old);
+        pointAlias(store, old);
         assertThat(found(old)).containsExactlyInAnyOrder("r", "b");
     }
 
@@ -181,9 +218,9 @@ class AliasesTest extends OnAServer {
         String settings = "{'analysis':{'analyzer':{'default':{'tokenizer':'keyword'}}}}";
         IndexPlan plan = building(index, settings, "{'properties':" + fields + "}");
 
-        expect(refusal(() -> store.rehearse(plan, false, List.of())), "alias_does_not_fit", index + "_own");
+        expect(refusal(() -> store.rehearse(plan, false, List.of(), NO_RECORDS)), "alias_does_not_fit", index + "_own");
         IndexLayout rebuilt = filled(layout(plan, 2));
-        expect(refusal(() -> store.pointAlias(rebuilt)), "alias_does_not_fit", index + "_own");
+        expect(refusal(() -> pointAlias(store, rebuilt)), "alias_does_not_fit", index + "_own");
     }
 
     @Test
@@ -191,7 +228,7 @@ class AliasesTest extends OnAServer {
         adopted("clan", "'clan':{},'clan_red':" + RED + ",'clan_old':{'filter':{'range':{'age':{'gt':9}}}}", "clan");
         String mappings = "{'properties':{'name':{'type':'keyword'},'age':{'type':'integer'},"
                 + "'team':{'type':'keyword','fields':{'words':{'type':'text'}}}}}";
-        store.pointAlias(filled(layout(building("clan", "{}", mappings), 2)));
+        pointAlias(store, filled(layout(building("clan", "{}", mappings), 2)));
         assertThat(behind.indexes("clan_red,clan_old")).containsExactly("clan-2");
     }
 
@@ -199,14 +236,14 @@ class AliasesTest extends OnAServer {
     void aNameThatIsTakenDuringTheFirstBuildIsNamedAndLeftAlone() {
         IndexLayout first = created("ovens");
         behind.call("PUT", "/ovens/_doc/1", "{}");
-        expect(refusal(() -> store.pointAlias(first)), "alias_is_index", "ovens");
+        expect(refusal(() -> pointAlias(store, first)), "alias_is_index", "ovens");
 
         behind.call("DELETE", "/ovens", "");
         behind.call("PUT", "/kilns", "{'aliases':{'ovens':{}}}");
-        expect(refusal(() -> store.pointAlias(first)), "alias_taken", "kilns");
+        expect(refusal(() -> pointAlias(store, first)), "alias_taken", "kilns");
 
         behind.call("DELETE", "/kilns/_alias/ovens", "");
-        store.pointAlias(first);
+        pointAlias(store, first);
         assertThat(behind.indexes("ovens")).containsExactly("ovens-1");
     }
 
@@ -215,8 +252,10 @@ class AliasesTest extends OnAServer {
         behind.call("PUT", "/" + index + "_v1", "{'mappings':" + MAPPINGS + ",'aliases':{" + aliases + "}}");
         IndexPlan plan = adopting(index, existing);
         IndexLayout layout = filled(new IndexLayout(
-                new LayoutId(1), plan, store.rehearse(plan, true, List.of()).design()));
-        store.pointAlias(layout);
+                new LayoutId(1),
+                plan,
+                store.rehearse(plan, true, List.of(), NO_RECORDS).design()));
+        pointAlias(store, layout);
         return layout;
     }
 

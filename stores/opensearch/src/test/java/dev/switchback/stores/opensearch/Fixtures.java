@@ -3,12 +3,14 @@ package dev.switchback.stores.opensearch;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
+import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.LayoutId;
 import dev.switchback.protocol.search.IndexDesign;
 import dev.switchback.protocol.search.IndexLayout;
 import dev.switchback.protocol.search.IndexPlan;
 import dev.switchback.protocol.search.SearchStoreSpec;
 import dev.switchback.protocol.spec.WhenDown;
+import dev.switchback.stores.api.SearchStore;
 import dev.switchback.stores.api.SearchStore.Document;
 import dev.switchback.stores.api.StoreException;
 import java.net.http.HttpClient;
@@ -58,6 +60,11 @@ final class Fixtures {
 
     static IndexLayout layout(IndexPlan plan, long id) {
         return new IndexLayout(new LayoutId(id), plan, new IndexDesign(null, 0));
+    }
+
+    static void pointAlias(SearchStore store, IndexLayout layout) {
+        assertThat(store.pointAlias(layout, new Epoch(layout.id().value()), () -> true))
+                .isTrue();
     }
 
     static Document document(String id, long version, String source) {

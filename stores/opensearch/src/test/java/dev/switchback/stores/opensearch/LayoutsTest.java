@@ -3,6 +3,7 @@ package dev.switchback.stores.opensearch;
 import static dev.switchback.stores.opensearch.Fixtures.document;
 import static dev.switchback.stores.opensearch.Fixtures.failure;
 import static dev.switchback.stores.opensearch.Fixtures.layout;
+import static dev.switchback.stores.opensearch.Fixtures.pointAlias;
 import static dev.switchback.stores.opensearch.Fixtures.tombstone;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -34,12 +35,12 @@ class LayoutsTest extends OnAServer {
         IndexLayout rebuilt = layout("moving", 2);
         store.create(rebuilt, () -> true);
         for (IndexLayout target : List.of(old, rebuilt, rebuilt, old)) {
-            store.pointAlias(target);
+            pointAlias(store, target);
             assertThat(behind.indexes("moving")).containsExactly(target.concreteIndex());
         }
         assertThat(behind.attempt("PUT", "/moving/_doc/1", "{}").status()).isEqualTo(400);
         store.drop(rebuilt);
-        failure(() -> store.pointAlias(rebuilt));
+        failure(() -> pointAlias(store, rebuilt));
         assertThat(behind.indexes("moving")).containsExactly(old.concreteIndex());
     }
 

@@ -26,6 +26,8 @@ import org.junit.jupiter.api.extension.ExtensionContext;
 abstract class OnAServer {
     private static final OpenSearchDriver DRIVER = new OpenSearchDriver(Map.of());
 
+    static final SearchStore.Planned NO_RECORDS = (_, _) -> {};
+
     static LoneSearchServer server;
     static SearchStore store;
     static Fixtures behind;

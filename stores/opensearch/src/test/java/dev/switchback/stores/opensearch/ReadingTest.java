@@ -6,6 +6,7 @@ import static dev.switchback.stores.opensearch.Fixtures.document;
 import static dev.switchback.stores.opensearch.Fixtures.failure;
 import static dev.switchback.stores.opensearch.Fixtures.json;
 import static dev.switchback.stores.opensearch.Fixtures.layout;
+import static dev.switchback.stores.opensearch.Fixtures.pointAlias;
 import static dev.switchback.stores.opensearch.Fixtures.tombstone;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -31,7 +32,7 @@ class ReadingTest extends OnAServer {
     void noSearchCountOrAggregationShowsATombstone() {
         IndexLayout layout = created("hidden");
         store.write(layout, Doors.FIRST, List.of(document("a", 1, "{'team':'x'}"), tombstone("b", 1)));
-        store.pointAlias(layout);
+        pointAlias(store, layout);
         store.refresh(layout);
         String body = store.search(
                         layout,

@@ -6,6 +6,7 @@ import static dev.switchback.stores.opensearch.Fixtures.building;
 import static dev.switchback.stores.opensearch.Fixtures.document;
 import static dev.switchback.stores.opensearch.Fixtures.failure;
 import static dev.switchback.stores.opensearch.Fixtures.layout;
+import static dev.switchback.stores.opensearch.Fixtures.pointAlias;
 import static dev.switchback.stores.opensearch.Fixtures.tombstone;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
@@ -28,7 +29,8 @@ class RehearsalTest extends OnAServer {
         SearchStore.Rehearsed found = store.rehearse(
                 building("tried", "{}", MAPPINGS),
                 true,
-                List.of(document("a", 1, "{'town':'x'}"), document("b", 1, "{'age':'x'}")));
+                List.of(document("a", 1, "{'town':'x'}"), document("b", 1, "{'age':'x'}")),
+                NO_RECORDS);
         assertThat(found.rejected()).containsOnlyKeys("b");
         assertThat(found.notes()).singleElement().asString().contains("town");
         assertThat(behind.indexes("*tried*")).isEmpty();
@@ -83,7 +85,7 @@ class RehearsalTest extends OnAServer {
         behind.call("PUT", "/staff_v1/_doc/r?version_type=external&version=" + highest, "{'team':'red'}");
         behind.call("PUT", "/staff_v1/_doc/b", "{'team':'blue'}");
         IndexPlan plan = adopting("staff", "staff");
-        SearchStore.Rehearsed found = store.rehearse(plan, true, List.of(document("x", 1, "{'age':1}")));
+        SearchStore.Rehearsed found = store.rehearse(plan, true, List.of(document("x", 1, "{'age':1}")), NO_RECORDS);
         assertThat(found.design().adopted()).isEqualTo("staff_v1");
         assertThat(found.design().versionBase()).isGreaterThan(highest + 1_000_000);
         assertThat(found.rejected()).containsOnlyKeys("x");
@@ -93,7 +95,7 @@ class RehearsalTest extends OnAServer {
         store.create(adopted, () -> true);
         assertRefused(adopting("again", "staff_v1"), "index_in_use");
         store.write(adopted, Doors.FIRST, List.of(tombstone("gone", 1)));
-        store.pointAlias(adopted);
+        pointAlias(store, adopted);
         assertThat(behind.visible("everyone")).containsExactlyInAnyOrder("r", "b");
         assertThat(behind.visible("red")).containsExactly("r");
         assertThat(behind.visible("staff")).containsExactly("r");
@@ -107,10 +109,10 @@ class RehearsalTest extends OnAServer {
                         document("r2", 1, "{'team':'red'}"),
                         document("b", 1, "{'team':'blue'}"),
                         tombstone("gone", 1)));
-        store.pointAlias(rebuilt);
+        pointAlias(store, rebuilt);
         assertThat(behind.visible("staff")).containsExactly("r2");
 
-        store.pointAlias(adopted);
+        pointAlias(store, adopted);
         store.leave(adopted);
         store.leave(adopted);
         assertThat(behind.visible("staff_v1")).containsExactlyInAnyOrder("r", "b");
@@ -129,13 +131,30 @@ class RehearsalTest extends OnAServer {
         SearchStore.Rehearsed found = store.rehearse(
                 adopting("goods", "goods_v1"),
                 true,
-                List.of(document("1", 1, "{'title':null,'maker':{'name':'b'},'size':{'width':1}}")));
+                List.of(document("1", 1, "{'title':null,'maker':{'name':'b'},'size':{'width':1}}")),
+                NO_RECORDS);
         assertThat(found.unmatchedFields()).containsExactly("maker.rating", "rank");
+    }
+
+    @Test
+    void andTheInnerFieldsOfDocumentsOutsideItsSample() {
+        behind.call("PUT", "/wares_v1", "{'mappings':{'dynamic':false}}");
+        behind.call("PUT", "/wares_v1/_doc/2", "{'maker':{'town':'d','rating':5}}");
+        behind.call("PUT", "/wares_v1/_doc/orphan", "{'maker':{'street':'e'}}");
+
+        SearchStore.Rehearsed found = store.rehearse(
+                adopting("wares", "wares_v1"),
+                true,
+                List.of(document("1", 1, "{'maker':{'name':'b'}}")),
+                (ids, each) -> ids.stream()
+                        .filter("2"::equals)
+                        .forEach(id -> each.accept(document(id, 1, "{'maker':{'town':'d'}}"))));
+        assertThat(found.unmatchedFields()).containsExactly("maker.rating");
     }
 
     private static void assertRefused(IndexPlan plan, String... codes) {
         ProblemException refusal =
-                catchThrowableOfType(ProblemException.class, () -> store.rehearse(plan, true, List.of()));
+                catchThrowableOfType(ProblemException.class, () -> store.rehearse(plan, true, List.of(), NO_RECORDS));
         assertThat(refusal).as("the refusal of " + plan).isNotNull();
         assertThat(refusal.problem().blockers()).extracting(Blocker::code).containsExactly(codes);
     }

@@ -119,7 +119,7 @@ class ThreeNodesTest {
         write(stores.get(0), "later");
         assertThat(stores.get(1).runs(layout).continues(before)).isFalse();
         assertThat(stores.get(2).read(layout, List.of("later"))).hasSize(1);
-        stores.get(3).pointAlias(layout);
+        Fixtures.pointAlias(stores.get(3), layout);
         stores.forEach(store -> expectEveryReadToShow(store, "later"));
         failure(() -> alone.runs(layout));
     }

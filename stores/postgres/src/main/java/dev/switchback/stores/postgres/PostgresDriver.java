@@ -32,6 +32,7 @@ import dev.switchback.stores.postgres.jdbc.Pulse;
 import dev.switchback.stores.postgres.jdbc.Pulses;
 import dev.switchback.stores.postgres.jdbc.ReplyLimit;
 import dev.switchback.stores.postgres.jdbc.Server;
+import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.model.Expansion;
 import dev.switchback.stores.postgres.model.Installed;
 import dev.switchback.stores.postgres.model.Move;
@@ -59,6 +60,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -213,6 +215,20 @@ public final class PostgresDriver implements StoreDriver {
     }
 
     @Override
+    public void forEachDocument(IndexInspection request, List<List<String>> keys, Consumer<Feed.Entry> each) {
+        for (int shard = 0; shard < request.tables().shards().size(); shard++) {
+            Site site = siteOf(request, shard);
+            try (Session session = site.server().background()) {
+                new FeedInstaller(site).forEachDocument(session, request.plan(), keys, each);
+            }
+        }
+    }
+
+    private Site siteOf(IndexInspection request, int shard) {
+        return new Site(server(request.tables(), shard), Names.of(request.plan().dataset()), request.slicing(), shard);
+    }
+
+    @Override
     public Feed.Sample sampleDocuments(IndexInspection request) {
         StoreSpec store = request.tables();
         Inspector inspector = inspector(request.plan().dataset(), null);
@@ -220,9 +236,7 @@ public final class PostgresDriver implements StoreDriver {
         FreshColumns.await(inspector, store, Names.of(request.plan().dataset()));
         List<Feed.Sample> samples = inspector.onSomeShards(
                 store,
-                (session, shard) -> new FeedInstaller(new Site(
-                                server(store, shard), Names.of(request.plan().dataset()), request.slicing(), shard))
-                        .sample(session, request.plan()),
+                (session, shard) -> new FeedInstaller(siteOf(request, shard)).sample(session, request.plan()),
                 sample -> sample.entries().size());
         return new Feed.Sample(
                 samples.stream().mapToLong(Feed.Sample::records).sum()

@@ -18,6 +18,8 @@ import dev.switchback.stores.api.Ranges;
 import dev.switchback.stores.api.Room;
 import dev.switchback.stores.api.SearchStore.Mark;
 import dev.switchback.stores.api.Verification;
+import dev.switchback.stores.postgres.index.FeedInstaller;
+import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.shard.PostgresShard;
 import dev.switchback.stores.postgres.sql.Names;
 import dev.switchback.stores.postgres.sql.Scope;
@@ -179,6 +181,20 @@ class FeedTest {
         assertThat(feed.misfits(LAYOUT, List.of(List.of("2"), List.of("3")))).containsExactly(List.of("3"));
 
         rig.patch("3", "{\"note\": \"hidden\"}");
+        assertThat(facts().faults()).isEmpty();
+    }
+
+    @Test
+    void aMisfitThatIsNotedAfterItsRecordHasBeenDeletedAndCollectedBlocksNothing() throws SQLException {
+        attach(1);
+        rig.database.write("UPDATE orders SET note = note WHERE id = 3");
+        List<Feed.Entry> taken = feed.take(LAYOUT, 10);
+        assertThat(taken.getFirst().failure()).isNotNull();
+        rig.database.write("DELETE FROM orders WHERE id = 3");
+        rig.database.alter(
+                rig.site().names().scope().fill("DELETE FROM ${feed}.outbox; DELETE FROM ${state}.versions"));
+
+        feed.noteMisfits(LAYOUT, taken);
         assertThat(facts().faults()).isEmpty();
     }
 
@@ -487,6 +503,16 @@ class FeedTest {
                 .hasMessageContaining("reads public.customers");
         assertThatThrownBy(() -> Indexed.sample(rig, "SELECT nothing FROM record"))
                 .hasMessageContaining("does not exist");
+    }
+
+    @Test
+    void aPlansDocumentsAreMadeForThoseKeysThatHaveRecords() {
+        List<Feed.Entry> made = new ArrayList<>();
+        try (Session session = rig.site().server().background()) {
+            List<List<String>> keys = List.of(List.of("no number"), List.of("2"), List.of("99"), List.of("4"));
+            new FeedInstaller(rig.site()).forEachDocument(session, Indexed.plan(DOCUMENT), keys, made::add);
+        }
+        assertThat(keysOf(made)).containsExactly("2", "4");
     }
 
     private Checkpoints checkpoints() {

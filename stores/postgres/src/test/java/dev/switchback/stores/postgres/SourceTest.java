@@ -62,7 +62,15 @@ class SourceTest {
             """)
     void theContractOfARetypeChangesDocumentsUnlessItOnlyChangesAWidth(Change change, String alter)
             throws SQLException {
-        assertThat(afterContractOf(rig -> rig.draft(alter))).isEqualTo(change);
+        assertThat(afterContractOf(PLAN, rig -> rig.draft(alter))).isEqualTo(change);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"ALL, to_hex(-cents)", "ALL, cents << 31", "NONE, cents * 2 > 7"})
+    void aWideningChangesTheDocumentsThatShowTheWidth(Change change, String value) throws SQLException {
+        IndexPlan index = Indexed.plan("SELECT to_hex(id), " + value + " AS value FROM record");
+        assertThat(afterContractOf(index, rig -> rig.draft("ALTER TABLE boxes ALTER cents TYPE bigint")))
+                .isEqualTo(change);
     }
 
     @ParameterizedTest
@@ -77,20 +85,20 @@ class SourceTest {
                  "tables": {"labels": {"record_key": ["id"], "rows": "SELECT id, label FROM record"}},
                  "record": "SELECT id, size, labels.label, note, remark, cents, (SELECT coalesce(jsonb_agg(to_jsonb(l) - 'id'), '[]') FROM lids l WHERE l.id = boxes.id) AS lids FROM boxes LEFT JOIN labels USING (id)"}
                 """, ObjectNode.class);
-        assertThat(afterContractOf(_ -> Fixtures.plan(normalize == null ? to : to.put("normalize", normalize))))
+        assertThat(afterContractOf(PLAN, _ -> Fixtures.plan(normalize == null ? to : to.put("normalize", normalize))))
                 .isEqualTo(change);
     }
 
     /** A look from before the contract is kept after it, as a slow agent would. */
-    private static Change afterContractOf(Function<Rig, Plan> plan) throws SQLException {
+    private static Change afterContractOf(IndexPlan index, Function<Rig, Plan> plan) throws SQLException {
         try (Rig rig = new Rig(SCHEMA, Json.MAPPER.readTree("{\"boxes\": [\"id\"], \"lids\": [\"id\"]}")).adopt()) {
-            Source source = Indexed.feed(rig, PLAN.document()).source(Indexed.LAYOUT);
+            Source source = Indexed.feed(rig, index.document()).source(Indexed.LAYOUT);
             rig.migrate(plan.apply(rig));
-            Source.Keeper early = source.look(PLAN).orElseThrow().keeper();
+            Source.Keeper early = source.look(index).orElseThrow().keeper();
             early.keep(new Mark("history", List.of(0L)));
             rig.contract();
             early.keep(new Mark("history", List.of(0L)));
-            return source.look(PLAN).orElseThrow().change();
+            return source.look(index).orElseThrow().change();
         }
     }
 

@@ -39,19 +39,42 @@ public record Probe(Session session, Names names, String what, String query) {
     /** The fields of {@code record} that the query reads, by name or through a star. The planner drops the others. */
     public static List<Column> fieldsRead(Session session, List<Column> fields, String query) {
         Function<Column, String> marker = field -> "'switchback.field_" + fields.indexOf(field) + "'";
-        String record = Sql.list(
+        String plan = plan(
+                session,
                 fields,
-                field -> "current_setting(%s, true)::%s AS %s"
-                        .formatted(marker.apply(field), field.baseType(), Sql.identifier(field.name())));
-        String plan = String.join(
+                field -> "current_setting(%s, true)::%s".formatted(marker.apply(field), field.baseType()),
+                query);
+        return fields.stream()
+                .filter(field -> plan.contains(marker.apply(field)))
+                .toList();
+    }
+
+    /** Whether the query is as valid with these integers as numerics. If not, it has a function or an operator that knows their width. */
+    public static boolean takesAsNumbers(Session session, List<Column> fields, List<Column> integers, String query) {
+        try {
+            plan(
+                    session,
+                    fields,
+                    field -> "current_setting('switchback.field', true)::"
+                            + (integers.contains(field) ? "numeric" : field.baseType()),
+                    query);
+            return true;
+        } catch (StoreException e) {
+            if (e.kind() != StoreException.Kind.FAILED && e.kind() != StoreException.Kind.REJECTED) {
+                throw e;
+            }
+            return false;
+        }
+    }
+
+    private static String plan(Session session, List<Column> fields, Function<Column, String> value, String query) {
+        String record = Sql.list(fields, field -> value.apply(field) + " AS " + Sql.identifier(field.name()));
+        return String.join(
                 "\n",
                 session.plainQuery(
                         "EXPLAIN (VERBOSE) WITH record AS NOT MATERIALIZED (SELECT %s) SELECT to_json(q.*) FROM (\n%s\n) q"
                                 .formatted(record, query),
                         row -> row.getString(1)));
-        return fields.stream()
-                .filter(field -> plan.contains(marker.apply(field)))
-                .toList();
     }
 
     public List<Column> columns() {

@@ -18,6 +18,7 @@ import dev.switchback.stores.postgres.codegen.Blueprint;
 import dev.switchback.stores.postgres.codegen.HiddenDependencies;
 import dev.switchback.stores.postgres.codegen.Partitions;
 import dev.switchback.stores.postgres.jdbc.Errors;
+import dev.switchback.stores.postgres.jdbc.Parcels;
 import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.model.Installed;
 import dev.switchback.stores.postgres.shard.FeedFormat;
@@ -27,6 +28,9 @@ import dev.switchback.stores.postgres.sql.Refusals;
 import dev.switchback.stores.postgres.sql.Scope;
 import dev.switchback.stores.postgres.sql.Sql;
 import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Starts and stops feeding an index's layouts from one shard. */
@@ -139,6 +143,23 @@ public record FeedInstaller(Site site) {
         } catch (StoreException e) {
             throw Refusals.ofSql("document", e);
         }
+    }
+
+    /** For a plan that has been sampled, and of those keys that have a record here. The caller rolls back. */
+    public void forEachDocument(Session session, IndexPlan plan, List<List<String>> keys, Consumer<Feed.Entry> each) {
+        session.begin("");
+        Scope scope = prepare(session);
+        createDocuments(session, scope, REHEARSED, plan);
+        Set<Integer> absent = Set.copyOf(session.query(
+                scope.fill("SELECT place FROM ${feed}.absent(?::text[])"),
+                row -> row.getInt(1),
+                Parcels.parameters(Parcels.parts(keys))));
+        String reading = PostgresFeed.reading(scope, REHEARSED, PostgresFeed.BATCH_OF_KEYS);
+        // One at a time, since a document may be large.
+        IntStream.range(0, keys.size())
+                .filter(place -> !absent.contains(place))
+                .forEach(place -> session.queryWithin(Integer.MAX_VALUE, reading, PostgresFeed::entry, Parcels.parameters(keys.get(place)))
+                        .forEach(each));
     }
 
     /** Creates the schema if need be, and gives the values for its templates. */

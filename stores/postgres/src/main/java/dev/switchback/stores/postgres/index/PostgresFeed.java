@@ -46,6 +46,7 @@ import org.jspecify.annotations.Nullable;
 /** Calls the functions of feed.sql. */
 public final class PostgresFeed implements Feed {
 
+    static final String BATCH_OF_KEYS = "batch_of_keys(%s, ?::text[])";
     static final String BATCH_OF_RANGE = "batch_of_range(%s, ?::text[], ?::text[], ?)";
 
     private static final Duration STANDBYS_WAIT = Duration.ofSeconds(4);
@@ -188,7 +189,7 @@ public final class PostgresFeed implements Feed {
                 Integer.MAX_VALUE,
                 allowed -> calls.patientlyWithin(
                         allowed,
-                        reading(scope, layout, "batch_of_keys(%s, ?::text[])"),
+                        reading(scope, layout, BATCH_OF_KEYS),
                         PostgresFeed::batchRow,
                         Parcels.parts(keys)));
     }
@@ -209,6 +210,30 @@ public final class PostgresFeed implements Feed {
 
     @Override
     public void noteMisfits(LayoutId layout, List<Entry> entries) {
+        note(layout, entries);
+        List<Entry> written = entries.stream()
+                .filter(entry -> entry.failure() != null && entry.version().counter() > 0)
+                .toList();
+        if (written.isEmpty()) {
+            return;
+        }
+        // A later version ends a misfit. This call may come so late that the record's delete has been collected.
+        List<Entry> gone = calls
+                .promptly(
+                        scope.with("keyNames", Keys.partList(site.slicing()))
+                                .with("keyOfK", Sql.columns("k.", Keys.parts(site.slicing())))
+                                .render("index/feed#unversioned"),
+                        row -> written.get(row.getInt(1)),
+                        parts(written))
+                .stream()
+                .map(entry -> new Entry(entry.key(), entry.version(), null, null, entry.door()))
+                .toList();
+        if (!gone.isEmpty()) {
+            note(layout, gone);
+        }
+    }
+
+    private void note(LayoutId layout, List<Entry> entries) {
         calls.promptly(
                 "SELECT ${feed}.note_misfits(?, ?::text[], ?, ?, ?::text[])",
                 _ -> true,

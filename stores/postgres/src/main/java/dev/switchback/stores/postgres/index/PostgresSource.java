@@ -4,8 +4,10 @@ import dev.switchback.protocol.Blocker;
 import dev.switchback.protocol.Json;
 import dev.switchback.protocol.LayoutId;
 import dev.switchback.protocol.search.IndexPlan;
+import dev.switchback.protocol.spec.Slicing;
 import dev.switchback.stores.api.SearchStore.Mark;
 import dev.switchback.stores.api.Source;
+import dev.switchback.stores.postgres.catalog.Keys;
 import dev.switchback.stores.postgres.catalog.Probe;
 import dev.switchback.stores.postgres.catalog.Table;
 import dev.switchback.stores.postgres.codegen.HiddenDependencies;
@@ -73,9 +75,10 @@ record PostgresSource(FeedCalls calls, Site site, LayoutId layout) implements So
 
     private State judge(Session session, Seen seen, IndexPlan plan) {
         boolean stale = seen.fields() == null || seen.has("fields") || seen.has("column");
-        List<Table.Column> read = stale ? fieldsRead(session, plan) : List.of();
+        List<Table.Column> read = stale ? Probe.fieldsRead(session, fields(session), plan.document()) : List.of();
         String fields = stale ? Sql.list(read, Table.Column::definition) : Objects.requireNonNull(seen.fields());
-        boolean readsOtherFields = seen.fields() != null && !FeedSources.showAlike(fields, seen.fields());
+        boolean readsOtherFields = seen.fields() != null
+                && (!FeedSources.showAlike(fields, seen.fields()) || showsNewWidth(session, read, seen.fields(), plan));
         Optional<String> all = seen.changes().stream()
                 .flatMap(change -> inWords(session, change, read, readsOtherFields).stream())
                 .findFirst();
@@ -94,6 +97,15 @@ record PostgresSource(FeedCalls calls, Site site, LayoutId layout) implements So
                 change == Change.NONE ? null : obstacle(session, seen),
                 seen.mark() == null ? null : Json.read(seen.mark(), Mark.class),
                 mark -> keep(seen, fields, mark));
+    }
+
+    /** As {@code to_hex} of a negative number does, or a shift. */
+    private boolean showsNewWidth(Session session, List<Table.Column> read, String fieldsBefore, IndexPlan plan) {
+        List<Table.Column> retyped = read.stream()
+                .filter(field -> Keys.valueTypeOf(field) == Slicing.ValueType.INTEGER
+                        && !(", " + fieldsBefore + ", ").contains(", " + field.definition() + ", "))
+                .toList();
+        return !retyped.isEmpty() && !Probe.takesAsNumbers(session, fields(session), retyped, plan.document());
     }
 
     /** Empty if it cannot have changed a document. */
@@ -133,14 +145,13 @@ record PostgresSource(FeedCalls calls, Site site, LayoutId layout) implements So
         return session.isTrue(statement("ready")) ? null : "the shard waits for its readmit, or for its new functions";
     }
 
-    private List<Table.Column> fieldsRead(Session session, IndexPlan plan) {
+    private List<Table.Column> fields(Session session) {
         // The functions of the release before show records as they hold them.
         String shown = site.names().code() + ".shown";
-        List<Table.Column> fields = Table.require(
+        return Table.require(
                         session,
                         session.hasRelation(shown) ? shown : site.names().code() + ".record")
                 .columns();
-        return Probe.fieldsRead(session, fields, plan.document());
     }
 
     private void keep(Seen seen, String fields, Mark mark) {

@@ -15,7 +15,7 @@ public final class FeedSources {
 
     private FeedSources() {}
 
-    /** Whether two lists of columns' definitions differ only in the width of integers and strings, which no document shows. */
+    /** Whether two lists of columns' definitions differ only in the width of integers and strings, which no record shows. */
     public static boolean showAlike(String columns, String others) {
         return widest(columns).equals(widest(others));
     }

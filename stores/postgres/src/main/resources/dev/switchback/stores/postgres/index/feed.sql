@@ -207,6 +207,11 @@ DELETE FROM ${feed}.ranges WHERE layout NOT IN (SELECT layout FROM ${feed}.layou
 DELETE FROM ${feed}.misfits m
 WHERE NOT EXISTS (SELECT FROM ${feed}.standing_misfits s WHERE (s.layout, s.label) = (m.layout, m.label))
 
+-- name: unversioned
+-- The positions, from 0, of the keys that have no version row. A collection leaves a record that exists its row.
+SELECT n - 1 FROM unnest(${code}.keys_of(?::text[])) WITH ORDINALITY k(${keyNames}, n)
+WHERE NOT EXISTS (SELECT FROM ${state}.versions t WHERE (${keyNames}) = (${keyOfK}) OFFSET 0)
+
 -- name: record_orders
 INSERT INTO ${feed}.indexes (name, epoch, released) VALUES (${index}, ${epoch}, ${released})
 ON CONFLICT (name) DO UPDATE SET epoch = excluded.epoch, released = excluded.released;

@@ -1,0 +1,111 @@
+package dev.switchback.agent;
+
+import static dev.switchback.agent.index.IndexOutageTest.fake;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.switchback.agent.worker.Signal;
+import dev.switchback.protocol.Epoch;
+import dev.switchback.protocol.Json;
+import dev.switchback.protocol.LayoutId;
+import dev.switchback.protocol.Route;
+import dev.switchback.protocol.orders.DatasetOrders;
+import dev.switchback.protocol.orders.MigrationOrders;
+import dev.switchback.protocol.orders.MoveOrders;
+import dev.switchback.protocol.orders.Orders;
+import dev.switchback.protocol.orders.ShardOrders;
+import dev.switchback.protocol.orders.Throttle;
+import dev.switchback.protocol.orders.Trial;
+import dev.switchback.protocol.spec.Layout;
+import dev.switchback.protocol.spec.Placement;
+import dev.switchback.protocol.spec.Plan;
+import dev.switchback.protocol.spec.Slicing;
+import dev.switchback.protocol.spec.StoreSpec;
+import dev.switchback.stores.api.Authority;
+import dev.switchback.stores.api.Fences;
+import dev.switchback.stores.api.Journal;
+import dev.switchback.stores.api.Outbox;
+import dev.switchback.stores.api.Ranges;
+import dev.switchback.stores.api.Shard;
+import dev.switchback.stores.api.Side;
+import dev.switchback.stores.api.SideLook;
+import dev.switchback.stores.api.StoreDriver;
+import dev.switchback.stores.api.Tombstones;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Function;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ShardsTest {
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aLinkThatIsNotYetInstalledIsReachedIfBothOfItsStoresAnswer(boolean newAnswers) {
+        StoreDriver driver =
+                fake(StoreDriver.class, Map.of("openSide", values -> side((boolean) values[2] || newAnswers)));
+        try (Shards shards = new Shards("deputy", driver, null, new SimpleMeterRegistry(), new Signal(), _ -> true)) {
+            shards.obey(new Orders(1, List.of(moving()), List.of()));
+
+            assertThat(shards.reaches(new Trial("people", 0))).isEqualTo(newAnswers);
+        }
+    }
+
+    private static Side side(boolean answers) {
+        SideLook nothing = new SideLook(1, "boot", null, "", null, List.of(), 0, 0, 0, Duration.ZERO, false);
+        Map<String, Function<Object[], Object>> calls = new HashMap<>(Map.of(
+                "fences",
+                _ -> fake(Fences.class, Map.of()),
+                "ranges",
+                _ -> fake(Ranges.class, Map.of()),
+                "outbox",
+                _ -> fake(Outbox.class, Map.of()),
+                "tombstones",
+                _ -> fake(Tombstones.class, Map.of()),
+                "journal",
+                _ -> fake(Journal.class, Map.of()),
+                "shard",
+                _ -> fake(Shard.class, Map.of("authority", _ -> fake(Authority.class, Map.of())))));
+        if (answers) {
+            calls.put("look", _ -> Optional.of(nothing));
+        }
+        return fake(Side.class, calls);
+    }
+
+    private static DatasetOrders moving() {
+        Epoch epoch = new Epoch(2);
+        Layout old = layout(1, "main");
+        MoveOrders move = new MoveOrders(new StoreSpec("other", List.of("postgresql://b/db")), null, false);
+        return new DatasetOrders(
+                "people",
+                DatasetOrders.Stage.ACTIVE,
+                new StoreSpec("main", List.of("postgresql://a/db")),
+                oneShard(oneShard(null)),
+                old,
+                new MigrationOrders(
+                        Json.read("{}", Plan.class),
+                        layout(2, "other"),
+                        MigrationOrders.Stage.MIRRORING,
+                        false,
+                        Throttle.DEFAULT,
+                        1,
+                        null,
+                        false,
+                        false,
+                        move,
+                        null),
+                List.of(new ShardOrders("own", epoch, List.of(new Route(epoch, old.id())), null, false)),
+                epoch,
+                null);
+    }
+
+    private static Slicing oneShard(Slicing target) {
+        return new Slicing(List.of("id"), 0, Slicing.ValueType.INTEGER, Placement.Rule.MODULO, List.of(), 1, target);
+    }
+
+    private static Layout layout(long id, String store) {
+        return new Layout(new LayoutId(id), store, store, List.of(), null, null, Epoch.NONE);
+    }
+}

@@ -1,0 +1,76 @@
+package dev.switchback.stores.opensearch;
+
+import static dev.switchback.stores.opensearch.Fixtures.document;
+import static dev.switchback.stores.opensearch.Fixtures.json;
+import static dev.switchback.stores.opensearch.Fixtures.tombstone;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.switchback.protocol.search.IndexLayout;
+import dev.switchback.stores.api.Doors;
+import dev.switchback.stores.api.SearchStore;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tools.jackson.databind.JsonNode;
+
+/** A search gets the answer of a plain index that has the same documents and no tombstones. */
+class LiveOnlyTest extends OnAServer {
+    private static final String SCRIPT =
+            "{'script':{'script':{'source':'doc.age.value > params.least','params':{'least':5}}}}";
+    private static final String TERM = "{'term':{'team':'t1'}}";
+    private static final String SETTINGS = "{'number_of_shards':1}";
+    private static final IndexLayout LAYOUT =
+            Fixtures.layout(Fixtures.building("graves", SETTINGS, Fixtures.MAPPINGS), 1);
+
+    @BeforeAll
+    static void fill() {
+        store.create(LAYOUT, () -> true);
+        store.write(
+                LAYOUT,
+                Doors.FIRST,
+                IntStream.range(0, 10_000)
+                        .mapToObj(i -> i % 100 == 0
+                                ? tombstone("" + i, 1)
+                                : document("" + i, 1, "{'age':" + i + ",'team':'t" + i % 5 + "'}"))
+                        .toList());
+        behind.call("POST", "/graves-1/_forcemerge?max_num_segments=1", "");
+        store.refresh(LAYOUT);
+        behind.call("PUT", "/no_graves", "{'settings':" + SETTINGS + ",'mappings':" + Fixtures.MAPPINGS + "}");
+        behind.call(
+                "POST",
+                "/_reindex?refresh=true",
+                "{'source':{'index':'switchback-graves-1'},'dest':{'index':'no_graves'}}");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "'query':" + SCRIPT,
+                "'query':{'bool':{'should':[" + SCRIPT + ", " + TERM + "]}}",
+                "'query':{'bool':{'should':[" + SCRIPT + "," + TERM + ",{'match_all':{}}],'minimum_should_match':2}}",
+                "'query':{'bool':{'must_not':{'bool':{'must_not':" + SCRIPT + "}}}}",
+                "'query':{'bool':{'must_not':" + SCRIPT + "}}",
+                "'query':{'dis_max':{'queries':[" + TERM
+                        + ",{'script_score':{'query':{'match_all':{}},'script':{'source':'doc.age.value'},'min_score':9}}]}}",
+                "'query':{'bool':{'should':[" + TERM
+                        + ",{'function_score':{'script_score':{'script':'doc.age.value'}}}]}}",
+                "'query':{'terms_set':{'team':{'terms':['t1','é😀'],'minimum_should_match_script':{'source':'doc.age.value % 2'}}}}",
+                "'query':" + TERM + ",'aggs':{'odd':{'significant_terms':{'field':'team'}}}",
+                "'query':" + TERM
+                        + ",'aggs':{'odd':{'significant_terms':{'field':'team','background_filter':{'match_all':{}}}}}",
+                "'script_fields':{'query':{'script':{'source':'1'}}},'aggs':{'filter':{'filter':" + SCRIPT + "}}"
+            })
+    void withScriptsAndBackgroundsToo(String parts) {
+        String body = "{'size':0,'track_total_hits':true," + parts + "}";
+        JsonNode plain = behind.call("POST", "/no_graves/_search", body);
+
+        SearchStore.Result result = store.search(LAYOUT, Map.of(), json(body));
+
+        assertThat(result.status()).as(result.body()).isEqualTo(200);
+        JsonNode found = Reply.JSON.readTree(result.body());
+        assertThat(found.path("hits")).isEqualTo(plain.path("hits"));
+        assertThat(found.path("aggregations")).isEqualTo(plain.path("aggregations"));
+    }
+}
