@@ -103,7 +103,12 @@ final class IndexSwitch {
             shutAliases(target);
         } else if ((!wanted.equals(serving) || System.nanoTime() - aliasDueNanos > 0)
                 && isOpenAt(fence.fence(), wanted)
-                && index.store().pointAlias(target, wanted.epoch(), () -> isOpenAt(fence.fence(), wanted))) {
+                && index.store()
+                        .pointAlias(
+                                target,
+                                wanted.epoch(),
+                                () -> isOpenAt(fence.fence(), wanted),
+                                new StableFilter(index, target))) {
             serving = wanted;
             aliasDueNanos = System.nanoTime() + ALIAS_INTERVAL.toNanos();
             hold = FIRST_HOLD;

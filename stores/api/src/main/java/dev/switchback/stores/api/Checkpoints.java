@@ -59,4 +59,9 @@ public interface Checkpoints {
 
     /** On shard 0. The index was found on an old disk. */
     void voidVerdict();
+
+    /** On shard 0: the filter that the index's stable alias was last seen with, in case the cluster loses that alias. */
+    Optional<String> aliasFilter();
+
+    void keepAliasFilter(@Nullable String filter);
 }

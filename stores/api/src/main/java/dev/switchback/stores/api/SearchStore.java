@@ -8,6 +8,7 @@ import dev.switchback.protocol.search.IndexLayout;
 import dev.switchback.protocol.search.IndexPlan;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -204,7 +205,14 @@ public interface SearchStore {
      * @param stillServing however late the call is, it moves nothing if another switch has been followed since this held
      * @return false if that did not hold
      */
-    boolean pointAlias(IndexLayout layout, Epoch epoch, BooleanSupplier stillServing);
+    boolean pointAlias(IndexLayout layout, Epoch epoch, BooleanSupplier stillServing, KeptFilter kept);
+
+    /** The team's own filter on the stable alias, as JSON, kept where the loss of an index does not take it. */
+    interface KeptFilter {
+        Optional<String> read();
+
+        void keep(@Nullable String filter);
+    }
 
     /** Closes these layouts of an index, which an old disk has brought back and nobody writes. */
     void closeRevived(String index, Predicate<LayoutId> gone);

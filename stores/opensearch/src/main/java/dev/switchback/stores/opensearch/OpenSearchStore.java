@@ -164,9 +164,9 @@ final class OpenSearchStore implements SearchStore {
     }
 
     @Override
-    public boolean pointAlias(IndexLayout layout, Epoch epoch, BooleanSupplier stillServing) {
+    public boolean pointAlias(IndexLayout layout, Epoch epoch, BooleanSupplier stillServing, KeptFilter kept) {
         shutter(layout).open();
-        return aliases(layout).pointAt(layout, epoch, stillServing);
+        return aliases(layout).pointAt(layout, epoch, stillServing, kept);
     }
 
     @Override

@@ -7,6 +7,7 @@ import dev.switchback.protocol.ProblemException;
 import dev.switchback.protocol.search.AliasCodes;
 import dev.switchback.protocol.search.IndexLayout;
 import dev.switchback.protocol.search.IndexPlan;
+import dev.switchback.stores.api.SearchStore.KeptFilter;
 import dev.switchback.stores.opensearch.Indexes.Held;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -42,7 +43,7 @@ record UserAliases(Cluster cluster, Indexes indexes, IndexPlan plan) {
      * In one step, from the layout that has the stable alias, and from older ones. An alias that only a newer layout has
      * was put there to try it.
      */
-    boolean pointAt(IndexLayout layout, Epoch epoch, BooleanSupplier stillServing) {
+    boolean pointAt(IndexLayout layout, Epoch epoch, BooleanSupplier stillServing, KeptFilter kept) {
         List<Held> layouts = layouts();
         if (!stillServing.getAsBoolean()) {
             return false;
@@ -53,8 +54,14 @@ record UserAliases(Cluster cluster, Indexes indexes, IndexPlan plan) {
         moveMarker(actions, layouts, target, Indexes.ownAlias(layout) + Indexes.MARKER + epoch);
         if (serving(layouts).isEmpty()) {
             requireNameIsFree();
-            place(actions, target, plan.alias(), Reply.JSON.missingNode());
+            ObjectNode lost = Reply.JSON.createObjectNode();
+            kept.read().ifPresent(filter -> lost.set("filter", Indexes.object(filter)));
+            place(actions, target, plan.alias(), lost);
         }
+        serving(layouts)
+                .map(held -> Tombstones.usersPart(
+                        held.index().path("aliases").path(plan.alias()).path("filter")))
+                .ifPresent(filter -> kept.keep(filter.isMissingNode() ? null : filter.toString()));
         List<Blocker> obstacles = new ArrayList<>();
         for (Held other : layouts) {
             boolean older = other.id() < target.id();

@@ -29,6 +29,8 @@ import tools.jackson.databind.JsonNode;
 class AliasesTest extends OnAServer {
     private static final String RED = "{'filter':{'term':{'team':'red'}}}";
 
+    private final Fixtures.Memory kept = new Fixtures.Memory();
+
     @Test
     void everyAliasFollowsASwitchAndARollbackAsItIs() {
         behind.call("PUT", "/crew_archive", "{'aliases':{'crew_all':{}}}");
@@ -103,11 +105,11 @@ class AliasesTest extends OnAServer {
     void aCutoversLateCallMovesNothingAfterTheRollback() {
         IndexLayout old = filled(layout("tardy", 1));
         IndexLayout rebuilt = filled(layout("tardy", 2));
-        store.pointAlias(old, new Epoch(3), () -> true);
+        store.pointAlias(old, new Epoch(3), () -> true, kept);
 
-        BooleanSupplier overtaken = () -> store.pointAlias(old, new Epoch(5), () -> true);
-        Fixtures.failure(() -> store.pointAlias(rebuilt, new Epoch(4), overtaken));
-        assertThat(store.pointAlias(rebuilt, new Epoch(4), () -> false)).isFalse();
+        BooleanSupplier overtaken = () -> store.pointAlias(old, new Epoch(5), () -> true, kept);
+        Fixtures.failure(() -> store.pointAlias(rebuilt, new Epoch(4), overtaken, kept));
+        assertThat(store.pointAlias(rebuilt, new Epoch(4), () -> false, kept)).isFalse();
         assertThat(behind.indexes("tardy")).containsExactly("tardy-1");
     }
 
@@ -121,6 +123,18 @@ class AliasesTest extends OnAServer {
         assertThat(behind.attempt("GET", "/ghoul-1/_search", "").text()).contains("index_closed_exception");
         pointAlias(store, serving);
         assertThat(behind.visible("ghoul")).containsExactlyInAnyOrder("r", "b");
+    }
+
+    @Test
+    void aStableAliasThatWasLostWithItsIndexComesBackWithItsFilter() {
+        IndexLayout old = filled(layout("veiled", 1));
+        IndexLayout rebuilt = filled(layout("veiled", 2));
+        behind.call("PUT", "/veiled-1/_alias/veiled", RED);
+        store.pointAlias(rebuilt, new Epoch(3), () -> true, kept);
+        behind.call("DELETE", "/veiled-2", "");
+
+        store.pointAlias(old, new Epoch(4), () -> true, kept);
+        assertThat(behind.visible("veiled")).containsExactly("r");
     }
 
     @Test

@@ -17,6 +17,7 @@ import java.net.http.HttpClient;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import tools.jackson.databind.JsonNode;
 
 /** Plans and layouts for the tests, and a way to the server behind the driver's back. JSON is written with ' for ". */
@@ -63,8 +64,22 @@ final class Fixtures {
     }
 
     static void pointAlias(SearchStore store, IndexLayout layout) {
-        assertThat(store.pointAlias(layout, new Epoch(layout.id().value()), () -> true))
+        assertThat(store.pointAlias(layout, new Epoch(layout.id().value()), () -> true, new Memory()))
                 .isTrue();
+    }
+
+    static final class Memory implements SearchStore.KeptFilter {
+        private String filter;
+
+        @Override
+        public Optional<String> read() {
+            return Optional.ofNullable(filter);
+        }
+
+        @Override
+        public void keep(String seen) {
+            filter = seen;
+        }
     }
 
     static Document document(String id, long version, String source) {

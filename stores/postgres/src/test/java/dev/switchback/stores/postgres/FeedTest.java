@@ -27,6 +27,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -196,6 +197,31 @@ class FeedTest {
 
         feed.noteMisfits(LAYOUT, taken);
         assertThat(facts().faults()).isEmpty();
+    }
+
+    @Test
+    void aValueThatAFunctionFailsOnIsAMisfitWhateverTheCode() throws SQLException {
+        rig.database.alter("""
+                CREATE FUNCTION label_of(id bigint) RETURNS text LANGUAGE plpgsql IMMUTABLE AS $$ BEGIN
+                  CASE id WHEN 1 THEN RETURN 'one'; WHEN 2 THEN RAISE SQLSTATE 'QM001'; WHEN 3 THEN ASSERT false; END CASE;
+                END $$""");
+        Indexed.attach(feed, 1, "SELECT label_of(id) FROM record", LAYOUT);
+        rig.database.write("UPDATE orders SET note = note WHERE id <= 4");
+
+        assertThat(feed.take(LAYOUT, 10))
+                .extracting(entry -> entry.failure() != null)
+                .containsExactly(false, true, true, true);
+    }
+
+    @Test
+    void theStableAliasesFilterIsKeptUntilItIsTakenOff() {
+        attach(1);
+        checkpoints().keepAliasFilter(null);
+        assertThat(checkpoints().aliasFilter()).isEmpty();
+        for (String filter : Arrays.asList("{}", "{\"term\":{}}", null)) {
+            checkpoints().keepAliasFilter(filter);
+            assertThat(checkpoints().aliasFilter()).isEqualTo(Optional.ofNullable(filter));
+        }
     }
 
     @Test

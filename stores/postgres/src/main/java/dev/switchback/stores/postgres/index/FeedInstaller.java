@@ -158,7 +158,8 @@ public record FeedInstaller(Site site) {
         // One at a time, since a document may be large.
         IntStream.range(0, keys.size())
                 .filter(place -> !absent.contains(place))
-                .forEach(place -> session.queryWithin(Integer.MAX_VALUE, reading, PostgresFeed::entry, Parcels.parameters(keys.get(place)))
+                .forEach(place -> session.queryWithin(
+                                Integer.MAX_VALUE, reading, PostgresFeed::entry, Parcels.parameters(keys.get(place)))
                         .forEach(each));
     }
 
@@ -192,6 +193,9 @@ public record FeedInstaller(Site site) {
                         scope.with("record", "_w._record")
                                 .with("query", plan.document())
                                 .render("index/feed#document"))
+                .with(
+                        "systemClasses",
+                        Sql.list(Errors.SYSTEM_CLASSES.stream().sorted().toList(), Sql::literal))
                 .with("keysAsked", scope.render("index/feed#keys_asked"))
                 .render("index/feed#documents"));
     }

@@ -5,11 +5,13 @@ import dev.switchback.protocol.LayoutId;
 import dev.switchback.stores.api.Checkpoints;
 import dev.switchback.stores.api.Feed;
 import dev.switchback.stores.api.SearchStore;
+import dev.switchback.stores.postgres.catalog.Neighbours;
 import dev.switchback.stores.postgres.jdbc.Parcels;
 import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.shard.FeedFormat;
 import dev.switchback.stores.postgres.shard.Site;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -96,6 +98,29 @@ record PostgresCheckpoints(Site site, LayoutId layout) implements Checkpoints {
     @Override
     public void voidVerdict() {
         update("void_verdict", layout.value());
+    }
+
+    @Override
+    public Optional<String> aliasFilter() {
+        try (Session session = site.server().brief()) {
+            return session.hasRelation(site.names().feed() + ".alias_filters")
+                    ? session.texts(statement("alias_filter"), layout.value()).stream()
+                            .filter(Objects::nonNull)
+                            .findFirst()
+                    : Optional.empty();
+        }
+    }
+
+    @Override
+    public void keepAliasFilter(@Nullable String filter) {
+        if (!aliasFilter().equals(Optional.ofNullable(filter))) {
+            try (Session session = site.server().brief()) {
+                session.begin("").execute(statement("alias_filters"));
+                new Neighbours(session, site.names()).afterCreatingOurs();
+                session.texts(statement("keep_alias_filter"), layout.value(), filter);
+                session.commit("");
+            }
+        }
     }
 
     private boolean holds(String name) {

@@ -188,10 +188,7 @@ public final class PostgresFeed implements Feed {
         return batchOf(
                 Integer.MAX_VALUE,
                 allowed -> calls.patientlyWithin(
-                        allowed,
-                        reading(scope, layout, BATCH_OF_KEYS),
-                        PostgresFeed::batchRow,
-                        Parcels.parts(keys)));
+                        allowed, reading(scope, layout, BATCH_OF_KEYS), PostgresFeed::batchRow, Parcels.parts(keys)));
     }
 
     @Override

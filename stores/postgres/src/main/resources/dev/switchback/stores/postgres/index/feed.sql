@@ -151,10 +151,11 @@ BEGIN
     LEFT JOIN LATERAL (SELECT epoch, counter FROM ${state}.versions t WHERE ${versionMatches} OFFSET 0) _v ON true);
   RETURN QUERY SELECT * FROM unnest(_entries);
 -- Some types report a bad value as if the query were at fault: tsvector as a syntax error, an extension's as an internal one.
-EXCEPTION WHEN ${dataErrors} OR syntax_error OR invalid_name OR name_too_long OR undefined_object OR feature_not_supported
-  OR sql_routine_exception OR external_routine_exception OR internal_error THEN
+-- A function may raise any code.
+EXCEPTION WHEN OTHERS OR assert_failure THEN
   GET STACKED DIAGNOSTICS _context = PG_EXCEPTION_CONTEXT;
-  IF _parts = '{}' OR SQLSTATE IN ('XX001', 'XX002') OR SQLERRM ~ '^(cache lookup failed|could not open)' THEN
+  IF _parts = '{}' OR SQLERRM ~ '^(cache lookup failed|could not open)'
+     OR left(SQLSTATE, 2) IN ('08', ${systemClasses}) AND SQLSTATE NOT IN ('42601', '42602', '42622', '42704', '0A000', 'XX000') THEN
     RAISE;
   END IF;
   _parts := ARRAY(SELECT unnest(ARRAY[${keyAsParts}]) FROM unnest(${keysAsked}) k);

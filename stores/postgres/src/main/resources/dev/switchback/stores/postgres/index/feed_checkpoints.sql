@@ -72,6 +72,17 @@ SELECT door FROM ${feed}.layouts WHERE layout = ?
 -- name: use_door
 UPDATE ${feed}.layouts SET door = greatest(door, ?) WHERE layout = ? RETURNING 1
 
+-- name: alias_filters
+-- Made when it is first needed. An earlier release does not read it, so it needs no format of its own.
+CREATE TABLE IF NOT EXISTS ${feed}.alias_filters (layout bigint PRIMARY KEY, definition text);
+DELETE FROM ${feed}.alias_filters WHERE layout NOT IN (SELECT layout FROM ${feed}.layouts);
+
+-- name: alias_filter
+SELECT definition FROM ${feed}.alias_filters WHERE layout = ?
+
+-- name: keep_alias_filter
+INSERT INTO ${feed}.alias_filters VALUES (?, ?::text) ON CONFLICT (layout) DO UPDATE SET definition = excluded.definition RETURNING 1
+
 -- name: note_repair
 UPDATE ${feed}.layouts SET repairs = repairs + 1 WHERE layout = ? RETURNING 1
 
