@@ -31,7 +31,10 @@ Still open, by reading:
 ## Test
 `RoomTest`, `ParcelBytesTest`, `CourierTest.aWaiterWhoseRecordDidNotFitWaitsForTheNextParcel`, `LookAheadTest.largeRecordsComeAFewAtATimeAndNoneIsPassedOver`,
 `FeedTest.aBatchEndsOnceItsRecordsOrItsDocumentsFillIt`, `IndexCourierTest.aBatchThatWasCutShortIsNotTakenForTheEndOfTheOutbox` and
-`ReadingTest.aReplyThatIsTooLargeIsDroppedAndItsDocumentsAreAskedForAgain`.
+`ReadingTest.aReplyThatIsTooLargeIsDroppedAndItsDocumentsAreAskedForAgain`. With the bounds taken out, those that assert a size or an early answer failed.
+The last one, and the tests of a catch-up and of a second read, only show that nothing is lost on the new paths; the checks above are what fails without them.
+
+Two checks also passed with values ten times as large and the default heaps: a catch-up of 150 records of 6.4 MB, and 150 documents of 4 MB. `Room` was not tried on a fleet with many links.
 
 ## Cost
 The shard reads each record once more, for the copy, for verification and for an index. An index's verification fetches documents by id and no longer in a scroll.
