@@ -3,6 +3,7 @@ package dev.switchback.lab.scenarios;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.switchback.lab.data.Stores;
+import dev.switchback.protocol.data.SqlTicket;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
@@ -18,6 +19,11 @@ abstract class MoveScenario extends QuillmarkScenario {
                 reversible_for: 1s
                 to: {store: other}
                 """.formatted(migration, dataset);
+    }
+
+    @Override
+    SqlSession openTransactionThatCutoverAllows(String write) {
+        return openTransaction(SqlTicket.beginStatement(DATASET).replace("?", "NULL") + "; " + write);
     }
 
     @Override

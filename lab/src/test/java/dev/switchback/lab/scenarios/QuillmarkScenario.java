@@ -138,4 +138,9 @@ abstract class QuillmarkScenario extends Scenario {
         session.run("BEGIN; " + write);
         return session;
     }
+
+    /** The same, by a writer that no gate refuses a cutover for. */
+    SqlSession openTransactionThatCutoverAllows(String write) {
+        return openTransaction(write);
+    }
 }

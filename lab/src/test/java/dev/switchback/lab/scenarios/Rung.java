@@ -23,7 +23,7 @@ enum Rung {
     Optional<SqlSession> climb(QuillmarkScenario scenario) {
         switch (this) {
             case HALF_EXPANDED -> {
-                return holdUp(scenario, scenario::start);
+                return holdUp(scenario, scenario.openTransaction(insert(ANN, history(1))), scenario::start);
             }
             case EXPANDED -> {
                 scenario.start("--paused");
@@ -48,7 +48,10 @@ enum Rung {
             }
             case HALF_CUT_OVER -> {
                 scenario.start("--wait");
-                return holdUp(scenario, () -> scenario.run("cutover", "--no-wait"));
+                return holdUp(
+                        scenario,
+                        scenario.openTransactionThatCutoverAllows(insert(ANN, history(1))),
+                        () -> scenario.run("cutover", "--no-wait"));
             }
             case CUT_OVER -> scenario.startAndCutOver();
             case APPROVED -> {
@@ -59,8 +62,7 @@ enum Rung {
         return Optional.empty();
     }
 
-    private static Optional<SqlSession> holdUp(QuillmarkScenario scenario, Runnable step) {
-        SqlSession obstacle = scenario.openTransaction(insert(ANN, history(1)));
+    private static Optional<SqlSession> holdUp(QuillmarkScenario scenario, SqlSession obstacle, Runnable step) {
         step.run();
         scenario.awaitHeldUpBy(obstacle);
         return Optional.of(obstacle);
