@@ -109,6 +109,56 @@ class WholeTransactionTest {
     }
 
     @Test
+    void noTriggerGoesByAWriteThatIsUnsettled() throws SQLException {
+        cutOver("""
+                CREATE FUNCTION total() RETURNS bigint LANGUAGE sql AS 'SELECT sum(balance) FROM accounts';
+                CREATE FUNCTION covered() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN ASSERT total() >= 0; RETURN NULL; END';
+                CREATE TRIGGER covered AFTER UPDATE ON accounts FOR EACH ROW EXECUTE FUNCTION covered()""").stopAgent();
+        assertContended(patch("1", "{\"balance\": 5, \"branch\": 99}"), patch("2", "{\"balance\": -5}"));
+
+        rig.writeUnsettled("1", "{\"balance\": 5, \"branch\": 99}");
+
+        assertContended(patch("2", "{\"balance\": -5}"));
+    }
+
+    @Test
+    void aTriggerThatKeepsToItsRowWaitsForNoOtherWrite() throws SQLException {
+        cutOver("""
+                CREATE FUNCTION tidy() RETURNS trigger LANGUAGE plpgsql AS
+                  'BEGIN IF NEW.name IS DISTINCT FROM OLD.name THEN NEW.name := lower(NEW.name); END IF; RETURN NEW; END';
+                CREATE TRIGGER tidy BEFORE UPDATE ON accounts FOR EACH ROW EXECUTE FUNCTION tidy()""").stopAgent();
+
+        rig.writeUnsettled("1", "{\"name\": \"Ann\"}");
+        rig.writeUnsettled("2", "{\"name\": \"Bob\"}");
+
+        assertThat(rig.next.getFirst().texts("SELECT name FROM accounts WHERE name > '' ORDER BY id"))
+                .containsExactly("ann", "bob");
+    }
+
+    @Test
+    void aDeleteThatSharesAParcelWithAnEarlierWriteTakesNothingThatTheWriteSaved() throws SQLException {
+        cutOver("""
+                ALTER TABLE accounts ADD parent integer REFERENCES accounts ON DELETE CASCADE;
+                UPDATE accounts SET parent = 1 WHERE id = 2;
+                CREATE TABLE notes (account integer REFERENCES accounts ON DELETE CASCADE);
+                INSERT INTO notes VALUES (1), (2)""").stopAgent();
+        rig.writeUnsettled("2", "{\"parent\": 3}");
+        rig.side(false)
+                .shard()
+                .authority()
+                .writeAtomically(
+                        List.of(patch("1", "{\"balance\": 1}"), rig.operation(Kind.DELETE, List.of("1"), null)),
+                        Duration.ofSeconds(20));
+
+        assertThat(rig.side(true)
+                        .outbox()
+                        .land(rig.side(false).outbox().take(List.of()).parcel()))
+                .isEmpty();
+
+        assertThat(rig.old.texts("SELECT account FROM notes")).containsExactly("2");
+    }
+
+    @Test
     void aValueThatOnlyAnUndoneWriteHadIsNotCalledTaken() throws SQLException {
         cutOver("").writeUnsettled("1", "{\"name\": \"ann\", \"branch\": 99}");
 

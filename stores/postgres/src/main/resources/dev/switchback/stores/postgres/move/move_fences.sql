@@ -249,22 +249,16 @@ DECLARE
   _links integer[] := ARRAY(SELECT link FROM ${move}.links);
   _value ${move}.outbox.${placementPart}%TYPE := _placement;
   _awaited tid[];
-  _began timestamptz;
 BEGIN
   IF _own IS NULL THEN RETURN true; END IF;
   PERFORM ${code}.end_undoable();
   _awaited := ARRAY(SELECT ctid FROM ${move}.outbox WHERE link = ANY (_links) AND xid % ${wide} <> _own
                     AND (${placementPart} = _value OR _value IS NULL OR (${keyNames}) IN (SELECT * FROM unnest(${code}.own_keys()))));
-  _began := clock_timestamp();
   -- Its snapshot would never show them go.
   IF _awaited <> '{}' AND current_setting('transaction_isolation') NOT LIKE 'read%committed' THEN RETURN false; END IF;
-  WHILE EXISTS (SELECT FROM ${move}.outbox WHERE ctid = ANY (_awaited)) LOOP
-    -- The undoing may itself wait for a row that this transaction has locked.
-    IF clock_timestamp() > _began + interval '2 seconds' THEN
-      RAISE serialization_failure USING MESSAGE = 'switchback: a write that it may have read has not reached the old store', HINT = 'Retry the transaction.';
-    END IF;
-    PERFORM pg_sleep(0.001);
-  END LOOP;
+  IF NOT ${code}.await_entries(_awaited, '2 s') THEN
+    RAISE serialization_failure USING MESSAGE = 'switchback: a write that it may have read has not reached the old store', HINT = 'Retry the transaction.';
+  END IF;
   IF EXISTS (SELECT FROM ${move}.undone WHERE id > _mark AND (${placementPart} = _value OR _value IS NULL OR id > _mark + ${undoneKept})) THEN
     RAISE serialization_failure USING MESSAGE = 'switchback: a write that it may have read has been undone', HINT = 'Retry the transaction.';
   END IF;

@@ -71,7 +71,8 @@ BEGIN
 END $switchback$;
 
 -- Stores the records, by way of the steps, and reads them back. Within these records an action may do anything, since the reading back
--- judges it. capture refuses one that reaches others.
+-- judges it. capture refuses one that reaches others. Transactions need not come in the order of their commits, so a step may reach only
+-- the records of its own: another's may have been pointed elsewhere first.
 CREATE FUNCTION ${code}.put(_keys ${code}.key[], _records ${code}.record[], _replace boolean, _cascades text DEFAULT 'never', _steps ${code}.step[] DEFAULT NULL)
 RETURNS void LANGUAGE plpgsql AS $switchback$
 #variable_conflict use_column
@@ -79,14 +80,20 @@ DECLARE
   _step record;
   _rekeyed boolean := EXISTS (SELECT FROM unnest(_steps) WHERE rekeyed);
   _deletes numeric := CASE WHEN _rekeyed THEN ${code}.noticed_deletes() END;
-  _ignored text := set_config(${keysBeingPut}, _keys::text, true);
+  _xid bigint;
+  _ignored text;
 BEGIN
   SET CONSTRAINTS ALL DEFERRED;
-  FOR _step IN SELECT array_agg(key) AS keys, array_agg(record::${code}.record) AS records, bool_or(rekeyed) AS rekeyed
+  FOR _step IN SELECT xid, array_agg(key) AS keys, array_agg(record::${code}.record) AS records, bool_or(rekeyed) AS rekeyed
                FROM unnest(_steps) WHERE ended GROUP BY xid, step ORDER BY xid, step LOOP
+    IF _step.xid IS DISTINCT FROM _xid THEN
+      _xid := _step.xid;
+      _ignored := set_config(${keysBeingPut}, ARRAY(SELECT DISTINCT key FROM unnest(_steps) WHERE xid = _xid)::text, true);
+    END IF;
     _ignored := set_config(${updated}, CASE WHEN _step.rekeyed THEN 'keys' ELSE '' END, true);
     PERFORM ${code}.store_watched(_step.keys, _step.records, _replace, CASE WHEN _step.rekeyed OR _cascades = 'never' THEN 'never' ELSE 'always' END);
   END LOOP;
+  _ignored := set_config(${keysBeingPut}, _keys::text, true);
   -- A row of a table that the old store lacks may have another key here.
   _ignored := set_config(${updated}, CASE WHEN _rekeyed THEN 'keys' WHEN _cascades = 'alone' AND ${mapsTables} THEN 'rows' ELSE '' END, true);
   PERFORM ${code}.store_watched(_keys, _records, _replace, CASE WHEN _rekeyed THEN 'never' ELSE _cascades END);
@@ -124,8 +131,10 @@ DECLARE
   _middle bigint;
   _context text;
   _constraint text;
+  _ties ${code}.tie[];
 BEGIN
-  SELECT array_agg(key), array_agg(record), bool_or(unfit), bool_and(unit < 0) INTO _keys, _records, _unfit, _routed FROM unnest(_items);
+  SELECT array_agg(key), array_agg(record), bool_or(unfit), bool_and(unit < 0), CASE WHEN ${isOld} AND min(unit) < max(unit) THEN ${code}.ties() END
+  INTO _keys, _records, _unfit, _routed, _ties FROM unnest(_items);
   IF _unfit THEN
     RAISE check_violation USING MESSAGE = CASE WHEN EXISTS (SELECT FROM unnest(_items) WHERE unfit AND record::text IS NULL)
       THEN 'it has a value that a type of this store lacks, which amend may give it' ELSE 'its rows hold something that the record cannot tell exactly' END;
@@ -142,6 +151,12 @@ BEGIN
   PERFORM ${code}.put(_keys, _records, _replace, CASE WHEN doubt AND _manner.in_flight IS NOT TRUE OR NOT ${isOld} THEN 'never' WHEN _routed THEN 'always' ELSE 'alone' END,
                       ${code}.steps_to(_items, _manner.steps))
   FROM ${move}.links WHERE link = _link;
+  -- One unit's delete may have cascaded through a row that another had saved, and then stored again. Halving lands each by itself.
+  IF _ties <> '{}' THEN
+    IF EXISTS (SELECT FROM ${code}.written_since(_ties) WHERE acts_on_delete AND parent_lost AND child_changed) THEN
+      RAISE restrict_violation;
+    END IF;
+  END IF;
   PERFORM ${code}.set_versions(_items);
   IF NOT ${isOld} AND EXISTS (SELECT FROM ${move}.misfits) THEN
     DELETE FROM ${move}.misfits

@@ -39,6 +39,7 @@ DECLARE
 BEGIN
   IF _writer IN ('routed', 'group') THEN
     PERFORM ${code}.require_settled(_keys), ${code}.require_undoable();
+    PERFORM ${code}.require_reads_settled(_keys[1]) WHERE _keys <> '{}';
     _together := _writer = 'routed';
     IF _together AND _keys <> '{}' THEN
       PERFORM ${code}.keep_to_link((SELECT ${linkOfK} FROM unnest(_keys[:1]) k)), ${code}.note_step(_keys, false, true, NULL);

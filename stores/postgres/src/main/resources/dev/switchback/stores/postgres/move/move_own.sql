@@ -154,7 +154,7 @@ FROM ${move}.fences f, ${state}.state WHERE f.slice = ${sliceOfK} AND generation
         _ignored := ${code}.post(ARRAY[k], true);
       ELSE
         IF NOT ${isOld} THEN
-          _ignored := concat(${code}.require_settled(ARRAY[k]), ${code}.require_undoable());
+          _ignored := concat(${code}.require_settled(ARRAY[k]), ${code}.require_undoable(), CASE WHEN _stored IS NOT TRUE THEN ${code}.require_reads_settled(k) END);
         END IF;
         INSERT INTO ${move}.outbox VALUES (_link, ${keyOfK}, _answer.epoch, _answer.counter, 0)
         RETURNING NOT EXISTS (SELECT FROM ${move}.outbox t WHERE t.link = _link AND ${versionMatches} AND t.xid <> 0)

@@ -5,7 +5,8 @@
 -- _writer is 'sql', 'routed', or 'group' for the routed writes of several clients, each of which must be undone alone.
 CREATE FUNCTION ${code}.begin_undoable(_writer text) RETURNS void LANGUAGE plpgsql AS $switchback$
 BEGIN
-  PERFORM set_config(${writer}, _writer, true), set_config(${tiesBefore}, ${code}.ties()::text, true);
+  PERFORM set_config(${writer}, _writer, true), set_config(${tiesBefore}, ${code}.ties()::text, true),
+          set_config(${markBefore}, ${code}.undone_mark()::text, true);
 END $switchback$;
 
 -- Each link is judged by an old shard of its own.
@@ -25,6 +26,55 @@ BEGIN
                                                    AND t.xid <> pg_current_xact_id()::text::bigint OFFSET 0) unsettled) THEN
     PERFORM pg_sleep(0.005);
     RAISE lock_not_available USING MESSAGE = 'an earlier write of the record has yet to settle';
+  END IF;
+END $switchback$;
+
+-- Whether these entries of the outbox have gone in time, by being settled or undone.
+CREATE FUNCTION ${code}.await_entries(_awaited tid[], _patience interval) RETURNS boolean LANGUAGE plpgsql AS $switchback$
+DECLARE
+  _began timestamptz := clock_timestamp();
+BEGIN
+  WHILE EXISTS (SELECT FROM ${move}.outbox WHERE ctid = ANY (_awaited)) LOOP
+    -- The undoing may itself wait for a row that this transaction has locked.
+    IF clock_timestamp() > _began + _patience THEN
+      RETURN false;
+    END IF;
+    PERFORM pg_sleep(0.001);
+  END LOOP;
+  RETURN true;
+END $switchback$;
+
+-- Whether some trigger of the user's may look beyond its own row: by a query, or through another function of theirs.
+CREATE FUNCTION ${code}.triggers_may_read() RETURNS boolean LANGUAGE plpgsql STABLE AS $switchback$
+BEGIN
+  RETURN EXISTS (
+    SELECT FROM unnest(${tables}::oid[]) t(relation), LATERAL (SELECT t.relation UNION SELECT relid FROM pg_partition_tree(t.relation)) part,
+      LATERAL (SELECT tgfoid FROM pg_trigger WHERE tgrelid = part.relation AND NOT tgisinternal AND tgenabled <> 'D' AND tgname !~ 'switchback(ix)?_' OFFSET 0) g,
+      LATERAL (SELECT prosrc FROM pg_proc WHERE oid = g.tgfoid OFFSET 0) f
+    WHERE regexp_replace(prosrc, '\mdistinct\s+from\M', '', 'gi') ~* '\m(from|execute|set|into|table)\M'
+       OR EXISTS (SELECT FROM regexp_matches(prosrc, '(?:"([^"]+)"|([\w$]+))\s*\(', 'g') called(name)
+                  WHERE EXISTS (SELECT FROM pg_proc WHERE proname = coalesce(name[1], lower(name[2]))::name AND oid >= 16384 OFFSET 0)));
+END $switchback$;
+
+-- A trigger fires only in this store, so the old one cannot judge what it made of a write that is then undone. A routed write therefore
+-- commits only once all that its triggers may have read of its link has settled. The agent tries again.
+CREATE FUNCTION ${code}.require_reads_settled(k ${code}.key) RETURNS void LANGUAGE plpgsql AS $switchback$
+DECLARE
+  _link integer := ${linkOfK};
+  _mark bigint := current_setting(${markBefore});
+  _awaited tid[];
+BEGIN
+  IF NOT ${code}.triggers_may_read() THEN
+    RETURN;
+  ELSIF current_setting(${writer}) = 'group' THEN
+    RAISE lock_not_available USING MESSAGE = 'a write whose triggers read records needs a transaction of its own';
+  END IF;
+  _awaited := ARRAY(SELECT ctid FROM ${move}.outbox WHERE link = _link AND xid % ${wide} <> pg_current_xact_id()::text::bigint);
+  IF NOT ${code}.await_entries(_awaited, '150 ms') THEN
+    PERFORM pg_sleep(0.005);
+    RAISE lock_not_available USING MESSAGE = 'a write that its triggers may have read has yet to settle';
+  ELSIF EXISTS (SELECT FROM ${move}.undone WHERE id > _mark AND (link = _link OR id > _mark + ${undoneKept})) THEN
+    RAISE lock_not_available USING MESSAGE = 'a write that its triggers may have read has been undone';
   END IF;
 END $switchback$;
 

@@ -1,0 +1,23 @@
+# A delete landed ahead of an earlier write, and its cascade took rows that the write had saved
+Status: fixed. Row: new. Checks: `core-landing-out-of-order-cascades`
+
+## Who found it
+An independent tester (a model) of the core.
+
+## How it showed
+After a move's cutover, one client gave a task another parent while a second deleted the former parent in a batch. Both got 200, the task was in both stores, and `verify` passed. In 92 of 400 pairs the task's comments, in a table that stays, were gone.
+
+## Cause
+Both writes shared a parcel. `put` goes through the steps of transactions first, and a lone write has none, so the old store saw the delete first. Its cascade was let through to the task, because that was among the parcel's records, and the task was then stored again, so the reading back agreed. It came with the fix that lands transactions step by step.
+
+## Fix
+The order of commits is not known, so nothing rests on it. A step may reach only the records of its own transaction. And a landing of several units that has set off a delete action in another table is given up. In both cases the halving that was there lands each unit by itself, and tries the refused ones again after the rest.
+
+## Test
+`WholeTransactionTest.aDeleteThatSharesAParcelWithAnEarlierWriteTakesNothingThatTheWriteSaved` failed without it.
+
+## Cost
+Deletes that cascade into a table that stays land one at a time, after some tries that are thrown away. Not measured. A chain of three such writes in one parcel may have one refused, and undone.
+
+## What failed on the way
+Nothing.
