@@ -1,5 +1,5 @@
 # A trigger that writes another record missed it after a reshard, or failed during a canary
-Status: partly fixed. Row: none, found in this round. Checks: `core-reshard-trigger-misses-record` `core-canary-stops-cross-record-trigger`
+Status: partly fixed. Row: none, found in this round. Checks: `core-reshard-trigger-misses-record` `core-canary-stops-cross-record-trigger` `core-canary-passes-trigger-rule`
 
 ## Who found it
 An independent tester (a model) of the core.
@@ -15,10 +15,12 @@ write got 201, and the count was wrong in both stores. In a move from one shard 
 No move can make the first case work: after contract the trigger still sees one shard. So `plan` refuses it where a shard's records are spread, and the trigger's function uses
 the dataset's tables and fields of its row, but never the placement column. Which rows any other such trigger finds cannot be told from its text, so that is a warning.
 
-The canary's writes are refused whole, and nothing is lost. `plan` now names the trigger, and says to cut over all at once. They still fail if the operator does not.
+The canary's writes are refused whole, and nothing is lost. At first `plan` only named the trigger. A second tester then showed that a canary also lets a rule pass: each store ran a trigger that
+refuses a second booking on its own lagging copy, and 171 of 200 rooms were booked twice. So the move's design now carries that warning, and `cutover --percent` is refused with it.
+Left: a move that began before the upgrade, and a trigger that names the placement column or no field at all.
 
 ## Test
-Three cases of `MovePlanTest` in moves.yaml, which fail without the fix.
+Three cases of `MovePlanTest` in moves.yaml, which fail without the fix. `MovesTest.aMoveWhoseDesignRulesOutACanaryIsCutOverWhole` cannot be built without it.
 
 ## Cost
 A new refusal. It also meets a trigger that stays on its shard by some other column, until that names the placement column too. A reshard that is running is not checked.

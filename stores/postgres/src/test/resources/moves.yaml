@@ -218,6 +218,7 @@ remarks:
         BEGIN UPDATE things SET reports = reports + 1 WHERE id = NEW.boss; RETURN NULL; END $$;
       CREATE TRIGGER counting AFTER INSERT ON things FOR EACH ROW EXECUTE FUNCTION count_report();
     warns: [counting on public.things uses the dataset's tables without its row's id]
+    no_canary: true
     has: [TRIGGER counting]
 
   a trigger that writes its own record, towards two shards:

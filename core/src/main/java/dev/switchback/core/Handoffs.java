@@ -21,6 +21,7 @@ import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Cutover and rollback: moving the authority of slices between a migration's two layouts. */
 final class Handoffs {
@@ -37,6 +38,10 @@ final class Handoffs {
             if (done >= wanted) {
                 return Commands.alreadySo(
                         done + " of " + dataset.slices() + " slices are already cut over", dataset.epoch());
+            }
+            if (wanted < dataset.slices() && dataset.moving()) {
+                Gates.require(
+                        Stream.ofNullable(migration.move().design().noCanary()).toList());
             }
             Map<Integer, Set<Integer>> buckets = pick(dataset, wanted - done);
             Predicate<Shard> concerned = shard -> buckets.containsKey(shard.number());

@@ -12,6 +12,7 @@ import static dev.switchback.core.MoveScenario.START;
 import static dev.switchback.core.Scenario.codes;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.switchback.protocol.Blocker;
 import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.Route;
 import dev.switchback.protocol.operator.Command;
@@ -66,6 +67,16 @@ class MovesTest {
         assertThat(move.rules.orders().shards().getLast().boot()).isEqualTo("c.0/y.0");
         assertThat(move.settle().status().phase()).isEqualTo(Phase.VERIFIED);
         assertThat(move.rules.actions()).contains("attach").doesNotContain("readmit");
+    }
+
+    @Test
+    void aMoveWhoseDesignRulesOutACanaryIsCutOverWhole() {
+        MoveScenario move = MoveScenario.adopted();
+        move.rules.noCanary = Blocker.of("no_canary", "a trigger uses other records", "");
+        move.run(START).settle();
+
+        assertThat(move.rules.refusal(new Command.Cutover(MOVE, 50))).containsExactly("no_canary");
+        assertThat(move.rules.reply(CUTOVER).changed()).isTrue();
     }
 
     @Test

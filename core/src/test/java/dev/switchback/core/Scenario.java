@@ -58,6 +58,7 @@ final class Scenario {
     final Map<Integer, Progress.Heard> heardOfIndex = new HashMap<>();
     State state = State.EMPTY;
     Instant now = Instant.parse("2030-01-01T00:00:00Z");
+    Blocker noCanary;
     private int commands;
 
     static Command adopt(String dataset, String table) {
@@ -122,9 +123,9 @@ final class Scenario {
         return new CommandRequest("id-" + ++commands, "ann", false, command);
     }
 
-    private static MoveDesign design(Outcome.Question question) {
+    private MoveDesign design(Outcome.Question question) {
         return question instanceof Outcome.InspectPlan(Inspection.OfPlan plan) && plan.target() != null
-                ? new MoveDesign(slicing(plan.target()), "tables")
+                ? new MoveDesign(slicing(plan.target()), "tables", noCanary)
                 : null;
     }
 

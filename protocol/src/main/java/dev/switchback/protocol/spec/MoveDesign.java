@@ -1,10 +1,19 @@
 package dev.switchback.protocol.spec;
 
+import dev.switchback.protocol.Blocker;
+import org.jspecify.annotations.Nullable;
+
 /**
  * How a dataset will stand in another store. It is worked out once, when the plan is inspected, so that every agent
  * builds the same thing and none needs the old store's catalog to do so.
  *
  * @param slicing in the new store
  * @param structures in the store driver's own format
+ * @param noCanary why the two stores may not both serve, if they may not; an earlier release did not say
  */
-public record MoveDesign(Slicing slicing, String structures) {}
+public record MoveDesign(
+        Slicing slicing, String structures, @Nullable Blocker noCanary) {
+    public MoveDesign(Slicing slicing, String structures) {
+        this(slicing, structures, null);
+    }
+}

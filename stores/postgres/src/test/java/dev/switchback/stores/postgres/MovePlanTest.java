@@ -70,6 +70,7 @@ class MovePlanTest {
                     preview.warnings().stream().map(Blocker::message).toList();
             assertThat(warnings).hasSize(spec.path("warns").size());
             spec.path("warns").forEach(text -> assertThat(warnings).anyMatch(each -> each.contains(text.asString())));
+            assertThat(preview.design().noCanary() != null).isEqualTo(spec.has("no_canary"));
             spec.path("notes")
                     .forEach(text -> assertThat(preview.notes()).anyMatch(each -> each.contains(text.asString())));
 

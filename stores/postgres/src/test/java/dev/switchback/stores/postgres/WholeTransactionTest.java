@@ -93,6 +93,19 @@ class WholeTransactionTest {
     }
 
     @Test
+    void aWriteIsToldThatItWasUndoneThoughAnotherTablesDeferredTriggerWroteItAgain() throws SQLException {
+        cutOver("").next.getFirst().alter("""
+                CREATE TABLE visits (account integer);
+                CREATE FUNCTION visit() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN INSERT INTO visits VALUES (NEW.id); RETURN NULL; END';
+                CREATE TRIGGER visit AFTER UPDATE OF branch ON accounts FOR EACH ROW WHEN (NEW.branch = 99) EXECUTE FUNCTION visit();
+                CREATE FUNCTION charge() RETURNS trigger LANGUAGE plpgsql AS
+                  'BEGIN UPDATE accounts SET balance = balance - 1 WHERE id = NEW.account; RETURN NULL; END';
+                CREATE CONSTRAINT TRIGGER charge AFTER INSERT ON visits INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION charge()""");
+
+        assertThat(rig.send(Kind.PATCH, "2", "{\"branch\": 99}").toString()).contains("422");
+    }
+
+    @Test
     void writesWhoseTriggersWriteRecordsShareNoTransaction() throws SQLException {
         cutOver(ROLL_UP).stopAgent();
 

@@ -16,6 +16,7 @@ import java.util.stream.Collectors;
 /** Says what becomes of each thing that ties the moving tables to what stays. */
 record Crossings(Remarks remarks) {
     private static final String CODE = "crossing";
+    static final String NO_CANARY = "no_canary";
 
     private enum Kind {
         FOREIGN_KEY,
@@ -73,8 +74,9 @@ record Crossings(Remarks remarks) {
                     "make sure that it uses only rows with its own row's " + placement);
         } else if (leavesItsRecord) {
             remarks.warn(
-                    CODE,
-                    without + ". A write fails if that trigger writes a record which the other store serves",
+                    NO_CANARY,
+                    without
+                            + ", so there can be no canary: each store would run it on its own copy of the other's records",
                     "cut over all at once, with no --percent");
         }
     }

@@ -134,7 +134,13 @@ public record MovePlanner(Inspector inspector, Inspection.OfPlan request, StoreS
                         MoveSteps.of(store, target, origin.mapping(), transplant),
                         remarks.warnings(),
                         remarks.notes(),
-                        new MoveDesign(slicing, Json.text(transplant)));
+                        new MoveDesign(
+                                slicing,
+                                Json.text(transplant),
+                                remarks.warnings().stream()
+                                        .filter(warning -> warning.code().equals(Crossings.NO_CANARY))
+                                        .findFirst()
+                                        .orElse(null)));
     }
 
     private boolean placesByRanges(Origin origin, SequenceState sequence) {
