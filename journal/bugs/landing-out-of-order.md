@@ -20,4 +20,4 @@ The order of commits is not known, so nothing rests on it. A step may reach only
 Deletes that cascade into a table that stays land one at a time, after some tries that are thrown away. Not measured. A chain of three such writes in one parcel may have one refused, and undone.
 
 ## What failed on the way
-Nothing.
+The first form took a transaction's records from its steps, which lack those that a foreign key's action wrote. `LandingEffectsTest` caught that, and they now travel with the steps.

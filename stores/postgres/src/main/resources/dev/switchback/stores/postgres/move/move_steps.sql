@@ -66,13 +66,19 @@ BEGIN
   PERFORM set_config(${progress}, ROW(_so_far.step, _ends, _statement, _so_far.bytes)::text, true);
 END $switchback$;
 
+-- A record that only an action has written is in no step. It comes as one that has not ended, to say which transaction may reach it.
 CREATE FUNCTION ${code}.steps_of(_link integer, _keys ${code}.key[]) RETURNS SETOF ${code}.step LANGUAGE plpgsql STABLE AS $switchback$
 #variable_conflict use_column
 BEGIN
   RETURN QUERY
-    SELECT xid, step, ROW(${keyNames})::${code}.key, rekeyed, ended, epoch, counter, record FROM ${code}.steps
-    WHERE (ended OR rekeyed) AND xid = ANY (ARRAY(
-      SELECT DISTINCT e.xid FROM unnest(_keys) k, LATERAL (SELECT xid FROM ${move}.outbox t WHERE link = _link AND ${versionMatches} OFFSET 0) e));
+    WITH entry AS MATERIALIZED (
+      SELECT e.* FROM unnest(_keys) k, LATERAL (SELECT xid, ${keyNames}, epoch, counter FROM ${move}.outbox t WHERE link = _link AND ${versionMatches} OFFSET 0) e),
+    taken AS MATERIALIZED (SELECT * FROM ${code}.steps WHERE (ended OR rekeyed) AND xid = ANY (ARRAY(SELECT DISTINCT xid FROM entry)))
+    SELECT xid, step, ROW(${keyNames})::${code}.key, rekeyed, ended, epoch, counter, record FROM taken
+    UNION ALL
+    SELECT xid, 0, ROW(${keyNames})::${code}.key, false, false, epoch, counter, NULL
+    FROM (SELECT xid, ${keyNames} FROM entry WHERE xid IN (SELECT xid FROM taken) EXCEPT SELECT xid, ${keyNames} FROM taken) reached
+    JOIN entry USING (xid, ${keyNames});
 END $switchback$;
 
 -- Those of the steps that lead to these items from the versions that are here.
