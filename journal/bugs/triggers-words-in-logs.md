@@ -14,7 +14,7 @@ The project's own documents.
 `Errors.translate` first replaces any error that a user's function raised with one that has only its code, and keeps the words for the writer. One SQL expression, `raised_by_user`, does the same for mirrors, landings and index documents. Both look for `PL/`, which the server's German, Japanese, Russian and Chinese contexts keep.
 
 ## Test
-Two more statements in `RedactionTest`, its `aMisfitsReasonHoldsNothingThatAFunctionRaised`, and `ErrorsTest.aUsersFunctionIsToldFromOursInAnyLanguage`, whose contexts are those of a real server. All failed without the fix. No fleet was run under another language.
+Two more statements in `RedactionTest`, its `aMisfitsReasonHoldsNothingThatAFunctionRaised`, and `ErrorsTest.aUsersFunctionIsToldFromOursInAnyLanguage`, whose contexts are those of a real server. All failed without the fix. `TroubleIT` and `StoreOutageIT` act a full disk by a trigger's `RAISE`, and now expect its SQLSTATE in `status`, where they expected its words. No fleet was run under another language.
 
 ## Cost
 A misfit's reason no longer has a trigger's own words; the `misfits` table in the database still does. In another language, an error inside a function in the language SQL is still not told from ours.

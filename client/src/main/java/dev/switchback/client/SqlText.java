@@ -79,7 +79,7 @@ final class SqlText {
             effects = effects.and(ofCallsIn(code)).and(SettingNames.in(code).given(parameter -> null));
         }
         for (Matcher set = SET_IN_A_BODY.matcher(body); set.find(); ) {
-            effects = effects.and(settingNamedBy(words(set.group(), TELLING_WORDS)));
+            effects = effects.and(settingNamedBy(words(set.group(), Integer.MAX_VALUE)));
         }
         if (COMPUTED_SET.matcher(body.replaceAll(DOLLAR_QUOTE, "'")).find()) {
             effects = effects.and(Effects.of(Kind.UNTRACEABLE));
@@ -120,10 +120,13 @@ final class SqlText {
     private static List<List<String>> statements(String sql, boolean backslashesEscape) {
         List<List<String>> statements = new ArrayList<>();
         List<String> statement = new ArrayList<>();
-        for (String word : words(sql, sql.indexOf(';') >= 0 ? Integer.MAX_VALUE : TELLING_WORDS, backslashesEscape)) {
+        List<String> first = words(sql, TELLING_WORDS, backslashesEscape);
+        for (String word : sql.indexOf(';') >= 0 || namesASetting(first)
+                ? words(sql, Integer.MAX_VALUE, backslashesEscape)
+                : first) {
             if (word.equals(";")) {
                 statement = new ArrayList<>();
-            } else if (statement.size() < TELLING_WORDS) {
+            } else if (statement.size() < TELLING_WORDS || namesASetting(statement)) {
                 if (statement.isEmpty()) {
                     statements.add(statement);
                 }
@@ -131,6 +134,11 @@ final class SqlText {
             }
         }
         return statements;
+    }
+
+    /** Its name may have any number of parts. */
+    private static boolean namesASetting(List<String> statement) {
+        return !statement.isEmpty() && Set.of("set", "reset").contains(statement.get(0));
     }
 
     private static List<String> words(String sql, int limit, boolean backslashesEscape) {

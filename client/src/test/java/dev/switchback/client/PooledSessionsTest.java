@@ -106,6 +106,7 @@ class PooledSessionsTest extends SqlFixture {
             SELECT act_by_set()                             | SELECT current_setting('my.tenant')  | acme
             SELECT "set_config"('own.one', 'a', false)      | SELECT current_setting('own.one')    | a
             SELECT set_config(/**/ 'own.größe', 'b', false) | SELECT current_setting('own.größe')  | b
+            SET SESSION a.b.c.d.e.f = 'deep'                | SHOW a.b.c.d.e.f                     | deep
             SELECT go_east()                                | SHOW TimeZone                        | Asia/Tokyo
             DO $$ BEGIN SET app.tenant = 'acme'; END $$     | SELECT current_setting('app.tenant') | acme
             DO $$ BEGIN SET work_mem = '9MB'; END $$        | SHOW work_mem                        | 9MB

@@ -16,7 +16,7 @@ class StoreOutageIT extends MoveScenario {
                 "read-only",
                 "ALTER SYSTEM SET default_transaction_read_only = on",
                 "ALTER SYSTEM RESET default_transaction_read_only"),
-        FULL_DISK("no room left", """
+        FULL_DISK("SQLSTATE 53100", """
                 CREATE FUNCTION refuse() RETURNS trigger LANGUAGE plpgsql AS
                   $$ BEGIN RAISE disk_full USING MESSAGE = 'no room left'; END $$;
                 CREATE TRIGGER refuse BEFORE INSERT OR UPDATE OR DELETE ON employees FOR EACH ROW EXECUTE FUNCTION refuse()

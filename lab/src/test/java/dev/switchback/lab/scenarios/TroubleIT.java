@@ -27,7 +27,7 @@ class TroubleIT extends OperationsScenario {
                 CREATE TRIGGER no_room BEFORE UPDATE ON employees EXECUTE FUNCTION no_room()
                 """);
         records.put(ANN, employee(history(2))).expect(503);
-        assertThat(awaitTrouble("store_refuses_writes", "main-0").message()).contains("No space left");
+        assertThat(awaitTrouble("store_refuses_writes", "main-0").message()).contains("SQLSTATE 53100");
         sql.run("DROP FUNCTION no_room CASCADE");
         putUntilAcknowledged(ANN, 2);
         awaitNoTrouble("store_refuses_writes");
