@@ -29,5 +29,8 @@ without the fix, and `aLaterDiskEndsThatHoldUnaided`. The fleet's case was run a
 Such a restore needs an operator, even if the new store is gone. `start` of a detached move takes two looks longer.
 
 ## What failed on the way
+The model's long row `restore-twice` failed at first: a second restore, to a disk from after the detach, kept the data that the first had taken back. That was the
+model's way of sparing an only copy, which no real disk does, and the later disk now brings its own data.
+
 The writes are kept, but not given back. A readmit would do that, but a cut-off new store may have committed writes after the detach, and the model's
 mutant `readmits-detached` shows one of them being read. A restore after `start` has been accepted is still not covered: the new store is emptied at once.

@@ -42,5 +42,8 @@ foreign key between records that only the new store has. `rollback --detach` the
 ## What failed on the way
 Having each write wait for the other links' entries needs no values, but one old shard's outage would then stop them all.
 
+The guard first cast rows to their table's name, so once it ran in every move, a table called `box` or `path` took no write after cutover. A tester of the fix found that
+(`links-table-named-box-refuses-writes`). It now names the row's type, and `MergingMoveTest.aTableMayHaveTheNameOfABuiltInType` failed before.
+
 A row that each freeing write updates would fail a writer above READ COMMITTED in time, but makes all of a link's writes queue on it. Letting the undone record become
 a misfit would always end, but the new store is the authority then, and its lists and SQL would lack the record.

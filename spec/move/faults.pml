@@ -11,6 +11,9 @@
 #define GUARDS_DETACHED(disk) \
   (detached && disk.fence < MIRROR(detachedAt) && !behind[NEW] && st[NEW].copied && HAS(history[st[NEW].rec], history[st[OLD].rec]))
 
+/* The old store is on such a disk, so its data is not the only copy, and a later disk brings its own. */
+#define BRINGS_DETACH(disk) (detached && behind[OLD] && EPOCH(OLD) < detachedAt && disk.fence >= MIRROR(detachedAt))
+
 #define SAME_DATA(a, b) \
   (a.version == b.version && a.outbox == b.outbox && a.refused == b.refused && a.copied == b.copied)
 
@@ -27,7 +30,7 @@ proctype Restart() {
   }
   d_step {
     if :: s == NEW && of_layout != layout -> assign(snapshot, blank) :: else fi;
-    if :: !GUARDS(OTHER(s)) && !(s == OLD && GUARDS_DETACHED(snapshot)) -> assignData(snapshot, st[s]) :: else fi;
+    if :: !GUARDS(OTHER(s)) && !(s == OLD && (GUARDS_DETACHED(snapshot) || BRINGS_DETACH(snapshot))) -> assignData(snapshot, st[s]) :: else fi;
     behind[s] = behind[s] || !SAME_DATA(snapshot, st[s]);
     assign(st[s], snapshot); st[s].valid = 0; boot[s]++;
     assign(snapshot, blank); s = 0; of_layout = 0

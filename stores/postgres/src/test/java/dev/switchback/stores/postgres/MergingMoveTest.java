@@ -127,6 +127,20 @@ class MergingMoveTest {
                 .contains("m2");
     }
 
+    @Test
+    void aTableMayHaveTheNameOfABuiltInType() throws SQLException {
+        rig = new MoveRig(
+                "CREATE TABLE box (id integer PRIMARY KEY, code text UNIQUE); INSERT INTO box VALUES (1, 'a')",
+                Json.MAPPER.readTree("{\"box\": [\"id\"]}"));
+        rig.start().fill().cutOver().stopAgent();
+        next = rig.next.getFirst();
+
+        write("UPDATE box SET code = 'b'");
+
+        assertThatThrownBy(() -> write("INSERT INTO box VALUES (2, 'a')"))
+                .hasFieldOrPropertyWithValue("SQLState", "40001");
+    }
+
     private void write(String sql) throws SQLException {
         next.write("ROLLBACK; BEGIN; " + BEGIN + ";" + sql + "; COMMIT");
     }

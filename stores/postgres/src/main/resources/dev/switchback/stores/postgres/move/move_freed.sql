@@ -22,15 +22,16 @@ BEGIN
     SELECT ROW(format('SELECT a::text, %s(a, %L, %s) FROM %s WHERE a IS NOT NULL OR %L',
                       ${codeName} || '.hash_of', NOT i.indisexclusion, _relation, own, i.indnullsnotdistinct),
                format('SELECT true FROM %s, (SELECT %s FROM unnest(($2)::%s[]) t WHERE %s) b WHERE %s LIMIT 1',
-                      own, parts.list, _relation::regclass, predicate, parts.clash))::${code}.unique_rule
-    FROM pg_index i, coalesce(pg_get_expr(i.indpred, i.indrelid), 'true') predicate, LATERAL (
+                      own, parts.list, row_type, predicate, parts.clash))::${code}.unique_rule
+    -- A table's name alone may be that of a built-in type.
+    FROM pg_index i, (SELECT reltype::regtype AS row_type FROM pg_class WHERE oid = _relation) c, coalesce(pg_get_expr(i.indpred, i.indrelid), 'true') predicate, LATERAL (
       SELECT string_agg(format('%s AS c%s', pg_get_indexdef(i.indexrelid, n, true), n), ', ') AS list,
              string_agg(format('(a.c%1$s %2$s b.c%1$s OR a.c%1$s IS NULL AND b.c%1$s IS NULL AND %3$L)', n,
                                coalesce((SELECT format('OPERATOR(%s.%s)', oprnamespace::regnamespace, oprname)
                                          FROM pg_constraint k JOIN pg_operator o ON o.oid = k.conexclop[n] WHERE k.conrelid = _relation AND k.conindid = i.indexrelid), '='),
                                i.indnullsnotdistinct), ' AND ') AS clash
       FROM generate_series(1, i.indnkeyatts) n) parts,
-      format('(SELECT %s FROM (SELECT (($1)::%s).*) t WHERE %s) a', parts.list, _relation::regclass, predicate) own
+      format('(SELECT %s FROM (SELECT (($1)::%s).*) t WHERE %s) a', parts.list, row_type, predicate) own
     WHERE i.indrelid = _relation AND (i.indisunique OR i.indisexclusion)
       AND NOT _key <@ ARRAY(SELECT attname FROM pg_attribute WHERE attrelid = _relation AND attnum = ANY (i.indkey[:i.indnkeyatts - 1])));
 END $switchback$;
