@@ -26,6 +26,7 @@ Left: a search past the routers cannot have P2 or P3, as we are not on its path.
 ## Test
 `IndexOutageTest.theAliasesFailForAsLongAsTheServingLayoutIsKnownToBeBehind`, and in `AliasesTest`, on a real server, `aCutoversLateCallMovesNothingAfterTheRollback`, `soIsOneThatWasAdoptedByAnAlias` and
 `aLayoutThatAnOldDiskBroughtBackIsClosedAndGivesUpItsAliases`. The first three failed with their fix taken out. The last tests the store's part alone.
+By hand on a fleet, the alias failed while a trigger was disabled and answered afterwards, and an adopted index was closed at contract and again after a restore.
 
 ## Cost
 Direct searches fail during a long catch-up, as routed ones do. One more alias, and one more read of the fence every 10 s.
