@@ -29,5 +29,4 @@ The manual now asks for a backup after each `amend`.
 With no later backup, the way on is `rollback --all` and a new start.
 
 ## What failed on the way
-The amendment cannot be taken from the store, which keeps its functions and not its plan. `start` of a detached move is not refused, since a
-detached link reports no faults; the fault shows once it is attached.
+The amendment cannot be taken from the store, which keeps its functions and not its plan. [Three gaps](restore-forgets-more-amendments.md) were found later.

@@ -20,7 +20,7 @@ detach, and as a move ends. Nothing routed is served before that, so no client h
 `VersionsTest.plainSqlOnARestoredDiskTakesNoLostWritesVersion`. It covers the ordinary admission; the other two have no test of their own.
 
 ## Cost
-Admission updates one row for each record that plain SQL wrote since the restart, while it holds writers up. Not measured.
+Admission updates one row for each record that plain SQL wrote since the restart, most of them [before it holds writers up](readmit-restamps-under-lock.md).
 
 ## What failed on the way
 At first an ordinary admission restamped every note. An upgrade from format 2 that comes before the readmit notes each record of the latest epoch, since

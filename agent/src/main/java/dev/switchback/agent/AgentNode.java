@@ -23,6 +23,7 @@ import dev.switchback.stores.api.StoreDriver;
 import io.vertx.ext.web.Router;
 import io.vertx.ext.web.handler.BodyHandler;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Function;
 
 /** An agent process. */
@@ -85,6 +86,10 @@ public final class AgentNode implements AutoCloseable {
         answer(router, Inspection.OfDataset.PATH, Inspection.OfDataset.class, driver::inspect);
         answer(router, Inspection.OfPlan.PATH, Inspection.OfPlan.class, driver::rehearse);
         answer(router, Inspection.OfAmendment.PATH, Inspection.OfAmendment.class, driver::inspect);
+        answer(router, Inspection.OfReattach.PATH, Inspection.OfReattach.class, move -> {
+            driver.requireFit(move);
+            return Map.of();
+        });
         answer(router, Misfits.OfPlan.PATH, Misfits.OfPlan.class, driver::misfits);
         answer(router, Misfits.Noted.PATH, Misfits.Noted.class, driver::misfits);
         answer(router, PlanDraft.Question.PATH, PlanDraft.Question.class, driver::draft);

@@ -52,6 +52,10 @@ final class Inspector {
                 case Outcome.InspectAmendment(Inspection.OfAmendment tables) ->
                     Findings.ofAmendment(
                             question, ask(Inspection.OfAmendment.PATH + query, tables, Inspection.Amended.class));
+                case Outcome.InspectReattach(Inspection.OfReattach move) -> {
+                    askUnlessTooOld(Inspection.OfReattach.PATH + query, move);
+                    yield Findings.passing(question);
+                }
                 case Outcome.InspectIndex(IndexInspection plan) ->
                     Findings.ofIndex(
                             question,
@@ -84,6 +88,17 @@ final class Inspector {
 
     IndexInspection.Answer inspect(IndexInspection plan) {
         return ask(IndexInspection.PATH, plan, IndexInspection.Answer.class);
+    }
+
+    /** An agent of an earlier release does not know the question, and the command then goes on as it did in that release. */
+    private void askUnlessTooOld(String path, Object question) {
+        try {
+            ask(path, question, Object.class);
+        } catch (ProblemException failure) {
+            if (failure.problem().status() != 404) {
+                throw failure;
+            }
+        }
     }
 
     private <T> T ask(String path, Object question, Class<T> answer) {

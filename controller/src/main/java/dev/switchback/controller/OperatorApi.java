@@ -69,7 +69,8 @@ final class OperatorApi {
         Outcome outcome = quorum.decide(new Input.Operate(request, null), gatedMigration(request.command()));
         // It asks again only if the store or the layout was replaced during the inspection.
         while (outcome instanceof Outcome.Question question) {
-            outcome = quorum.decide(new Input.Operate(request, inspector.answer(question, request)), null);
+            outcome = quorum.decide(
+                    new Input.Operate(request, inspector.answer(question, request)), gatedMigration(request.command()));
         }
         return ((Outcome.Accepted) outcome).reply();
     }

@@ -71,7 +71,8 @@ final class Amendments {
         if (known && found.layout().equals(migration.orders().layout())) {
             return Commands.alreadySo(migration.name() + " has nothing to amend", dataset.epoch());
         }
-        Amendment amendment = new Amendment(earlier == null ? 1 : earlier.number() + 1, found.structures());
+        Amendment amendment = new Amendment(
+                Math.max(earlier == null ? 0 : earlier.number(), found.follows()) + 1, found.structures());
         draft.emit(new Event.MigrationSet(migration.amended(plan, found.layout(), amendment)));
         return Commands.changed(
                 "amending " + migration.name()

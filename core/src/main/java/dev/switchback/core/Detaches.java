@@ -11,6 +11,7 @@ import dev.switchback.core.state.State;
 import dev.switchback.protocol.Blocker;
 import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.operator.Command;
+import dev.switchback.protocol.orders.Inspection;
 import dev.switchback.protocol.orders.MigrationOrders;
 import dev.switchback.protocol.orders.ShardFacts;
 import java.time.Duration;
@@ -20,6 +21,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Going on without a move's new store, and attaching it again. The old store holds every acknowledged write only in a
@@ -156,12 +158,19 @@ public final class Detaches {
     }
 
     /** The new layout comes back under a new identity, so nothing that was reported about the last one counts. */
-    static Outcome reattach(Draft draft, Dataset dataset, Command.Start start, List<Integer> unreachable) {
+    static Outcome reattach(
+            Draft draft, Dataset dataset, Command.Start start, @Nullable Findings findings, List<Integer> unreachable) {
         List<Blocker> blockers = Gates.health(dataset);
         blockers.addAll(gate(dataset));
         blockers.addAll(oldServerAway(dataset, unreachable));
         blockers.addAll(Gates.unreported(Subject.of(dataset), link -> !isHeld(dataset, link)));
         Gates.require(blockers);
+        Outcome.Question question = new Outcome.InspectReattach(Inspection.OfReattach.of(
+                dataset.name(), dataset.store(), dataset.running().orders()));
+        return Commands.onceAnswered(question, findings, _ -> attach(draft, dataset, start));
+    }
+
+    private static Outcome attach(Draft draft, Dataset dataset, Command.Start start) {
         Epoch epoch = Migrations.begin(
                 draft, start, dataset.running().withDrainFirst(false).move());
         forgetFacts(draft, dataset, _ -> true);

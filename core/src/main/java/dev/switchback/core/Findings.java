@@ -41,6 +41,10 @@ public record Findings(
         return new Findings(question, null, null, null, null, amended);
     }
 
+    public static Findings passing(Outcome.Question question) {
+        return new Findings(question, null, null, null, null, null);
+    }
+
     public static Findings refusing(Outcome.Question question, Problem refusal) {
         return new Findings(question, null, null, null, refusal, null);
     }

@@ -50,7 +50,7 @@ final class Migrations {
                 .migrating(plan.migration())
                 .filter(dataset -> dataset.isIn(MigrationOrders.Stage.DETACHED))
                 .isPresent()) {
-            return Detaches.reattach(draft, draft.state().dataset(plan.dataset()), start, unreachable);
+            return Detaches.reattach(draft, draft.state().dataset(plan.dataset()), start, findings, unreachable);
         }
         if (started.isPresent()) {
             return Commands.alreadySo(

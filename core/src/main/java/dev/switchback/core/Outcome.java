@@ -26,4 +26,6 @@ public sealed interface Outcome {
     record InspectIndex(IndexInspection inspection) implements Question {}
 
     record InspectAmendment(Inspection.OfAmendment inspection) implements Question {}
+
+    record InspectReattach(Inspection.OfReattach inspection) implements Question {}
 }

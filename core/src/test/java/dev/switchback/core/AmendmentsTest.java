@@ -37,10 +37,21 @@ class AmendmentsTest {
                 .containsExactly("plan_differs");
     }
 
+    @Test
+    void oneThatTakesALostAmendmentBackIsNumberedAfterIt() {
+        Scenario scenario = Scenario.approved();
+        amend(scenario, List.of("the stores had an amendment"), 3);
+        assertThat(scenario.orders().migration().amendment()).isEqualTo(new Amendment(4, "{}"));
+    }
+
     private static void amend(Scenario scenario, List<String> changes) {
+        amend(scenario, changes, 0);
+    }
+
+    private static void amend(Scenario scenario, List<String> changes, int follows) {
         CommandRequest request = scenario.request(AMEND);
         Outcome.InspectAmendment question = (Outcome.InspectAmendment) scenario.input(new Input.Operate(request, null));
-        Inspection.Amended found = new Inspection.Amended(question.inspection().next(), "{}", changes);
+        Inspection.Amended found = new Inspection.Amended(question.inspection().next(), "{}", changes, follows);
         assertThat(scenario.input(new Input.Operate(request, Findings.ofAmendment(question, found))))
                 .isInstanceOf(Outcome.Accepted.class);
     }

@@ -13,6 +13,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.switchback.protocol.Blocker;
 import dev.switchback.protocol.Epoch;
+import dev.switchback.protocol.Problem;
 import dev.switchback.protocol.Route;
 import dev.switchback.protocol.operator.Command;
 import dev.switchback.protocol.operator.CommandRequest;
@@ -49,6 +50,19 @@ class DetachesTest {
         assertThat(move.run(new Command.Verify(MOVE)).status().busy())
                 .as("the store may just have come back")
                 .isTrue();
+    }
+
+    @Test
+    void startAttachesNoStoreThatAnAgentFindsUnfit() {
+        MoveScenario move = withTheNewStoreDead();
+        move.rules.run(DETACH);
+        CommandRequest start = move.stepAll().rules.request(START);
+        Outcome.Question question = (Outcome.InspectReattach) move.rules.input(new Input.Operate(start, null));
+        Problem unfit = Problem.refused(List.of(Blocker.of("unfit_server", "it sorts otherwise", "")));
+
+        assertThat(move.rules.input(new Input.Operate(start, Findings.refusing(question, unfit))))
+                .isInstanceOf(Outcome.Refused.class);
+        assertThat(move.status().phase()).isEqualTo(Phase.DETACHED);
     }
 
     @Test

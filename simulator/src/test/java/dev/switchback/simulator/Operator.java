@@ -191,6 +191,7 @@ final class Operator {
                 Findings.ofPlan(question, driver.rehearse(plan.inspection()).design());
             case Outcome.InspectAmendment amendment ->
                 Findings.ofAmendment(question, driver.inspect(amendment.inspection()));
+            case Outcome.InspectReattach _ -> Findings.passing(question);
             default -> throw new AssertionError(question);
         };
     }

@@ -7,6 +7,7 @@ import dev.switchback.protocol.spec.Plan;
 import dev.switchback.protocol.spec.Slicing;
 import dev.switchback.protocol.spec.StoreSpec;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Read-only questions that a controller puts to an agent, because only agents can reach the stores. */
@@ -44,6 +45,23 @@ public final class Inspection {
             @Nullable MoveOrders move,
             @Nullable Amendment earlier) {
         public static final String PATH = "/v1/inspect/amendment";
+
+        public OfAmendment after(Amendment later) {
+            return new OfAmendment(store, slicing, old, next, plan, planGiven, move, later);
+        }
+    }
+
+    /** Checks that a detached move's new store may be filled afresh. The reply is an empty object, or a 409 with blockers. */
+    public record OfReattach(
+            String dataset,
+            StoreSpec store,
+            MoveOrders move,
+            @Nullable Amendment amendment) {
+        public static final String PATH = "/v1/inspect/reattach";
+
+        public static OfReattach of(String dataset, StoreSpec store, MigrationOrders migration) {
+            return new OfReattach(dataset, store, Objects.requireNonNull(migration.move()), migration.amendment());
+        }
     }
 
     /**
@@ -52,6 +70,7 @@ public final class Inspection {
      * @param layout the new layout from now on
      * @param structures for the {@link Amendment}
      * @param changes what was found, in words
+     * @param follows the number of the last amendment that it takes in, which restored controllers may lack; 0 from an earlier release
      */
-    public record Amended(Layout layout, String structures, List<String> changes) {}
+    public record Amended(Layout layout, String structures, List<String> changes, int follows) {}
 }

@@ -35,7 +35,7 @@ public final class MemoryStores implements Stores {
         return Calls.intercept(StoreDriver.class, (method, arguments) -> switch (method.getName()) {
             case "inspect" ->
                 arguments[0] instanceof Inspection.OfAmendment request
-                        ? new Inspection.Amended(request.next(), "", List.of("a column"))
+                        ? new Inspection.Amended(request.next(), "", List.of("a column"), 0)
                         : slicing(((Inspection.OfDataset) arguments[0]).store());
             case "rehearse" -> rehearse((Inspection.OfPlan) arguments[0]);
             case "open" -> open((DatasetOrders) arguments[0], (int) arguments[1]);

@@ -33,6 +33,9 @@ public interface StoreDriver extends AutoCloseable {
     /** Changes nothing. Fails with a {@code ProblemException} that names each change which cannot be carried. */
     Inspection.Amended inspect(Inspection.OfAmendment request);
 
+    /** Changes nothing. Fails with a {@code ProblemException} if the move's new store may not be filled afresh. */
+    void requireFit(Inspection.OfReattach request);
+
     /** Checks a shard's server, and our rights on it and on these tables. Changes nothing, and never fails. */
     List<Finding> examine(StoreSpec store, int shard, List<String> tables, @Nullable Long freeDiskBytes);
 

@@ -12,6 +12,7 @@ import dev.switchback.protocol.orders.Leftovers;
 import dev.switchback.protocol.orders.MigrationOrders;
 import dev.switchback.protocol.orders.MoveOrders;
 import dev.switchback.protocol.search.IndexInspection;
+import dev.switchback.protocol.spec.Link;
 import dev.switchback.protocol.spec.Plan;
 import dev.switchback.protocol.spec.Slicing;
 import dev.switchback.protocol.spec.StoreSpec;
@@ -44,6 +45,7 @@ import dev.switchback.stores.postgres.plan.Drafter;
 import dev.switchback.stores.postgres.plan.FreshColumns;
 import dev.switchback.stores.postgres.plan.LookAhead;
 import dev.switchback.stores.postgres.plan.MovePlanner;
+import dev.switchback.stores.postgres.plan.NewStoreCheck;
 import dev.switchback.stores.postgres.plan.Preview;
 import dev.switchback.stores.postgres.plan.Rehearsal;
 import dev.switchback.stores.postgres.plan.ReplicationCheck;
@@ -201,6 +203,22 @@ public final class PostgresDriver implements StoreDriver {
     }
 
     @Override
+    public void requireFit(Inspection.OfReattach request) {
+        newStoreCheck(request).ofEveryShard();
+    }
+
+    private NewStoreCheck newStoreCheck(Inspection.OfReattach request) {
+        return new NewStoreCheck(inspector(request.dataset(), request.move().store()), request);
+    }
+
+    private void requireFitNewShard(DatasetOrders dataset, int link) {
+        Link ends = dataset.slicing().link(link);
+        newStoreCheck(Inspection.OfReattach.of(
+                        dataset.name(), dataset.store(), Objects.requireNonNull(dataset.migration())))
+                .ofLink(ends.from(), ends.to());
+    }
+
+    @Override
     public Shard open(DatasetOrders dataset, int shard) {
         return new PostgresShard(
                 site(dataset, dataset.store(), shard, null),
@@ -260,7 +278,11 @@ public final class PostgresDriver implements StoreDriver {
                         move.shard(),
                         move.layout().id());
         Slicing own = old ? dataset.slicing().towards(null) : move.design().slicing();
-        return new PostgresSide(new Site(server, Names.of(dataset.name()), own, move.shard()), move, link);
+        return new PostgresSide(
+                new Site(server, Names.of(dataset.name()), own, move.shard()),
+                move,
+                link,
+                later -> requireFitNewShard(later, link));
     }
 
     @Override

@@ -112,13 +112,24 @@ final class Database implements AutoCloseable {
         return firstSql -> {
             String restored = "restored_" + COUNT.incrementAndGet();
             asSuperuser(server, "CREATE DATABASE " + restored + " TEMPLATE " + copy + " OWNER " + server.owner());
-            try (Connection connection = connect(server, restored, server.owner(), server.ownerPassword())) {
-                execute(connection, hosting.setDefaults(restored));
-                execute(connection, firstSql);
-            }
-            whileClosed("ALTER DATABASE %s RENAME TO lost_%d; ALTER DATABASE %s RENAME TO %1$s"
-                    .formatted(name, COUNT.incrementAndGet(), restored));
+            takeOver(restored, firstSql);
         };
+    }
+
+    /** Puts an empty database in its place. The options are those of CREATE DATABASE. */
+    void replace(String options) throws SQLException {
+        String empty = "empty_" + COUNT.incrementAndGet();
+        asSuperuser(server, "CREATE DATABASE " + empty + " OWNER " + server.owner() + " " + options);
+        takeOver(empty, "");
+    }
+
+    private void takeOver(String other, String firstSql) throws SQLException {
+        try (Connection connection = connect(server, other, server.owner(), server.ownerPassword())) {
+            execute(connection, hosting.setDefaults(other));
+            execute(connection, firstSql);
+        }
+        whileClosed("ALTER DATABASE %s RENAME TO lost_%d; ALTER DATABASE %s RENAME TO %1$s"
+                .formatted(name, COUNT.incrementAndGet(), other));
     }
 
     /** Has a server that {@link OwnServers} started go through crash recovery. */

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.switchback.protocol.Blocker;
 import dev.switchback.protocol.Json;
+import dev.switchback.protocol.Remedies;
 import dev.switchback.protocol.orders.DatasetOrders;
 import java.sql.SQLException;
 import org.junit.jupiter.api.Test;
@@ -43,17 +44,42 @@ class LostAmendmentTest {
             rig.amend().verify().cutOver().contract();
 
             assertThatThrownBy(() -> rig.lookUnder(backup)).hasMessageContaining("know nothing of");
+
+            rig.database.alter("ALTER TABLE jobs ADD note text");
+            rig.follow();
+            assertThatThrownBy(() -> rig.lookUnder(backup)).hasMessageContaining("know nothing of");
         }
     }
 
     @Test
-    void aLinkReportsIt() throws SQLException {
+    void oneThatBroughtOnlyAPartitionIsTakenBackFromTheStores() throws SQLException {
+        String partition = "CREATE TABLE jobs_%1$d PARTITION OF jobs FOR VALUES FROM (%1$d0) TO (%1$d9)";
+        try (MoveRig rig = new MoveRig(
+                "CREATE TABLE jobs (id integer PRIMARY KEY) PARTITION BY RANGE (id);" + partition.formatted(0),
+                TABLES)) {
+            rig.start().fill().old.alter(partition.formatted(1));
+            rig.amend()
+                    .forgetAmendment()
+                    .awaitFacts(facts -> !facts.mirror().faults().isEmpty());
+            assertThat(rig.faults()).extracting(Blocker::next).containsOnly(Remedies.AMENDED_UNASKED);
+
+            rig.old.alter(partition.formatted(2));
+            assertThat(rig.amend().faults()).isEmpty();
+            rig.old.write("INSERT INTO jobs VALUES (11), (21)");
+            assertThat(rig.detach().attachAgain().fill().next.getFirst().texts("SELECT id FROM jobs ORDER BY id"))
+                    .containsExactly("11", "21");
+        }
+    }
+
+    @Test
+    void aLinkReportsItAndIsNotAttachedAgain() throws SQLException {
         try (MoveRig rig = new MoveRig(SCHEMA, TABLES)) {
             rig.start().fill();
             rig.old.alter(ADD);
 
             assertThat(rig.amend().forgetAmendment().awaitFault("log_behind").faults())
                     .hasSize(1);
+            assertThatThrownBy(rig.detach()::inspectReattach).hasMessageContaining("know nothing of");
         }
     }
 }

@@ -222,6 +222,11 @@ final class MoveRig implements AutoCloseable {
         await(_ -> holds.getAsBoolean());
     }
 
+    /** What {@code start} asks before it attaches the new store again. */
+    void inspectReattach() {
+        driver.requireFit(new Inspection.OfReattach(Fixtures.DATASET, store, move, amendment));
+    }
+
     MoveRig attachAgain() {
         added = added.withId(LayoutId.addedAt(epoch.next()));
         stage = MigrationOrders.Stage.MIRRORING;
@@ -354,7 +359,7 @@ final class MoveRig implements AutoCloseable {
         Inspection.Amended found =
                 driver.inspect(new Inspection.OfAmendment(store, slicing, layout, added, plan, false, move, amendment));
         added = found.layout();
-        amendment = new Amendment(Stamp.numberOf(amendment) + 1, found.structures());
+        amendment = new Amendment(found.follows() + 1, found.structures());
         return this;
     }
 
@@ -373,6 +378,13 @@ final class MoveRig implements AutoCloseable {
     /** Leaves every later step to the test. */
     void stopAgent() {
         agent.close();
+    }
+
+    /** With sessions of its own, since the store may have been replaced. */
+    void installNewStore() {
+        try (PostgresDriver afresh = new PostgresDriver()) {
+            afresh.openSide(orders, 0, false).install(orders, Rig.PATIENT);
+        }
     }
 
     boolean carryValues(boolean inOld) {

@@ -157,6 +157,40 @@ class RedefinitionTest {
     }
 
     @Test
+    void aRenamedEnumValueWhoseLabelIsUsedAgainIsNotTakenForAnAddedOne() throws SQLException {
+        String change =
+                "ALTER TYPE mood RENAME VALUE 'calm' TO 'still'; ALTER TYPE mood ADD VALUE 'calm' AFTER 'still'";
+        try (MoveRig rig = moving()) {
+            rig.old.alter(change);
+            assertThatThrownBy(rig::amend).hasMessageContaining("both added and renamed");
+            rig.next.getFirst().alter(change);
+            assertThat(rig.amend().faults()).isEmpty();
+            assertThat(rig.detach().attachAgain().fill().next.getFirst().texts("SELECT enum_range(NULL::mood)"))
+                    .containsExactly("{still,calm,wild}");
+        }
+    }
+
+    @Test
+    void aDiskThatStillHasADroppedPartitionSetsItAside() throws SQLException {
+        try (MoveRig rig = new MoveRig("""
+                CREATE TABLE logs (id integer PRIMARY KEY) PARTITION BY RANGE (id);
+                CREATE TABLE early PARTITION OF logs FOR VALUES FROM (0) TO (10);
+                CREATE TABLE late PARTITION OF logs FOR VALUES FROM (10) TO (20);
+                INSERT INTO logs VALUES (1), (11)""", Json.MAPPER.readTree("{\"logs\": [\"id\"]}"))) {
+            Database.Backup backup = rig.start().fill().backUp(rig.old);
+            rig.old.alter("DROP TABLE early");
+            assertThatThrownBy(rig::amend).hasMessageContaining("cannot be carried");
+            rig.next.getFirst().alter("DROP TABLE early");
+
+            assertThat(rig.amend().restore(backup).verify().faults()).isEmpty();
+            assertThat(rig.records()).containsOnlyKeys(List.of(List.of("11")));
+            assertThat(rig.old.texts("TABLE early")).containsExactly("1");
+            rig.old.alter("DELETE FROM early; DROP TABLE early");
+            assertThat(rig.detach().attachAgain().fill().faults()).isEmpty();
+        }
+    }
+
+    @Test
     void aStoreThatMissedSeveralAmendmentsOfAnEnumGoesThroughEach() throws SQLException {
         try (MoveRig rig = moving()) {
             Database.Backup backup = rig.backUp(rig.old);

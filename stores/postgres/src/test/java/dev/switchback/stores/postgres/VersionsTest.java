@@ -8,8 +8,10 @@ import dev.switchback.protocol.Version;
 import dev.switchback.protocol.data.DataReply;
 import dev.switchback.protocol.data.Operation;
 import dev.switchback.stores.api.StoreException;
+import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -49,6 +51,32 @@ class VersionsTest {
 
             assertThat(rig.reconnect().readmit().get("1").version()).isGreaterThan(lost);
             assertThat(deleteIfAt(rig, lost)).isInstanceOf(DataReply.Failed.class);
+        }
+    }
+
+    @Test
+    void aReadmitDealsWithTheNotesBeforeItHoldsAnyWriter() throws Exception {
+        try (Rig rig = Rig.ofCase(SPLIT).adopt()) {
+            String write = "UPDATE " + rig.orders().layout().tables().getFirst().name() + " SET name = 'by SQL'";
+            Version before = rig.patch("2", "{\"name\": \"early\"}").version();
+            rig.database.backUp().restore(write);
+            try (Connection writer = rig.reconnect().database.connectApplication()) {
+                writer.setAutoCommit(false);
+                Database.execute(writer, write + " WHERE id = 2");
+                CompletableFuture<Rig> readmit = CompletableFuture.supplyAsync(rig::readmit);
+                String waiting = "SELECT pid FROM pg_locks WHERE locktype = 'advisory' AND NOT granted"
+                        + " AND database = (SELECT oid FROM pg_database WHERE datname = current_database())";
+                while (!readmit.isDone() && rig.database.texts(waiting).isEmpty()) {
+                    Thread.onSpinWait();
+                }
+                List<String> left = rig.database.texts("SELECT parts FROM switchback_things.unfenced");
+                writer.commit();
+                readmit.join();
+
+                assertThat(left).containsExactly("{2}");
+            }
+            assertThat(List.of(rig.get("1"), rig.get("2")))
+                    .allSatisfy(record -> assertThat(record.version().epoch()).isGreaterThan(before.epoch()));
         }
     }
 

@@ -40,7 +40,8 @@ public record Changes(Session session, Names names) {
             @Nullable String now,
             @Nullable String make,
             @Nullable String unmake,
-            boolean unsettled) {
+            boolean unsettled,
+            boolean addedAndRenamed) {
         public FactKey key() {
             return new FactKey(holder, kind, name);
         }
@@ -131,6 +132,14 @@ public record Changes(Session session, Names names) {
                     "run verify, which enables them"));
         }
         return voided;
+    }
+
+    /** For one that {@code amend} can take back. That would carry every other change too, so it may need the operator. */
+    public Blocker ofALostAmendment(boolean shapeChanged) {
+        return Blocker.of(
+                "schema_changed",
+                "the controllers have yet to take back an amendment that their backup lacks",
+                !shapeChanged || hasOnlyGainedPartitionsInAMove() ? Remedies.AMENDED_UNASKED : "run amend");
     }
 
     private boolean hasOnlyGainedPartitionsInAMove() {

@@ -1,10 +1,8 @@
 package dev.switchback.stores.postgres.codegen;
 
 import com.zaxxer.hikari.HikariConfig;
-import dev.switchback.protocol.spec.StoreSpec;
 import dev.switchback.stores.api.StoreException;
 import dev.switchback.stores.postgres.catalog.DefaultSettings;
-import dev.switchback.stores.postgres.catalog.Inspector;
 import dev.switchback.stores.postgres.jdbc.Server;
 import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.sql.Names;
@@ -12,7 +10,6 @@ import dev.switchback.stores.postgres.sql.Scope;
 import dev.switchback.stores.postgres.sql.Sql;
 import java.time.Duration;
 import java.util.Collections;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -110,17 +107,10 @@ public record OwnZone(
         }
     }
 
-    /** Those of a store's shards, each once. */
-    public static List<String> ofShards(Inspector inspector, StoreSpec store, Names names) {
-        return inspector
-                .onEveryShard(
-                        store,
-                        (session, shard) ->
-                                read(session, names).wanted(inspector.servers().apply(store, shard)))
-                .stream()
-                .map(zone -> UTC.contains(zone) ? "UTC" : zone)
-                .distinct()
-                .toList();
+    /** That of the session's shard, with one name for UTC. */
+    public static String of(Session session, Server server, Names names) {
+        String zone = read(session, names).wanted(server);
+        return UTC.contains(zone) ? "UTC" : zone;
     }
 
     private static OwnZone read(Session session, Names names) {

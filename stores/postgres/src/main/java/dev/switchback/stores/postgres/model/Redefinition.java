@@ -88,6 +88,15 @@ public record Redefinition(
                 isNew);
     }
 
+    /** For a disk that still has the partition. Nothing tells whether it was dropped or archived, so its rows are kept. */
+    public Redefinition detachingIfDropped() {
+        if (!key.kind().equals("partition") || definition != null || make != null) {
+            return this;
+        }
+        String block = new Scope().with("partition", Sql.literal(key.name())).render("shard/changes#detach");
+        return new Redefinition(amendment, inOldStore, key, root, null, "DO " + Sql.literal(block) + ";", isNew);
+    }
+
     /** Its definition is an array. */
     private boolean isEnum() {
         return Objects.toString(definition, "").startsWith("{");

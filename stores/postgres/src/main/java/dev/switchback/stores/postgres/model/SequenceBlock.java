@@ -107,6 +107,11 @@ public record SequenceBlock(
         return states.stream().mapToLong(state -> state.span().last()).max().orElseThrow();
     }
 
+    /** The first of the new store's values, and the last that it must have room for. */
+    public List<Long> firstValues() {
+        return List.of(start, start + (FEWEST_VALUES - 1) * step * shards);
+    }
+
     public String onNewShard(int shard) {
         return "ALTER SEQUENCE " + name + " INCREMENT " + step * shards + " MINVALUE " + options.min() + " MAXVALUE "
                 + options.max() + " START " + (start + shard * step) + " RESTART CACHE " + options.cache() + ";";

@@ -2,6 +2,7 @@ package dev.switchback.stores.postgres.model;
 
 import dev.switchback.protocol.Json;
 import dev.switchback.protocol.ProblemException;
+import dev.switchback.stores.postgres.catalog.MappedTable;
 import dev.switchback.stores.postgres.catalog.Mapping;
 import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.sql.Names;
@@ -9,7 +10,10 @@ import dev.switchback.stores.postgres.sql.Scope;
 import dev.switchback.stores.postgres.sql.Sql;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,6 +48,10 @@ public record SequenceState(String name, Options options, Span span, long taken,
         public static List<Draw> all(Session session) {
             return session.records(withHolds().render("plan/survey#draws"), Draw.class);
         }
+
+        public boolean isPlainlyOf(String name) {
+            return sequence.equals(name) && holds != null;
+        }
     }
 
     public static SequenceState read(Session session, Names names, String name, List<Draw> draws, Mapping old) {
@@ -61,9 +69,7 @@ public record SequenceState(String name, Options options, Span span, long taken,
         List<String> stretches = skip.map(
                         each -> List.of("WHERE %1$s <= " + each.cap(), "WHERE %1$s > " + each.given()))
                 .orElse(List.of(""));
-        List<Draw> feeds = draws.stream()
-                .filter(draw -> draw.sequence().equals(name) && draw.holds() != null)
-                .toList();
+        List<Draw> feeds = draws.stream().filter(draw -> draw.isPlainlyOf(name)).toList();
         List<String> values = new ArrayList<>(List.of("SELECT last_value AS high FROM " + name));
         for (Draw feed : feeds) {
             stretches.forEach(stretch -> values.add(
@@ -101,22 +107,54 @@ public record SequenceState(String name, Options options, Span span, long taken,
         }
     }
 
-    /** A further table's record key refers to the root's, with or without a foreign key. */
-    private static List<Width> widths(Session session, List<Draw> feeds, Mapping old) {
-        List<Holder> holders = new ArrayList<>();
-        for (Draw feed : feeds) {
-            holders.add(new Holder(feed.table(), feed.column(), true));
-            int part = feed.table().equals(old.root().name()) ? old.root().key().indexOf(feed.column()) : -1;
-            if (part >= 0) {
-                old.tables()
-                        .forEach(table ->
-                                holders.add(new Holder(table.name(), table.key().get(part), false)));
-            }
-        }
-        return session.records(withHolds().render("plan/survey#widths"), Width.class, Json.text(holders));
+    /** What it gives out next, or would if its columns held nothing higher. */
+    public long next() {
+        return span.top() + options.increment();
     }
 
-    private record Holder(String relation, String name, boolean fed) {}
+    /** A column that takes its values. One that is not {@code fed} only refers to them. */
+    public record Holder(String relation, String name, boolean fed) {
+        /** For a query that begins with {@code holders}, and whose parameter is a list of these. */
+        public static Scope scope() {
+            return withHolds().with("holders", new Scope().render("plan/survey#holders"));
+        }
+
+        /** A record key refers to the old root's, with or without a foreign key. */
+        public static List<Holder> amongKeys(List<Draw> feeds, Mapping old, Map<String, List<String>> recordKeys) {
+            List<Holder> holders = new ArrayList<>();
+            for (Draw feed : feeds) {
+                int part = feed.table().equals(old.root().name())
+                        ? old.root().key().indexOf(feed.column())
+                        : -1;
+                recordKeys.forEach((table, key) -> {
+                    if (part >= 0 && part < key.size()) {
+                        holders.add(new Holder(table, key.get(part), false));
+                    }
+                });
+            }
+            return holders;
+        }
+
+        public static List<Holder> withFed(List<Draw> feeds, List<Holder> others) {
+            return Stream.concat(
+                            feeds.stream().map(feed -> new Holder(feed.table(), feed.column(), true)), others.stream())
+                    .toList();
+        }
+
+        public static List<Holder> in(Mapping old, List<Draw> feeds) {
+            return withFed(
+                    feeds,
+                    amongKeys(
+                            feeds,
+                            old,
+                            old.tables().stream().collect(Collectors.toMap(MappedTable::name, MappedTable::key))));
+        }
+    }
+
+    private static List<Width> widths(Session session, List<Draw> feeds, Mapping old) {
+        return session.records(
+                Holder.scope().render("plan/survey#widths"), Width.class, Json.text(Holder.in(old, feeds)));
+    }
 
     private static Scope withHolds() {
         return new Scope().with("holds", new Scope().render("plan/survey#holds"));

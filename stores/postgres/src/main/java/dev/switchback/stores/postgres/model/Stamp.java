@@ -3,6 +3,7 @@ package dev.switchback.stores.postgres.model;
 import dev.switchback.protocol.Blocker;
 import dev.switchback.protocol.Json;
 import dev.switchback.protocol.spec.Amendment;
+import dev.switchback.protocol.spec.MoveDesign;
 import dev.switchback.stores.api.StoreException;
 import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.sql.Names;
@@ -31,6 +32,14 @@ public record Stamp(int format, int amendment, boolean rulesOwed, boolean values
         return parse(session.texts(query(names)).getFirst(), names);
     }
 
+    /** That of a shard which takes part in this move. Any other's number is of an earlier migration. */
+    public static Stamp readIn(MoveDesign design, Session session, Names names) {
+        return Moving.read(session, names)
+                .filter(moving -> moving.structures().equals(design.structures()))
+                .map(_ -> read(session, names))
+                .orElse(FRESH);
+    }
+
     public static String query(Names names) {
         return scope(names).render("codegen/amend#stamp");
     }
@@ -49,7 +58,7 @@ public record Stamp(int format, int amendment, boolean rulesOwed, boolean values
                 false);
     }
 
-    /** Contract's functions keep the number, for controllers that are restored to before the amendment. */
+    /** Contract's functions, and their successors, keep the number, for controllers that are restored to before the amendment. */
     public Stamp atContract() {
         return new Stamp(FORMAT, amendment, false, false);
     }

@@ -28,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  * @param wholeRows the fields that travel as a further table's own rows, with their columns; see {@code RecordForm}
  * @param definitions those of the old store from which all this was made
  * @param leastEpoch no version is shown with an earlier one, since a table was rewritten; 0 in a design that gives none
+ * @param demands null in an earlier release's design
  */
 public record Transplant(
         int format,
@@ -43,7 +44,8 @@ public record Transplant(
         List<Sequence> sequences,
         Map<String, String> wholeRows,
         List<PlannedFact> definitions,
-        long leastEpoch) {
+        long leastEpoch,
+        @Nullable Demands demands) {
 
     public static final int FORMAT = 2;
 
@@ -55,6 +57,14 @@ public record Transplant(
 
     /** A setting that is {@code on} while a record from the other store is being stored. */
     public static final String LANDING = "switchback.landing";
+
+    /**
+     * What must be alike in the databases of both stores, also in one that replaces the planned one.
+     *
+     * @param sortedKeys key columns that sort by the database's default collation
+     * @param settings those that the tables' defaults, rules and functions can read
+     */
+    public record Demands(List<String> sortedKeys, List<String> settings) {}
 
     /**
      * A secondary index.
@@ -112,6 +122,7 @@ public record Transplant(
                 sequences,
                 wholeRows,
                 definitions,
-                leastEpoch);
+                leastEpoch,
+                demands);
     }
 }

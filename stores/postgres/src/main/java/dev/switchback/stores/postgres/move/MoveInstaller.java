@@ -19,6 +19,7 @@ import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.model.Alteration;
 import dev.switchback.stores.postgres.model.Expansion;
 import dev.switchback.stores.postgres.model.Installed;
+import dev.switchback.stores.postgres.model.KeptAmendment;
 import dev.switchback.stores.postgres.model.Move;
 import dev.switchback.stores.postgres.model.Moving;
 import dev.switchback.stores.postgres.model.Stamp;
@@ -205,7 +206,8 @@ record MoveInstaller(Site site, Move move, LockAttempt attempt) {
                     .in(move);
             blueprint.createFunctions(session);
             CodeSwap code = new CodeSwap(site.names());
-            session.commit(code.activate(blueprint) + firstStamp().statements(site.names()) + code.seal() + "\n"
+            session.commit(code.activate(blueprint) + firstStamp().statements(site.names())
+                    + KeptAmendment.statement(move, site.names()) + code.seal() + "\n"
                     + scope.render("shard/shard#unlog_boot") + "\n" + scope.render("shard/shard#unlog_writers"));
         }
     }

@@ -13,6 +13,7 @@ import dev.switchback.stores.postgres.codegen.Changes;
 import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.model.Fingerprint;
 import dev.switchback.stores.postgres.model.Installed;
+import dev.switchback.stores.postgres.model.KeptAmendment;
 import dev.switchback.stores.postgres.model.Move;
 import dev.switchback.stores.postgres.model.Moving;
 import dev.switchback.stores.postgres.model.Stamp;
@@ -113,16 +114,14 @@ record MoveLooker(Site site, Move move, int link) {
                                     Flagged.faults(
                                             seen.misfits(),
                                             seen.differences(),
-                                            new Changes(session, site.names())
-                                                    .fault(
-                                                            stamp,
-                                                            move.amendment(),
-                                                            seen.shapeChanged(),
-                                                            seen.disabledTriggers(),
-                                                            voided(
-                                                                    seen.verdictFingerprint(),
-                                                                    own,
-                                                                    Fingerprint.parse(oldFingerprint))))),
+                                            fault(
+                                                    session,
+                                                    seen,
+                                                    stamp,
+                                                    voided(
+                                                            seen.verdictFingerprint(),
+                                                            own,
+                                                            Fingerprint.parse(oldFingerprint))))),
                             cutOver ? contractBlockers(session, moving.get()) : List.of()),
                     seen.writers(),
                     seen.copied() ? seen.copiedRecords() : Math.max(seen.totalRecords(), seen.copiedRecords()),
@@ -137,6 +136,14 @@ record MoveLooker(Site site, Move move, int link) {
                                     && new Unamended(session, site.names(), orders.layout(), move.layout())
                                             .holdsUpAnUpgradeOf(stamp))));
         }
+    }
+
+    private Optional<Blocker> fault(Session session, Seen seen, Stamp stamp, Optional<Blocker> voided) {
+        Changes changes = new Changes(session, site.names());
+        return stamp.aheadOf(move.amendment())
+                .flatMap(_ -> KeptAmendment.toTakeBack(session, site.names(), move.layout(), move.amendment()))
+                .map(_ -> changes.ofALostAmendment(seen.shapeChanged()))
+                .or(() -> changes.fault(stamp, move.amendment(), seen.shapeChanged(), seen.disabledTriggers(), voided));
     }
 
     private Held held(Session session, LookStart start) {

@@ -27,9 +27,14 @@ import dev.switchback.stores.postgres.sql.Scope;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 
-/** One end of a link, on one PostgreSQL server. */
-public record PostgresSide(Site site, Move move, int link) implements Side {
+/**
+ * One end of a link, on one PostgreSQL server.
+ *
+ * @param newShardCheck fails unless the link's new shard may be given the move's tables
+ */
+public record PostgresSide(Site site, Move move, int link, Consumer<DatasetOrders> newShardCheck) implements Side {
     /** All links of a move begin at the same moment, and on a small machine would together leave no processor for the clients. */
     private static final WorkQueue INSTALLS =
             new WorkQueue(Math.max(1, Runtime.getRuntime().availableProcessors() / 4), Duration.ofSeconds(5));
@@ -72,7 +77,12 @@ public record PostgresSide(Site site, Move move, int link) implements Side {
 
     @Override
     public void install(DatasetOrders orders, LockAttempt attempt) {
-        INSTALLS.inTurn(() -> new MoveInstaller(site, asOrdered(orders), attempt).install(orders));
+        INSTALLS.inTurn(() -> {
+            if (!move.isOld()) {
+                newShardCheck.accept(orders);
+            }
+            new MoveInstaller(site, asOrdered(orders), attempt).install(orders);
+        });
     }
 
     @Override

@@ -24,6 +24,7 @@ import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.model.Alteration;
 import dev.switchback.stores.postgres.model.Alteration.AddedColumn;
 import dev.switchback.stores.postgres.model.Installed;
+import dev.switchback.stores.postgres.model.KeptAmendment;
 import dev.switchback.stores.postgres.model.Move;
 import dev.switchback.stores.postgres.model.Stamp;
 import dev.switchback.stores.postgres.shard.PlanCheck;
@@ -33,14 +34,44 @@ import dev.switchback.stores.postgres.sql.Names;
 import dev.switchback.stores.postgres.sql.Refusals;
 import dev.switchback.stores.postgres.sql.Scope;
 import dev.switchback.stores.postgres.sql.Sql;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.BiFunction;
+import java.util.stream.Stream;
 
 /** Works out an amendment, and tries it on the first shard of each store in a transaction that is rolled back. */
 public record Amender(Inspector inspector, Inspection.OfAmendment request) {
+    private static final String TAKEN_BACK = "the stores had an amendment that the controllers' backup lacked";
 
     public Inspection.Amended inspect() {
+        return lostAmendment()
+                .map(lost -> new Amender(inspector, request.after(lost)).workOut(List.of(TAKEN_BACK)))
+                .orElseGet(() -> workOut(List.of()));
+    }
+
+    /** The latest that a move's stores have and the controllers lack. */
+    private Optional<Amendment> lostAmendment() {
+        MoveOrders move = request.move();
+        if (move == null) {
+            return Optional.empty();
+        }
+        return Stream.of(request.store(), move.store())
+                .flatMap(
+                        store -> inspector.onEveryShard(store, (session, _) -> lostAmendmentIn(session, move)).stream())
+                .flatMap(Optional::stream)
+                .max(Comparator.comparingInt(Amendment::number));
+    }
+
+    private Optional<Amendment> lostAmendmentIn(Session session, MoveOrders move) {
+        return Stamp.readIn(move.design(), session, names())
+                .aheadOf(request.earlier())
+                .map(ahead -> KeptAmendment.toTakeBack(session, names(), request.next(), request.earlier())
+                        .orElseThrow(() -> new ProblemException(Problem.refused(List.of(ahead)))));
+    }
+
+    private Inspection.Amended workOut(List<String> alreadyFound) {
         AlterationSurvey survey = AlterationSurvey.of(inspector, request);
         Alteration alteration = survey.alteration();
         MoveOrders move = request.move();
@@ -56,7 +87,11 @@ public record Amender(Inspector inspector, Inspection.OfAmendment request) {
                 move == null
                         ? this::checkInOneDatabase
                         : (session, blueprint) -> checkNewStore(session, blueprint, survey));
-        return new Inspection.Amended(next, Json.text(alteration), survey.changes());
+        return new Inspection.Amended(
+                next,
+                Json.text(alteration),
+                Stream.concat(alreadyFound.stream(), survey.changes().stream()).toList(),
+                Stamp.numberOf(request.earlier()));
     }
 
     /** Runs the check on the amended tables. */

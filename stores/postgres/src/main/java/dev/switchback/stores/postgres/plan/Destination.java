@@ -24,6 +24,7 @@ import dev.switchback.stores.postgres.model.Expansion;
 import dev.switchback.stores.postgres.model.Installed;
 import dev.switchback.stores.postgres.model.SequenceBlock;
 import dev.switchback.stores.postgres.model.SequenceState;
+import dev.switchback.stores.postgres.model.SequenceState.Holder;
 import dev.switchback.stores.postgres.model.Transplant;
 import dev.switchback.stores.postgres.model.TriggerGuard;
 import dev.switchback.stores.postgres.shard.Installer;
@@ -106,7 +107,8 @@ record Destination(
                 .filter(each -> each.partOf() == null)
                 .toList();
         TriggerGuard triggers = TriggerGuard.of(definitions, tables, attachments);
-        NewRules rules = new NewRules(slicing, recordKeys, planned.keySet(), blocks, SequenceState.Draw.all(session));
+        List<SequenceState.Draw> draws = SequenceState.Draw.all(session);
+        NewRules rules = new NewRules(slicing, recordKeys, planned.keySet(), blocks, draws);
         definitions.restoreSearchPath();
         rules.check(attachments, refusals, remarks);
         Safeguards.of(session, origin.mapping(), origin.doomed(), planned.keySet())
@@ -120,7 +122,14 @@ record Destination(
         run(Sql.script(additions)
                 + Sql.lines(blocks, block -> block.onNewShard(0))
                 + Sql.lines(origin.cargo().afterCopy(), Attachment::sql));
-        run("SAVEPOINT contract;" + Sql.script(atContract) + "ROLLBACK TO contract");
+        run("SAVEPOINT contract;" + Sql.script(atContract));
+        new BlockFit(session, origin.sequences(), blocks)
+                .require(sequence -> Holder.withFed(
+                        draws.stream()
+                                .filter(draw -> draw.isPlainlyOf(sequence.name()))
+                                .toList(),
+                        Holder.amongKeys(sequence.feeds(), origin.mapping(), recordKeys)));
+        run("ROLLBACK TO contract");
         Blueprint blueprint = land(samples, next, planned, Names.of(scratch));
         return new Outcome(
                 unpacker.missing(),

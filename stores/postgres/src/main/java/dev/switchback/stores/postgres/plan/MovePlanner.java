@@ -28,7 +28,6 @@ import dev.switchback.stores.postgres.sql.Remarks;
 import dev.switchback.stores.postgres.sql.Scope;
 import dev.switchback.stores.postgres.sql.Sql;
 import java.util.Collections;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -77,14 +76,16 @@ public record MovePlanner(Inspector inspector, Inspection.OfPlan request, StoreS
         Origin origin = origins.getFirst();
         Remarks remarks = new Remarks();
         origins.forEach(each -> remarks.addAll(each.remarks()));
-        List<DatabaseTraits> databases = inspector.onEveryShard(target, (session, _) -> {
+        inspector.onEveryShard(target, (session, shard) -> {
             DatasetCheck.requireFitServer(session);
-            return DatabaseTraits.read(session);
+            return shard;
         });
         Refusals refusals = new Refusals();
-        compareDatabases(origins, databases, refusals, remarks);
-        ReadSettings.requireSameZone(inspector, store, target, Names.of(plan.dataset()), refusals);
-        ReadSettings.by(origin.fingerprints().values()).requireAlike(inspector, store, target, refusals);
+        Names names = Names.of(plan.dataset());
+        List<Surroundings> inOld = Surroundings.ofEveryShard(inspector, store, names, settingsOf(origin));
+        List<Surroundings> inNew = Surroundings.ofEveryShard(inspector, target, names, settingsOf(origin));
+        Surroundings.compareDatabases(inOld, inNew, origin.sortedKeys(), refusals, remarks);
+        Surroundings.compareSettings(inOld, inNew, refusals);
         requireHistories(origin, refusals);
         warnOfComputedNames(origin, remarks);
         List<SequenceBlock> blocks = IntStream.range(0, origin.sequences().size())
@@ -96,7 +97,23 @@ public record MovePlanner(Inspector inspector, Inspection.OfPlan request, StoreS
                                 .stream())
                 .toList();
         refusals.throwIfAny();
-        return new Groundwork(request, slicing, origins, databases, blocks, remarks);
+        // After cutover the old store is given each new value too.
+        inspector.onShard(store, 0, (session, shard) -> {
+            new BlockFit(session.begin(""), origin.sequences(), blocks)
+                    .require(sequence -> SequenceState.Holder.in(origin.mapping(), sequence.feeds()));
+            return shard;
+        });
+        return new Groundwork(
+                request,
+                slicing,
+                origins,
+                inNew.stream().map(Surroundings::database).toList(),
+                blocks,
+                remarks);
+    }
+
+    private static ReadSettings settingsOf(Origin origin) {
+        return ReadSettings.by(origin.fingerprints().values());
     }
 
     public PlanPreview preview() {
@@ -212,75 +229,6 @@ public record MovePlanner(Inspector inspector, Inspection.OfPlan request, StoreS
         }
     }
 
-    private void compareDatabases(
-            List<Origin> origins, List<DatabaseTraits> databases, Refusals refusals, Remarks remarks) {
-        Map<String, String> seen = new HashMap<>();
-        for (int shard = 0; shard < origins.size(); shard++) {
-            seen.put(origins.get(shard).database().identity(), request.store().shardName(shard));
-        }
-        for (int shard = 0; shard < databases.size(); shard++) {
-            String name = target.shardName(shard);
-            DatabaseTraits next = databases.get(shard);
-            String twin = seen.putIfAbsent(next.identity(), name);
-            if (twin != null) {
-                refusals.add(
-                        "same_database",
-                        name + " is the same database as " + twin,
-                        "give each new shard a database of its own");
-            }
-            List<String> keys = origins.getFirst().sortedKeys();
-            origins.stream()
-                    .map(Origin::database)
-                    .filter(old -> !old.encoding().equals(next.encoding())
-                            || !old.collation().equals(next.collation())
-                            || !old.collationVersion().equals(next.collationVersion())
-                            || !old.ordering().equals(next.ordering()))
-                    .findFirst()
-                    .ifPresent(old -> explainDifference(name, old, next, keys, refusals, remarks));
-        }
-    }
-
-    private static void explainDifference(
-            String shard,
-            DatabaseTraits old,
-            DatabaseTraits next,
-            List<String> keys,
-            Refusals refusals,
-            Remarks remarks) {
-        String collations = shard + " sorts text by " + next.collation() + ", and the old store by " + old.collation();
-        if (!old.encoding().equals(next.encoding())) {
-            refusals.add(
-                    "unfit_server",
-                    shard + " has the encoding " + next.encoding() + ", and the old store " + old.encoding(),
-                    "create its database with ENCODING " + Sql.literal(old.encoding()));
-        } else if (old.collation().equals(next.collation())
-                && !old.ordering().equals(next.ordering())
-                && !keys.isEmpty()) {
-            refusals.add(
-                    "unfit_server",
-                    shard + " has a version of the collation " + next.collation()
-                            + " that sorts otherwise than the old store's, so the key " + String.join(", ", keys)
-                            + " would not have the same order in both",
-                    "use the same library in both stores, or first give the key COLLATE \"C\"");
-        } else if (old.collation().equals(next.collation())) {
-            remarks.warn(
-                    "collation",
-                    shard + " has version " + next.collationVersion() + " of the collation " + next.collation()
-                            + ", and the old store " + old.collationVersion() + ", so some text may sort differently",
-                    "use the same library in both stores if keys are text");
-        } else if (keys.isEmpty()) {
-            remarks.warn(
-                    "collation",
-                    collations + ", so queries may order and compare text differently",
-                    "create its database with the same locale if that matters");
-        } else {
-            refusals.add(
-                    "unfit_server",
-                    collations + ", so the key " + String.join(", ", keys) + " would not have the same order in both",
-                    "create its database with the same locale");
-        }
-    }
-
     /** Records of different old shards are tried together only if they will share a shard, where they could collide. */
     private List<Origin.Sample> samples(Slicing slicing, Origin origin) {
         Names names = Names.of(request.plan().dataset());
@@ -315,7 +263,8 @@ public record MovePlanner(Inspector inspector, Inspection.OfPlan request, StoreS
                 Collections.max(inspector.onEveryShard(
                         request.store(),
                         (session, _) ->
-                                LeastEpoch.of(session, Names.of(request.plan().dataset())))));
+                                LeastEpoch.of(session, Names.of(request.plan().dataset())))),
+                new Transplant.Demands(origin.sortedKeys(), settingsOf(origin).names()));
     }
 
     /** The rehearsal knows which tables the new layout keeps whole, and the old store how it spells their types. */

@@ -5,7 +5,6 @@ import dev.switchback.protocol.spec.Layout;
 import dev.switchback.protocol.spec.Slicing;
 import dev.switchback.protocol.spec.TableSpec;
 import dev.switchback.stores.postgres.catalog.Attachment;
-import dev.switchback.stores.postgres.catalog.DatabaseTraits;
 import dev.switchback.stores.postgres.catalog.Definition;
 import dev.switchback.stores.postgres.catalog.Definitions;
 import dev.switchback.stores.postgres.catalog.Doomed;
@@ -44,7 +43,6 @@ import java.util.stream.Stream;
  * @param sortedKeys key columns that sort by the database's default collation
  */
 record Origin(
-        DatabaseTraits database,
         List<Column> keyColumns,
         Mapping mapping,
         List<Field> fields,
@@ -119,7 +117,6 @@ record Origin(
                 .filter(table -> !old.wholeFieldsWithout(doomed).contains(table.field()))
                 .forEach(table -> warnOfJson(session, table, remarks));
         return new Origin(
-                DatabaseTraits.read(session),
                 keyColumns,
                 old,
                 fields,

@@ -1,8 +1,7 @@
 package dev.switchback.stores.postgres.plan;
 
-import dev.switchback.protocol.spec.StoreSpec;
-import dev.switchback.stores.postgres.catalog.Inspector;
 import dev.switchback.stores.postgres.codegen.OwnZone;
+import dev.switchback.stores.postgres.jdbc.Server;
 import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.sql.Names;
 import dev.switchback.stores.postgres.sql.Refusals;
@@ -30,7 +29,7 @@ record ReadSettings(List<String> names) {
     private static final List<String> ALWAYS = List.of("DateStyle", "search_path");
 
     /** {@code holder} is what ALTER must name to change it. */
-    private record Value(String name, String value, String holder) {
+    record Value(String name, String value, String holder) {
         String statement(String wanted) {
             return "ALTER " + holder + " SET " + name + " = "
                     + (name.equals("search_path") && !wanted.isEmpty() ? wanted : Sql.literal(wanted));
@@ -43,6 +42,9 @@ record ReadSettings(List<String> names) {
                     : value.equals(other);
         }
     }
+
+    /** One shard's. */
+    record Held(String shard, Value zone, List<Value> values) {}
 
     static ReadSettings by(Collection<String> definitions) {
         String sql = String.join(";", definitions);
@@ -58,25 +60,31 @@ record ReadSettings(List<String> names) {
                 .toList());
     }
 
+    /** The driver names a session's zone, so that is found in another way. */
+    Held heldBy(String shard, Session session, Server server, Names dataset) {
+        Value zone = new ReadSettings(List.of("timezone")).valuesIn(session).getFirst();
+        return new Held(
+                shard, new Value(zone.name(), OwnZone.of(session, server, dataset), zone.holder()), valuesIn(session));
+    }
+
     /** Where the old shards differ among themselves, as in a shard's own number, a new one may have any value. */
-    void requireAlike(Inspector inspector, StoreSpec old, StoreSpec next, Refusals refusals) {
-        List<List<Value>> inOld = inspector.onEveryShard(old, (session, _) -> valuesIn(session));
-        List<List<Value>> inNew = inspector.onEveryShard(next, (session, _) -> valuesIn(session));
-        for (int i = 0; i < names.size(); i++) {
+    static void requireAlike(List<Held> inOld, List<Held> inNew, Refusals refusals) {
+        requireSameZone(inOld, inNew, refusals);
+        for (int i = 0; i < inOld.getFirst().values().size(); i++) {
             int place = i;
             List<String> wanted = inOld.stream()
-                    .map(shard -> shard.get(place).value())
+                    .map(shard -> shard.values().get(place).value())
                     .distinct()
                     .toList();
-            for (int shard = 0; shard < inNew.size(); shard++) {
-                Value held = inNew.get(shard).get(place);
+            for (Held shard : inNew) {
+                Value held = shard.values().get(place);
                 if (wanted.size() == 1
                         ? !held.is(wanted.getFirst())
                         : held.value().isEmpty()) {
                     refusals.add(
                             "unfit_server",
                             "the tables' defaults, rules or functions can read " + held.name() + ", which is "
-                                    + Sql.literal(held.value()) + " on " + next.shardName(shard) + " and "
+                                    + Sql.literal(held.value()) + " on " + shard.shard() + " and "
                                     + Sql.literal(wanted.getFirst()) + " in the old store",
                             "run there: " + held.statement(wanted.getFirst()));
                 }
@@ -84,17 +92,12 @@ record ReadSettings(List<String> names) {
         }
     }
 
-    /** The driver names a session's zone, so that is found in another way. */
-    static void requireSameZone(Inspector inspector, StoreSpec old, StoreSpec next, Names dataset, Refusals refusals) {
-        List<String> wanted = OwnZone.ofShards(inspector, old, dataset);
-        List<String> held = OwnZone.ofShards(inspector, next, dataset);
+    private static void requireSameZone(List<Held> inOld, List<Held> inNew, Refusals refusals) {
+        List<String> wanted = zonesOf(inOld);
+        List<String> held = zonesOf(inNew);
         if (!wanted.containsAll(held)) {
-            ReadSettings zone = new ReadSettings(List.of("timezone"));
-            inspector
-                    .onEveryShard(
-                            next,
-                            (session, _) -> zone.valuesIn(session).getFirst().statement(wanted.getFirst()))
-                    .stream()
+            inNew.stream()
+                    .map(shard -> shard.zone().statement(wanted.getFirst()))
                     .distinct()
                     .forEach(statement -> refusals.add(
                             "unfit_server",
@@ -103,6 +106,10 @@ record ReadSettings(List<String> names) {
                                     + ", so from cutover current_date, or a time with no offset, would mean another moment",
                             "run in the new store: " + statement));
         }
+    }
+
+    private static List<String> zonesOf(List<Held> shards) {
+        return shards.stream().map(shard -> shard.zone().value()).distinct().toList();
     }
 
     private List<Value> valuesIn(Session session) {

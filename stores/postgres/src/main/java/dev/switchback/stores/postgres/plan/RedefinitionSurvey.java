@@ -112,6 +112,9 @@ final class RedefinitionSurvey {
         if (inOldStore || hasPlaceIn(true, change)) {
             requireABlock(change);
         }
+        if (change.addedAndRenamed()) {
+            requireMadeEverywhere(change);
+        }
         give(inOldStore, change, isExcused(change) ? AS_IT_IS : statementFor(change, inOldStore));
         if (request.move() == null) {
             takeInOneStore(change);
@@ -127,6 +130,18 @@ final class RedefinitionSurvey {
             rebuild(change);
         } else if (!isExcused(change)) {
             give(!inOldStore, change, statementFor(change, inOldStore));
+        }
+    }
+
+    /** Which of an enum's values were renamed is told by their OIDs, whose order a dump does not keep. That is too little to relabel rows by. */
+    private void requireMadeEverywhere(Redefined change) {
+        if (shards.stream()
+                .filter(shard -> shard.agreed().contains(change.key()))
+                .anyMatch(shard -> shard.changes().stream().map(Redefined::key).noneMatch(change.key()::equals))) {
+            refusals.add(
+                    "cannot_amend",
+                    change.key().label() + " cannot be carried: its values were both added and renamed",
+                    "make the same change on every shard of both layouts and run amend again");
         }
     }
 

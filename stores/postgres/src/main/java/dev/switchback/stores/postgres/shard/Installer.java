@@ -107,6 +107,7 @@ public final class Installer {
         if (!installed.admitted()) {
             // After the readmit, nothing would show that an earlier release's feed is of another run.
             FeedFormat.upgradeIfThere(site);
+            restampAhead();
             // Traffic must not wait for a change of structure that may be held up.
             raiseFences(installed, "");
             installed = site.installed().orElseThrow();
@@ -221,13 +222,14 @@ public final class Installer {
                                 new Changes(session, site.names())
                                         .droppedDefaults(installed.tables().getFirst())),
                         List.of());
+                String amended = Stamp.read(session, site.names()).atContract().statements(site.names());
                 code.prepare(session, blueprint);
                 site.commitSwap(
                         session,
                         installed.tables(),
                         LockMode.WRITERS,
                         attempt,
-                        code.activate(blueprint) + code.dropOld() + code.seal());
+                        code.activate(blueprint) + amended + code.dropOld() + code.seal());
             }
         });
     }
@@ -397,6 +399,20 @@ public final class Installer {
         });
     }
 
+    /** In short transactions, since the admission holds every writer while it deals with the notes that are left. */
+    private void restampAhead() {
+        try (Session session = site.server().background()) {
+            if (!session.isTrue("SELECT to_regproc(?) IS NOT NULL", site.names().code() + ".restamp_ahead")) {
+                return;
+            }
+            String some = admission().render("codegen/unfenced#restamp_ahead");
+            String after = "{}";
+            while (after != null) {
+                after = session.texts(some, after).getFirst();
+            }
+        }
+    }
+
     private void raiseFences(Installed installed, String then) {
         site.stepFrom(installed, List.of(), LockMode.WRITERS, session -> {
             LockAttempt locks = installed.admitted() ? attempt : attempt.insisting();
@@ -404,17 +420,21 @@ public final class Installer {
         });
     }
 
+    private Scope admission() {
+        return scope.with(
+                        "epochs",
+                        Sql.list(orders.routes(), route -> route.epoch().toString()))
+                .with("boot", orders.boot() == null ? "NULL" : Sql.literal(orders.boot()));
+    }
+
     private String fences() {
         MigrationOrders migration = dataset.migration();
         boolean close = migration != null
                 && (migration.closeNewTables() || migration.stage() == MigrationOrders.Stage.DISCARDING);
-        return scope.with(
-                        "epochs",
-                        Sql.list(orders.routes(), route -> route.epoch().toString()))
+        return admission()
                 .with(
                         "authorities",
                         Sql.list(orders.routes(), route -> route.authority().toString()))
-                .with("boot", orders.boot() == null ? "NULL" : Sql.literal(orders.boot()))
                 .with("close", close)
                 .fill("\nSELECT ${code}.raise_fences(ARRAY[${epochs}], ARRAY[${authorities}], ${boot}, ${close});");
     }

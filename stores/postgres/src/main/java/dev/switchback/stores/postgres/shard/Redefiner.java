@@ -58,6 +58,12 @@ public record Redefiner(Names names, List<Redefinition> wanted) {
                         .toList());
     }
 
+    /** For carrying out a move's amendment, which is made only once every shard has dropped a partition. */
+    Redefiner detachingDroppedPartitions() {
+        return new Redefiner(
+                names, wanted.stream().map(Redefinition::detachingIfDropped).toList());
+    }
+
     void giveObjects(Site site, Installed installed) {
         if (wanted.stream().anyMatch(Redefiner::comesFirst)) {
             site.stepFrom(installed, List.of(), LockMode.WRITERS, session -> {

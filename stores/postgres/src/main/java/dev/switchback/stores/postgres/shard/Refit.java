@@ -20,6 +20,7 @@ import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.model.Alteration;
 import dev.switchback.stores.postgres.model.Alteration.AddedColumn;
 import dev.switchback.stores.postgres.model.Installed;
+import dev.switchback.stores.postgres.model.KeptAmendment;
 import dev.switchback.stores.postgres.model.Move;
 import dev.switchback.stores.postgres.model.Moving;
 import dev.switchback.stores.postgres.model.Stamp;
@@ -74,7 +75,8 @@ public record Refit(
             }
             missing = missingColumns(session);
         }
-        Redefiner redefiner = Redefiner.of(site.names(), Alteration.of(amendment), isInOldStore());
+        Redefiner asAmended = Redefiner.of(site.names(), Alteration.of(amendment), isInOldStore());
+        Redefiner redefiner = move == null ? asAmended : asAmended.detachingDroppedPartitions();
         if (stamp.lacks(amendment)) {
             redefiner.giveObjects(site, installed);
         }
@@ -144,6 +146,7 @@ public record Refit(
                 + Stamp.of(amendment, !isInOldStore())
                         .owingValues(!owed.isEmpty())
                         .statements(site.names())
+                + KeptAmendment.statement(move, site.names())
                 + code.dropOld()
                 + code.seal());
     }

@@ -16,6 +16,9 @@ END $switchback$;
 -- name: amendment
 CREATE OR REPLACE FUNCTION ${code}.amendment() RETURNS integer LANGUAGE sql STABLE AS 'SELECT ${number}';
 
+-- name: kept
+SELECT description FROM pg_description WHERE objoid = to_regprocedure(?) AND classoid = 'pg_proc'::regclass
+
 -- name: shape_changed
 SELECT shape IS DISTINCT FROM ${code}.shape() FROM ${state}.state
 

@@ -121,7 +121,9 @@ BEGIN
   WHERE token = _boot AND started_at = pg_postmaster_start_time() AND NOT admitted;
   IF FOUND THEN
     -- A note with no run is only an upgrade's suspicion, and an upgrade must leave the versions that clients hold.
-    PERFORM ${code}.restamp(parts) FROM ${state}.unfenced WHERE run IS NOT NULL;
+    PERFORM ${code}.restamp(array_agg(part ORDER BY place, nth))
+    FROM (SELECT parts, row_number() OVER () AS place FROM ${state}.unfenced WHERE run IS NOT NULL) noted, unnest(parts) WITH ORDINALITY p(part, nth)
+    GROUP BY place / 2000;
     DELETE FROM ${state}.unfenced;
     PERFORM ${code}.raise_least_epoch((SELECT min(epoch) FROM ${state}.fences));
   END IF;

@@ -56,6 +56,32 @@ BEGIN
   ON CONFLICT (parts) DO UPDATE SET run = excluded.run;
 END $switchback$;
 
+-- Does ahead of an admission what that would do while it holds every writer, to the next few notes. It waits for no row, and a
+-- record that is written meanwhile is noted afresh. Gives the last note that it has looked at, or null at the end.
+CREATE FUNCTION ${code}.restamp_ahead(_epochs bigint[], _boot text, _after text[]) RETURNS text[] LANGUAGE plpgsql ${pinned} AS $switchback$
+#variable_conflict use_column
+DECLARE
+  _last text[];
+BEGIN
+  IF NOT EXISTS (SELECT FROM ${state}.boot WHERE token = _boot AND started_at = pg_postmaster_start_time() AND NOT admitted) THEN
+    RETURN NULL;
+  END IF;
+  WITH next AS MATERIALIZED (
+    SELECT ctid AS note, parts FROM ${state}.unfenced WHERE parts > _after AND run IS NOT NULL ORDER BY parts LIMIT 2000 FOR UPDATE SKIP LOCKED),
+  free AS MATERIALIZED (
+    SELECT note, v.version, greatest(_epochs[f.slice + 1], f.epoch) AS admitting
+    FROM next, unnest(${code}.keys_of(parts)) k, LATERAL (SELECT slice, epoch FROM ${state}.fences WHERE slice = ${sliceOfK} OFFSET 0) f,
+         LATERAL (SELECT ctid AS version FROM ${state}.versions t WHERE ${versionMatches} FOR NO KEY UPDATE SKIP LOCKED) v),
+  stamped AS (
+    UPDATE ${state}.versions t SET epoch = admitting, counter = t.counter + 1 FROM free WHERE t.ctid = free.version AND t.epoch < admitting RETURNING note),
+  forgotten AS (DELETE FROM ${state}.unfenced WHERE ctid = ANY (ARRAY(TABLE stamped)))
+  SELECT max(parts) INTO _last FROM next;
+  RETURN _last;
+END $switchback$;
+
+-- name: restamp_ahead
+SELECT ${code}.restamp_ahead(ARRAY[${epochs}], ${boot}, ?::text[])::text
+
 -- name: unadmitted
 NOT EXISTS (SELECT FROM ${state}.boot WHERE only_row AND admitted AND started_at OPERATOR(pg_catalog.=) pg_catalog.pg_postmaster_start_time() AND ${state}.is_at_home(token))
 

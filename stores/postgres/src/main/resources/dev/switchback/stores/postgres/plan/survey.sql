@@ -68,16 +68,44 @@ CASE coalesce(nullif(t.typbasetype, 0), t.oid)
   WHEN 'numeric'::regtype THEN least(9223372036854775807, 10::numeric ^ (
     SELECT (m >> 16) - (m & 65535) FROM (SELECT nullif(greatest(a.atttypmod, t.typtypmod), -1) - 4) given(m)) - 1)::bigint END
 
--- name: widths
--- Of these columns, and of all that refer to them through any number of foreign keys.
+-- name: holders
+-- These columns, and all that refer to them through any number of foreign keys.
 WITH RECURSIVE holder(relation, place, fed) AS (
   SELECT attrelid, attnum, fed FROM json_to_recordset(?::json) given(relation regclass, name name, fed boolean)
   JOIN pg_attribute ON (attrelid, attname) = (relation, name)
   UNION
   SELECT conrelid, conkey[array_position(confkey, place)], false FROM holder JOIN pg_constraint ON confrelid = relation AND place = ANY (confkey))
+
+-- name: widths
+${holders}
 SELECT format('%s.%I', relation::regclass, attname) AS label, holds, fed
 FROM holder JOIN pg_attribute a ON (attrelid, attnum) = (relation, place) JOIN pg_type t ON t.oid = atttypid, LATERAL (SELECT ${holds} AS holds) h
 WHERE holds IS NOT NULL ORDER BY 1
+
+-- name: checks_of_holders
+-- The checks that read nothing but such a column. A domain's are made by the cast.
+${holders}
+SELECT DISTINCT rule.label, quote_ident(attname) AS column, rule.type, rule.condition
+FROM holder JOIN pg_attribute a ON (attrelid, attnum) = (relation, place) JOIN pg_type t ON t.oid = atttypid, LATERAL (
+  SELECT format('the check %I of %s', conname, (pg_identify_object('pg_class'::regclass, relation, 0)).identity), format_type(atttypid, atttypmod), pg_get_expr(conbin, conrelid)
+  FROM pg_constraint WHERE conrelid = relation AND contype = 'c' AND conkey = ARRAY[place]
+  UNION ALL
+  SELECT 'the domain ' || format_type(atttypid, NULL), format_type(atttypid, NULL), 'true' WHERE t.typtype = 'd') rule(label, type, condition)
+WHERE ${holds} IS NOT NULL ORDER BY 1
+
+-- name: without_a_partition
+-- The tables with a level of ranges of such a column, none of which has the value.
+${holders},
+bounded AS MATERIALIZED (
+  SELECT relation, level, regexp_match(pg_get_expr(c.relpartbound, c.oid), '^FOR VALUES FROM \(''?([^'',)]+).* TO \(''?([^'',)]+)') AS ends
+  FROM holder JOIN pg_attribute a ON (attrelid, attnum) = (relation, place) JOIN pg_type t ON t.oid = atttypid,
+       pg_partition_tree(relation) tree JOIN pg_class c ON c.oid = tree.relid
+       JOIN pg_partitioned_table p ON p.partrelid = tree.parentrelid AND partstrat = 'r'
+       JOIN pg_attribute k ON (k.attrelid, k.attnum) = (partrelid, partattrs[0])
+  WHERE k.attname = a.attname AND ${holds} IS NOT NULL AND pg_partition_root(relation) = relation)
+SELECT DISTINCT (pg_identify_object('pg_class'::regclass, relation, 0)).identity FROM bounded GROUP BY relation, level
+HAVING NOT bool_or(ends IS NULL OR ${value} >= replace(replace(ends[1], 'MINVALUE', '-inf'), 'MAXVALUE', 'inf')::numeric
+                               AND ${value} < replace(replace(ends[2], 'MINVALUE', '-inf'), 'MAXVALUE', 'inf')::numeric)
 
 -- name: span
 SELECT (SELECT last_value FROM ${name}), least(greatest(max(high), 0), 9223372036854775807)::bigint

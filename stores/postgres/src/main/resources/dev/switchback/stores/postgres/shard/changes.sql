@@ -37,7 +37,19 @@ CREATE VIEW ${code}.changed_definitions AS
 CREATE TABLE ${code}.carried (holder text, kind text, name text, amendment integer NOT NULL, make text, PRIMARY KEY (holder, kind, name));
 
 -- name: definitions
-SELECT holder, kind, name, root, was, now, make, unmake, unsettled FROM ${code}.changed_definitions ORDER BY holder, kind, name
+-- An enum's statement goes by labels, and so would take a label that was renamed and then added again for one that has stayed.
+-- The oldest values tell. Their renames come first, for a disk from before both.
+SELECT holder, kind, name, root, was, now, coalesce(renames, '') || make AS make, unmake, unsettled, renames IS NOT NULL AS added_and_renamed
+FROM ${code}.changed_definitions,
+LATERAL (SELECT CASE WHEN kind = 'type' AND was LIKE '{%' THEN was::text[] END, CASE WHEN kind = 'type' AND now LIKE '{%' THEN now::text[] END) labels(earlier, later),
+LATERAL (SELECT 'DO ' || quote_literal(
+                  format('BEGIN IF ARRAY(SELECT enumlabel::text FROM pg_enum WHERE enumtypid = to_regtype(%L) ORDER BY enumsortorder) = %L THEN ', holder, was)
+                  || string_agg(format('ALTER TYPE %s RENAME VALUE %L TO %L;', holder, earlier[place], enumlabel), ' ' ORDER BY place DESC) || ' END IF; END') || ';'
+         FROM (SELECT enumlabel, row_number() OVER (ORDER BY enumsortorder) AS place
+               FROM (SELECT * FROM pg_enum WHERE enumtypid = CASE WHEN cardinality(later) > cardinality(earlier) THEN to_regtype(holder) END
+                     ORDER BY oid LIMIT cardinality(earlier)) oldest) placed
+         WHERE enumlabel <> earlier[place]) enum(renames)
+ORDER BY holder, kind, name
 
 -- name: alter_the_mapping
 -- Whether anything has changed that decides which rows and columns a layout stores, other than by a column more.
@@ -91,6 +103,11 @@ WHERE kind = 'column' AND (SELECT expansion IS NULL FROM ${state}.state) AND to_
 -- An amendment may have brought these before their index was built, and the design may hold earlier ones.
 SELECT make FROM ${code}.carried
 WHERE (kind = 'option of' OR kind = 'setting' AND name IN ('cluster', 'replica identity')) AND make <> '' AND NOT (SELECT is_old FROM ${move}.move)
+
+-- name: detach
+BEGIN
+  EXECUTE (SELECT format('ALTER TABLE %s DETACH PARTITION %s', inhparent::regclass, inhrelid::regclass) FROM pg_inherits WHERE inhrelid = ${partition}::regclass);
+END
 
 -- name: if_it_still_fits
 BEGIN ${statement} EXCEPTION WHEN undefined_object OR undefined_table OR undefined_column OR wrong_object_type OR feature_not_supported THEN NULL; END

@@ -1,0 +1,72 @@
+package dev.switchback.stores.postgres.plan;
+
+import dev.switchback.protocol.Json;
+import dev.switchback.stores.api.StoreException;
+import dev.switchback.stores.postgres.jdbc.Session;
+import dev.switchback.stores.postgres.model.SequenceBlock;
+import dev.switchback.stores.postgres.model.SequenceState;
+import dev.switchback.stores.postgres.model.SequenceState.Holder;
+import dev.switchback.stores.postgres.sql.Refusals;
+import java.util.List;
+import java.util.function.Function;
+
+/**
+ * Whether a layout's partitions and checks take the values to which a move's sequences jump. A block is not fitted between
+ * them unasked: that would cap the old store's sequence too, perhaps just above where it stands.
+ *
+ * @param session in a transaction
+ */
+record BlockFit(Session session, List<SequenceState> sequences, List<SequenceBlock> blocks) {
+    private record Check(String label, String column, String type, String condition) {}
+
+    void require(Function<SequenceState, List<Holder>> holdersOf) {
+        Refusals refusals = new Refusals();
+        for (SequenceState sequence : sequences) {
+            blocks.stream()
+                    .filter(block -> block.name().equals(sequence.name()))
+                    .forEach(block -> check(sequence, block, Json.text(holdersOf.apply(sequence)), refusals));
+        }
+        refusals.throwIfAny();
+    }
+
+    private void check(SequenceState sequence, SequenceBlock block, String holders, Refusals refusals) {
+        String jump = "at cutover the values of " + block.name() + " jump to " + block.start() + ", which ";
+        String lower = ", or run ALTER SEQUENCE " + block.name()
+                + " MAXVALUE with the highest number that fits, on each old shard; the stores then share the room below it";
+        block.firstValues().stream()
+                .flatMap(
+                        value -> session
+                                .texts(
+                                        Holder.scope().with("value", value).render("plan/survey#without_a_partition"),
+                                        holders)
+                                .stream())
+                .distinct()
+                .forEach(table -> refusals.add(
+                        "unsupported_sequence",
+                        jump + "the partitions of " + table + " have no room for",
+                        "add a partition for such values" + lower));
+        // One that takes no present value either is about something else.
+        session.records(Holder.scope().render("plan/survey#checks_of_holders"), Check.class, holders).stream()
+                .filter(check -> takes(check, sequence.next())
+                        && !block.firstValues().stream().allMatch(value -> takes(check, value)))
+                .forEach(check ->
+                        refusals.add("unsupported_sequence", jump + check.label() + " rejects", "widen it" + lower));
+    }
+
+    private boolean takes(Check check, long value) {
+        session.execute("SAVEPOINT trying");
+        try {
+            return session.plainQuery(
+                            "SELECT (%s) IS NOT FALSE, tried FROM (SELECT %d::%s AS %s) tried"
+                                    .formatted(check.condition(), value, check.type(), check.column()),
+                            row -> row.getBoolean(1))
+                    .getFirst();
+        } catch (StoreException e) {
+            if (e.kind() != StoreException.Kind.REJECTED && e.kind() != StoreException.Kind.FAILED) {
+                throw e;
+            }
+            session.execute("ROLLBACK TO trying");
+            return false;
+        }
+    }
+}

@@ -1,0 +1,103 @@
+package dev.switchback.stores.postgres.plan;
+
+import dev.switchback.protocol.ProblemException;
+import dev.switchback.protocol.orders.Inspection;
+import dev.switchback.protocol.spec.StoreSpec;
+import dev.switchback.stores.postgres.catalog.Inspector;
+import dev.switchback.stores.postgres.catalog.Table;
+import dev.switchback.stores.postgres.jdbc.Server;
+import dev.switchback.stores.postgres.jdbc.Session;
+import dev.switchback.stores.postgres.model.Stamp;
+import dev.switchback.stores.postgres.model.Transplant;
+import dev.switchback.stores.postgres.sql.Names;
+import dev.switchback.stores.postgres.sql.Refusals;
+import dev.switchback.stores.postgres.sql.Remarks;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.IntStream;
+
+/** Holds a move's new store to what {@code plan} asked of it, before it is filled afresh. It may be another database by now. */
+public final class NewStoreCheck {
+    private static final Set<String> TEXTS = Set.of("text", "character varying", "character", "citext");
+
+    private final Inspector inspector;
+    private final Inspection.OfReattach request;
+    private final Names names;
+    private final Transplant transplant;
+
+    public NewStoreCheck(Inspector inspector, Inspection.OfReattach request) {
+        this.inspector = inspector;
+        this.request = request;
+        this.names = Names.of(request.dataset());
+        this.transplant = Transplant.of(request.move().design().structures());
+    }
+
+    /** Before a detached store is attached again. One that does not answer is checked when it does, shard by shard. */
+    public void ofEveryShard() {
+        // The new store would be built without the amendment, and the old one would send it nothing.
+        Refusals.throwIfAny(inspector
+                .onEveryShard(
+                        request.store(),
+                        (session, _) -> Stamp.readIn(request.move().design(), session, names)
+                                .aheadOf(request.amendment()))
+                .stream()
+                .flatMap(Optional::stream)
+                .distinct()
+                .toList());
+        try {
+            compare(
+                    Surroundings.ofEveryShard(inspector, request.store(), names, settings()),
+                    Surroundings.ofEveryShard(inspector, request.move().store(), names, settings()));
+        } catch (ProblemException e) {
+            if (!e.problem().code().equals("store_unreachable")) {
+                throw e;
+            }
+        }
+    }
+
+    /** Before a link gives a new shard its tables. The other old shards are asked only if the link's own is unlike it. */
+    public void ofLink(int oldShard, int newShard) {
+        List<Surroundings> next = List.of(read(request.move().store(), newShard));
+        try {
+            compare(List.of(read(request.store(), oldShard)), next);
+        } catch (ProblemException _) {
+            compare(
+                    IntStream.range(0, request.store().shards().size())
+                            .mapToObj(shard -> read(request.store(), shard))
+                            .toList(),
+                    next);
+        }
+    }
+
+    /** Not through the inspector, which would make a refusal of an outage. */
+    private Surroundings read(StoreSpec store, int shard) {
+        Server server = inspector.servers().apply(store, shard);
+        try (Session session = server.background()) {
+            return Surroundings.read(store.shardName(shard), session, server, names, settings());
+        }
+    }
+
+    private ReadSettings settings() {
+        return new ReadSettings(
+                transplant.demands() == null ? List.of() : transplant.demands().settings());
+    }
+
+    /** An earlier release's plan asked nothing of the settings. */
+    private void compare(List<Surroundings> old, List<Surroundings> next) {
+        Refusals refusals = new Refusals();
+        Transplant.Demands demands = transplant.demands();
+        Surroundings.compareDatabases(
+                old, next, demands == null ? textKeys() : demands.sortedKeys(), refusals, new Remarks());
+        if (demands != null) {
+            Surroundings.compareSettings(old, next, refusals);
+        }
+        refusals.throwIfAny();
+    }
+
+    private List<String> textKeys() {
+        return Table.names(transplant.keyColumns().stream()
+                .filter(column -> column.collation() == null && TEXTS.contains(column.baseType()))
+                .toList());
+    }
+}

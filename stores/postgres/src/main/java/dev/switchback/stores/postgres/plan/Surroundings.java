@@ -1,0 +1,104 @@
+package dev.switchback.stores.postgres.plan;
+
+import dev.switchback.protocol.spec.StoreSpec;
+import dev.switchback.stores.postgres.catalog.DatabaseTraits;
+import dev.switchback.stores.postgres.catalog.Inspector;
+import dev.switchback.stores.postgres.jdbc.Server;
+import dev.switchback.stores.postgres.jdbc.Session;
+import dev.switchback.stores.postgres.sql.Names;
+import dev.switchback.stores.postgres.sql.Refusals;
+import dev.switchback.stores.postgres.sql.Remarks;
+import dev.switchback.stores.postgres.sql.Sql;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** What a shard's database gives to the tables in it. That does not move with them, so a move compares it. */
+record Surroundings(DatabaseTraits database, ReadSettings.Held settings) {
+
+    static Surroundings read(String shard, Session session, Server server, Names names, ReadSettings settings) {
+        return new Surroundings(DatabaseTraits.read(session), settings.heldBy(shard, session, server, names));
+    }
+
+    static List<Surroundings> ofEveryShard(Inspector inspector, StoreSpec store, Names names, ReadSettings settings) {
+        return inspector.onEveryShard(
+                store,
+                (session, shard) -> read(
+                        store.shardName(shard), session, inspector.servers().apply(store, shard), names, settings));
+    }
+
+    static void compareSettings(List<Surroundings> inOld, List<Surroundings> inNew, Refusals refusals) {
+        ReadSettings.requireAlike(
+                inOld.stream().map(Surroundings::settings).toList(),
+                inNew.stream().map(Surroundings::settings).toList(),
+                refusals);
+    }
+
+    /** {@code keys} are those that sort by the database's default collation. */
+    static void compareDatabases(
+            List<Surroundings> inOld, List<Surroundings> inNew, List<String> keys, Refusals refusals, Remarks remarks) {
+        Map<String, String> seen = new HashMap<>();
+        inOld.forEach(
+                shard -> seen.put(shard.database().identity(), shard.settings().shard()));
+        for (Surroundings shard : inNew) {
+            String name = shard.settings().shard();
+            DatabaseTraits next = shard.database();
+            String twin = seen.putIfAbsent(next.identity(), name);
+            if (twin != null) {
+                refusals.add(
+                        "same_database",
+                        name + " is the same database as " + twin,
+                        "give each new shard a database of its own");
+            }
+            inOld.stream()
+                    .map(Surroundings::database)
+                    .filter(old -> !old.encoding().equals(next.encoding())
+                            || !old.collation().equals(next.collation())
+                            || !old.collationVersion().equals(next.collationVersion())
+                            || !old.ordering().equals(next.ordering()))
+                    .findFirst()
+                    .ifPresent(old -> explainDifference(name, old, next, keys, refusals, remarks));
+        }
+    }
+
+    private static void explainDifference(
+            String shard,
+            DatabaseTraits old,
+            DatabaseTraits next,
+            List<String> keys,
+            Refusals refusals,
+            Remarks remarks) {
+        String collations = shard + " sorts text by " + next.collation() + ", and the old store by " + old.collation();
+        if (!old.encoding().equals(next.encoding())) {
+            refusals.add(
+                    "unfit_server",
+                    shard + " has the encoding " + next.encoding() + ", and the old store " + old.encoding(),
+                    "create its database with ENCODING " + Sql.literal(old.encoding()));
+        } else if (old.collation().equals(next.collation())
+                && !old.ordering().equals(next.ordering())
+                && !keys.isEmpty()) {
+            refusals.add(
+                    "unfit_server",
+                    shard + " has a version of the collation " + next.collation()
+                            + " that sorts otherwise than the old store's, so the key " + String.join(", ", keys)
+                            + " would not have the same order in both",
+                    "use the same library in both stores, or first give the key COLLATE \"C\"");
+        } else if (old.collation().equals(next.collation())) {
+            remarks.warn(
+                    "collation",
+                    shard + " has version " + next.collationVersion() + " of the collation " + next.collation()
+                            + ", and the old store " + old.collationVersion() + ", so some text may sort differently",
+                    "use the same library in both stores if keys are text");
+        } else if (keys.isEmpty()) {
+            remarks.warn(
+                    "collation",
+                    collations + ", so queries may order and compare text differently",
+                    "create its database with the same locale if that matters");
+        } else {
+            refusals.add(
+                    "unfit_server",
+                    collations + ", so the key " + String.join(", ", keys) + " would not have the same order in both",
+                    "create its database with the same locale, which gives it that collation");
+        }
+    }
+}

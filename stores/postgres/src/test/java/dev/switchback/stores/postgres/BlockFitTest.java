@@ -1,0 +1,35 @@
+package dev.switchback.stores.postgres;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.switchback.protocol.Json;
+import java.sql.SQLException;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import tools.jackson.databind.node.ObjectNode;
+
+/** The new store's ids jump, and its tables must take them. */
+class BlockFitTest {
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            (id bigserial PRIMARY KEY) PARTITION BY RANGE (id); CREATE TABLE low PARTITION OF things FOR VALUES FROM (0) TO (4000000) | bigint | the partitions of public.things | CREATE TABLE high PARTITION OF things FOR VALUES FROM (1000000000) TO (MAXVALUE)
+            (id bigserial PRIMARY KEY CHECK (id < 1000000)) | bigint | the check things_id_check | ALTER SEQUENCE things_id_seq MAXVALUE 999999
+            (id bigserial PRIMARY KEY); CREATE DOMAIN short AS bigint CHECK (VALUE < 1000000) | short | the domain short | ALTER DOMAIN short DROP CONSTRAINT short_check
+            """)
+    void aRuleThatWouldRejectThemIsRefusedUntilItIsMended(String things, String type, String named, String mending)
+            throws SQLException {
+        ObjectNode spec =
+                (ObjectNode) Json.MAPPER.readTree("{\"dataset\": {\"things\": [\"id\"], \"parts\": [\"id\"]}}");
+        spec.put("schema", "CREATE TABLE things " + things + "; CREATE TABLE parts (id " + type + " PRIMARY KEY);");
+        try (PlanningRig rig = new PlanningRig(spec)) {
+            assertThatThrownBy(rig::plan).hasMessageContaining(named);
+
+            rig.old.getFirst().alter(mending);
+            rig.expand();
+            Database next = rig.next.getFirst();
+            next.alter("WITH made AS (INSERT INTO things DEFAULT VALUES RETURNING id) INSERT INTO parts TABLE made");
+            assertThat(next.texts("TABLE parts")).hasSize(1);
+        }
+    }
+}
