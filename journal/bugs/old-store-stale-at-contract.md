@@ -1,5 +1,5 @@
 # A move's old tables answered stale reads while contract waited to drop them
-Status: fixed for roles that read by a grant; partly fixed for the tables' owner and superusers. Row: R7. Checks: `move-stale-at-contract`
+Status: fixed for roles that read by a grant; partly fixed for the tables' owner; open for superusers. Row: R7. Checks: `move-stale-at-contract` `steps-old-store-lost-while-contract-waits`
 
 ## Who found it
 An independent tester (a model).
@@ -12,21 +12,26 @@ acknowledged, a new session on the old store read the value from before it, with
 No fence stops a plain read. Only the drop ended them, and it came last and could wait for ever.
 
 ## Fix
-- A link's contract first takes the old tables' strongest lock for a moment (`OldReaders.outwait`). So a reader holds contract up while both stores are still written, and a dump that is under way ends well.
-- Between closing the old store and letting the new one serve alone, it revokes `SELECT` on the old tables, their columns and their partitions from all but the owner (`shutOut`).
+- Between closing the old store and letting the new one serve alone, a link's contract revokes `SELECT` on the old tables, their columns and their partitions from all but the owner (`shutOut`).
   That waits for no reader. The revoked rights are taken as agreed, or they would count as a change of the tables and stop the drop.
+- If the drop is then held up, the owner loses `SELECT` too. Only the transaction that drops the tables grants it again.
 
 ## Test
-`LongTransactionTest.contractKeepsTheOldTablesWrittenWhileAReaderWouldKeepThemFromBeingDropped` and `theOldTablesCannotBeReadOnceTheNewStoreServesAlone`. Both fail without the fix.
+`LongTransactionTest.aReaderOfTheOldTablesHoldsUpOnlyTheirDropAndEvenTheirOwnerIsThenShutOut` and `theOldTablesCannotBeReadOnceTheNewStoreServesAlone`. Both fail without the fix.
 
 ## Cost
-Each link's contract takes one more lock, for which writes wait a moment. After `contract --leave-old-store` the tables that stay have lost their `SELECT` grants. Not measured.
+A dump that is under way fails at those tables, unless its role may read everything. After `contract --leave-old-store` the tables that stay have lost their `SELECT` grants. Not measured.
 
 ## What is left
-The owner, superusers and members of `pg_read_all_data` can read stale rows between a link's contract and the drop. That is a few seconds, unless another link is held up or the drop is refused.
+Superusers and members of `pg_read_all_data` can read stale rows until the drop. So can the owner until the drop's first try, which is a few seconds unless another link or the
+new store's last step is held up; and until the drop itself, in a table with a foreign key to one that stays.
 
 ## What failed on the way
+The first fix had contract wait for the old tables' readers while both stores were still written, which served every role. An independent tester (a model) then lost the old server during
+that wait. Contract was committed, the link was still mirrored, and no command led on. That is worse than a stale read, so the wait was taken out. The same state can still be reached while
+contract waits for a transaction in the new store. It needs a way to contract without the old store, and a change of the model.
+
 These were rejected by reasoning, and not built.
-- Revoking from the owner: foreign keys from the old tables are checked with the owner's rights, so deletes in tables that stay would fail. The server's other links still land records, too.
+- Revoking from the owner at once: foreign keys from the old tables are checked with the owner's rights, so deletes in tables that stay would fail. The server's other links still land records, too.
 - Renaming the tables, which would stop everyone: those other links, and a readmit during contract, find them by name.
 - Revoking before the close: controllers that are restored to before the contract could then roll back to tables that the application cannot read.

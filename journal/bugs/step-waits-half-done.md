@@ -1,6 +1,6 @@
 # A step waited for a long transaction with half of it done, and a recovery never got its lock
 Status: fixed, but for a recovery behind transactions of over 15 s. Row: H1. Checks: `core-handoff-stuck-half-way` `core-contract-stuck-half-way`
-`core-rollback-of-waiting-cutover` `core-readmit-starved` `core-catch-up-starved`
+`core-rollback-of-waiting-cutover` `core-readmit-starved` `core-catch-up-starved` `steps-readmit-passes-prepared-write`
 
 ## Who found it
 An independent tester (a model), with fault scripts against a fleet. The same mistake in `rollback --all` was found by reading, and then shown by a test.
@@ -37,6 +37,9 @@ A landing takes as many locks as before. Neither was measured under load.
 Transactions of over 15 s that overlap without a gap still keep a recovery waiting. `status` names them. A longer wait would stall every writer for as long.
 
 ## What failed on the way
+- The fix took a restart to have ended every transaction, so a readmit waited for none at invalid fences. A prepared transaction outlives a restart. An independent tester (a model) committed
+  one in the old store after the readmit had opened the new, and the write was lost. An invalid fence now counts as open while the database has a prepared transaction.
+  `LongTransactionTest.aReadmitWaitsForAWriteThatWasPreparedBeforeTheRestart` fails without that.
 - The first design had `open` never wait for the application. But `open` also raises the epoch of a slice that is open, and a new store that declines closes one.
   A transaction in flight would then have committed past a closed fence. So the lock depends on the fences as they are, read again under the lock.
 - With our calls holding both locks, no drain could run under a hold. With the fence lock taken first, a landing that fires a trigger would take the two in the opposite order.

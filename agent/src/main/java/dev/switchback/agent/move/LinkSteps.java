@@ -70,9 +70,6 @@ final class LinkSteps {
 
     /** @param served false after a readmit, and where an agent has stopped half way */
     private void contract(boolean served) throws InterruptedException {
-        if (served) {
-            old.side().outwaitReaders(attempt);
-        }
         LockAttempt locks = served ? attempt : attempt.insisting();
         // There is no way back, so a write that can be neither carried nor undone must not bar the way on.
         boolean drains = served && next.courier().trouble().isEmpty();

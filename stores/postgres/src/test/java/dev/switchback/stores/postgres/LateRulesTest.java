@@ -90,6 +90,17 @@ class LateRulesTest {
         assertThat(rig.old.texts("SELECT concat(id, manager) FROM people")).containsExactly("4");
     }
 
+    @Test
+    void aReadmitDuringContractWaitsForNoReader() throws SQLException {
+        cutOver(1);
+        try (Connection report = next.connectApplication()) {
+            Database.execute(report, "BEGIN; SELECT FROM people");
+            rig.forgetTheOldRun();
+            rig.beginContract().readmit().awaitFacts(facts -> facts.move().alone());
+            requireRules();
+        }
+    }
+
     private void requireRules() {
         assertThatThrownBy(() -> next.write("INSERT INTO people VALUES (9, -1, 1)"))
                 .hasFieldOrPropertyWithValue("SQLState", "23503");

@@ -66,16 +66,16 @@ class LongTransactionTest {
     }
 
     @Test
-    void contractKeepsTheOldTablesWrittenWhileAReaderWouldKeepThemFromBeingDropped() throws SQLException {
+    void aReaderOfTheOldTablesHoldsUpOnlyTheirDropAndEvenTheirOwnerIsThenShutOut() throws SQLException {
         rig.cutOver();
-        List<List<Standing.Fence>> before = fences();
         try (Connection dump = rig.old.connectApplication()) {
             dump.setAutoCommit(false);
             Database.execute(dump, "SET application_name = 'dump'; SELECT FROM boxes");
-            rig.beginContract().awaitWaiting("(application, dump)");
-            assertThat(fences()).isEqualTo(before);
+            rig.commitContract().awaitWaiting("(application, dump)");
+            assertThatThrownBy(() -> rig.old.texts("TABLE boxes")).hasMessageContaining("permission denied");
         }
-        rig.awaitFacts(facts -> facts.move().alone());
+        rig.awaitFacts(facts -> facts.move() == null);
+        assertThat(rig.old.tables()).isEmpty();
     }
 
     @Test
@@ -87,6 +87,19 @@ class LongTransactionTest {
         assertThat(rig.old.texts(Names.of(Fixtures.DATASET).scope().fill("SELECT ${code}.shape()")))
                 .as("what would stop the drop")
                 .containsExactly("");
+    }
+
+    @Test
+    void aReadmitWaitsForAWriteThatWasPreparedBeforeTheRestart() throws SQLException {
+        rig.old.write("BEGIN; UPDATE boxes SET note = 'paid' WHERE id = 1; PREPARE TRANSACTION 'payment'");
+        try {
+            rig.forgetTheOldRun();
+            rig.readmit().awaitWaiting("a prepared transaction");
+        } finally {
+            rig.old.write("COMMIT PREPARED 'payment'");
+        }
+
+        assertThat(rig.awaitRoutes().newRows(List.of("boxes"))).anyMatch(row -> row.contains("paid"));
     }
 
     @Test

@@ -97,6 +97,7 @@ public record MoveCode(Blueprint blueprint, Move move, LayoutCode layouts) {
                 ownParcels(),
                 new FreedValues(blueprint).functions(scope()),
                 Sql.lines(KeyAction.of(blueprint), action -> action.function(scope())),
+                Sql.lines(LateCheck.of(blueprint), check -> check.function(scope())),
                 ranges(),
                 scope().render("move/move_warming#functions"));
     }

@@ -138,6 +138,10 @@ public final class TriggerCode {
                     freed.condition(),
                     freed.call(table)));
         }
+        for (LateCheck check : LateCheck.of(blueprint)) {
+            String name = "switchback_late_check_" + check.number();
+            all.add(trigger(check.table(), name, "AFTER INSERT OR UPDATE", ROW, "true", check.call()));
+        }
         for (KeyAction action : KeyAction.of(blueprint)) {
             String name = "0_switchback_action_" + action.number();
             all.add(trigger(action.parent(), name, "AFTER UPDATE OR DELETE", ROW, "true", action.call()));

@@ -4,6 +4,7 @@ import dev.switchback.protocol.ProblemException;
 import dev.switchback.stores.api.Holder;
 import dev.switchback.stores.api.LockAttempt;
 import dev.switchback.stores.api.Remnant;
+import dev.switchback.stores.api.StoreException;
 import dev.switchback.stores.postgres.catalog.CatalogChange;
 import dev.switchback.stores.postgres.catalog.Doomed;
 import dev.switchback.stores.postgres.catalog.InUse;
@@ -42,6 +43,26 @@ public record PostgresRemnant(Site site, Predicate<Moving> isMeant, boolean star
         if (installed == null) {
             return;
         }
+        try {
+            remove(installed, attempt);
+        } catch (StoreException e) {
+            if (e.kind() == StoreException.Kind.CONTENDED && isOldStore()) {
+                new OldReaders(site).shutOutOwner(installed);
+            }
+            throw e;
+        }
+    }
+
+    private boolean isOldStore() {
+        try (Session session = site.server().brief()) {
+            return Moving.read(session, site.names())
+                    .filter(isMeant)
+                    .filter(Moving::isOld)
+                    .isPresent();
+        }
+    }
+
+    private void remove(Installed installed, LockAttempt attempt) {
         Names names = site.names();
         site.step(installed.tables(), LockMode.EVERYONE, session -> {
             if (Moving.read(session, names).filter(isMeant).isEmpty() || !site.beginFrom(installed, session)) {
@@ -61,6 +82,7 @@ public record PostgresRemnant(Site site, Predicate<Moving> isMeant, boolean star
     }
 
     private String clearOld(Session session, Installed installed, Moving moving, Salvage salvage) {
+        new OldReaders(site).letOwnerIn(session);
         String drop = dropOldTables(session, installed, moving);
         return requireNothingNew()
                 + salvage.ofTablesAndOutbox(installed.tables())

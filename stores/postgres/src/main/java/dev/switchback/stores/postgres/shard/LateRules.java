@@ -5,24 +5,19 @@ import dev.switchback.stores.api.StoreException;
 import dev.switchback.stores.postgres.codegen.Facts;
 import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.model.Installed;
+import dev.switchback.stores.postgres.model.LateRule;
 import dev.switchback.stores.postgres.model.Move;
+import dev.switchback.stores.postgres.model.Stamp;
 import dev.switchback.stores.postgres.sql.Scope;
 import dev.switchback.stores.postgres.sql.Sql;
 import java.util.List;
-import java.util.regex.MatchResult;
-import java.util.regex.Pattern;
 
-/** The constraints that a move's old store enforces until contract, because records reach the new one in any order. */
+/** Gives a move's new store the foreign keys among its {@link LateRule}s. Triggers stand in for the checks until it leaves the move. */
 public record LateRules(Site site, Move move) {
-    private static final String NAME = "(?:\"[^\"]*+\"|[^\\s\"])++";
-    private static final Pattern STATEMENT = Pattern.compile(
-            "(?m)^ALTER TABLE (?<table>%1$s) ADD CONSTRAINT (?<name>%1$s)(?<key>(?= FOREIGN KEY))?".formatted(NAME)
-                    + MoveEnding.TO_ITS_END);
 
-    /** Gives the new store those that it lacks, in the session's transaction. They count as carried, so the move's end leaves them out. */
+    /** Adds those that it lacks, in the session's transaction. They count as carried, so the move's end leaves them out. */
     public void add(Session session, LockAttempt attempt) {
-        List<MatchResult> planned =
-                STATEMENT.matcher(move.transplant().atContract()).results().toList();
+        List<LateRule> planned = LateRule.of(move.transplant());
         if (planned.isEmpty() || !Facts.areKept(session, site.names())) {
             return;
         }
@@ -34,21 +29,23 @@ public record LateRules(Site site, Move move) {
                 .isEmpty()) {
             return;
         }
-        List<MatchResult> lacking = planned.stream()
-                .filter(rule -> !session.texts(
-                                scope.render("move/move_rules#claim"), rule.group("table"), rule.group("name"))
+        List<String> tables =
+                Installed.read(session, site.names()).orElseThrow().tables();
+        // A check of one partition has no trigger, and an earlier release's functions have none at all.
+        List<String> withTriggers = Stamp.read(session, site.names()).isOfEarlierRelease() ? List.of() : tables;
+        List<LateRule> lacking = planned.stream()
+                .filter(rule -> rule.condition().isEmpty() || !withTriggers.contains(rule.table()))
+                .filter(rule -> !session.texts(scope.render("move/move_rules#claim"), rule.table(), rule.name())
                         .isEmpty())
                 .toList();
         if (lacking.isEmpty()) {
             return;
         }
-        List<String> tables =
-                Installed.read(session, site.names()).orElseThrow().tables();
-        Site.LockMode mode = lacking.stream().allMatch(rule -> rule.group("key") != null)
+        Site.LockMode mode = lacking.stream().allMatch(rule -> rule.condition().isEmpty())
                 ? Site.LockMode.WRITERS
                 : Site.LockMode.EVERYONE;
         try {
-            session.execute(site.lockOnlyTables(tables, mode, attempt) + Sql.lines(lacking, MatchResult::group));
+            session.execute(site.lockOnlyTables(tables, mode, attempt) + Sql.lines(lacking, LateRule::statement));
         } catch (StoreException e) {
             throw e.kind() == StoreException.Kind.CONTENDED ? e.heldUpBy(site.holders(tables, mode)) : e;
         }

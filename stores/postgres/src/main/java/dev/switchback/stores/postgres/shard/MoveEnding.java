@@ -10,6 +10,7 @@ import dev.switchback.stores.postgres.codegen.Facts;
 import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.model.FactKey;
 import dev.switchback.stores.postgres.model.Installed;
+import dev.switchback.stores.postgres.model.LateRule;
 import dev.switchback.stores.postgres.model.Moving;
 import dev.switchback.stores.postgres.model.Skips;
 import dev.switchback.stores.postgres.model.Transplant;
@@ -25,7 +26,6 @@ public final class MoveEnding {
     private static final Pattern TRIGGER_AS_PLANNED = Pattern.compile(
             "DO \\$switchback\\$ BEGIN\\s+IF EXISTS \\(SELECT FROM pg_trigger .*?END \\$switchback\\$;",
             Pattern.DOTALL);
-    static final String TO_ITS_END = " (?:[^;'\"]++|'[^']*+'|\"[^\"]*+\")*+;";
 
     private MoveEnding() {}
 
@@ -105,6 +105,6 @@ public final class MoveEnding {
         String table = Pattern.quote(rule.holder());
         return Pattern.compile(
                 "(?m)^(?:(?:(?<adds>ALTER TABLE %1$s ADD CONSTRAINT %2$s)|COMMENT ON CONSTRAINT %2$s on %1$s|(?:COMMENT ON|ALTER) INDEX \\S+\\.%2$s)%3$s|ALTER TABLE %1$s (?:CLUSTER ON|REPLICA IDENTITY USING INDEX) %2$s;)"
-                        .formatted(table, name, TO_ITS_END));
+                        .formatted(table, name, LateRule.TO_ITS_END));
     }
 }

@@ -30,9 +30,11 @@ BEGIN
   PERFORM pg_advisory_xact_lock(${carrierLock}), pg_advisory_xact_lock(${fenceLock});
 END $switchback$;
 
+-- A restart ends every transaction but a prepared one, which may have passed a fence that is no longer valid.
 CREATE FUNCTION ${code}.is_open_below(_link integer, _epochs bigint[]) RETURNS boolean LANGUAGE plpgsql STABLE AS $switchback$
 BEGIN
-  RETURN EXISTS (SELECT FROM ${code}.valid_fences WHERE link = _link AND authority AND epoch < _epochs[bucket + 1]);
+  RETURN EXISTS (SELECT FROM ${move}.fences WHERE link = _link AND authority AND epoch < _epochs[bucket + 1]
+                   AND (${fenceIsValid} OR EXISTS (SELECT FROM pg_prepared_xacts WHERE database = current_database())));
 END $switchback$;
 
 -- For a step that takes slices to these epochs. No transaction of the application's is past a closed fence, so the step waits for

@@ -11,3 +11,20 @@ SELECT layout FROM ${move}.move WHERE layout = ? AND NOT is_old FOR UPDATE
 -- It gives no row for one that another link has added, or that an amendment has dropped or made.
 INSERT INTO ${code}.carried (holder, kind, name, amendment) VALUES (?, 'constraint', (parse_ident(?))[1], ${code}.amendment())
 ON CONFLICT DO NOTHING RETURNING name
+
+-- name: check
+-- Adding the constraint itself waits for every reader, and a readmit during contract must not.
+CREATE FUNCTION ${code}.${function} RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER SET search_path FROM CURRENT AS $switchback$
+#variable_conflict use_column
+BEGIN
+  -- Until then the old store judges. An amendment may have dropped the check, or made it here.
+  IF ${code}.keys_being_put() IS NOT NULL OR NOT EXISTS (SELECT FROM ${move}.fences WHERE alone)
+     OR EXISTS (SELECT FROM ${code}.carried c WHERE (c.holder, c.kind, c.name) = (${holder}, 'constraint', ${ruleName})) THEN
+    RETURN NULL;
+  END IF;
+  IF EXISTS (SELECT FROM (SELECT NEW.*, TG_RELID AS tableoid) ${alias} WHERE ${condition} IS FALSE) THEN
+    RAISE check_violation USING SCHEMA = TG_TABLE_SCHEMA, TABLE = TG_TABLE_NAME, CONSTRAINT = ${ruleName},
+      MESSAGE = format('new row for relation "%s" violates check constraint "%s"', TG_TABLE_NAME, ${ruleName});
+  END IF;
+  RETURN NULL;
+END $switchback$;

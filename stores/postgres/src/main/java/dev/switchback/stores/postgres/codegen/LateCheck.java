@@ -1,0 +1,40 @@
+package dev.switchback.stores.postgres.codegen;
+
+import dev.switchback.stores.postgres.catalog.MappedTable;
+import dev.switchback.stores.postgres.model.LateRule;
+import dev.switchback.stores.postgres.model.Move;
+import dev.switchback.stores.postgres.sql.Scope;
+import dev.switchback.stores.postgres.sql.Sql;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The trigger that stands in for a NOT VALID check, from the moment a move's new store serves alone until it leaves the move. */
+record LateCheck(int number, MappedTable table, LateRule rule) {
+
+    static List<LateCheck> of(Blueprint blueprint) {
+        Move move = blueprint.move();
+        List<LateCheck> all = new ArrayList<>();
+        if (move != null && !move.isOld()) {
+            for (LateRule rule : LateRule.of(move.transplant())) {
+                blueprint.tables().stream()
+                        .filter(table ->
+                                rule.condition().isPresent() && table.name().equals(rule.table()))
+                        .forEach(table -> all.add(new LateCheck(all.size(), table, rule)));
+            }
+        }
+        return all;
+    }
+
+    String call() {
+        return "late_check_" + number + "()";
+    }
+
+    String function(Scope base) {
+        return base.with("function", call())
+                .with("holder", Sql.literal(rule.table()))
+                .with("ruleName", "(parse_ident(" + Sql.literal(rule.name()) + "))[1]")
+                .with("alias", Sql.identifier(table.table().shortName()))
+                .with("condition", rule.condition().orElseThrow())
+                .render("move/move_rules#check");
+    }
+}

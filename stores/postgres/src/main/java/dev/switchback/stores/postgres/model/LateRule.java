@@ -1,0 +1,40 @@
+package dev.switchback.stores.postgres.model;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.regex.MatchResult;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * A constraint that a move's old store enforces until contract, because records reach the new one in any order, or break it already.
+ *
+ * @param table as SQL spells it, as is the name
+ */
+public record LateRule(String table, String name, String definition, String statement) {
+    /** The rest of a statement that the server has printed. */
+    public static final String TO_ITS_END = " (?:[^;'\"]++|'[^']*+'|\"[^\"]*+\")*+;";
+
+    private static final String NAME = "(?:\"[^\"]*+\"|[^\\s\"])++";
+    private static final Pattern STATEMENT =
+            Pattern.compile("(?m)^ALTER TABLE (%1$s) ADD CONSTRAINT (%1$s)(%2$s)".formatted(NAME, TO_ITS_END));
+    private static final Pattern CHECK = Pattern.compile("(?s) CHECK (\\(.*\\))[^)]*");
+
+    public static List<LateRule> of(Transplant transplant) {
+        return STATEMENT
+                .matcher(transplant.atContract())
+                .results()
+                .map(LateRule::of)
+                .toList();
+    }
+
+    private static LateRule of(MatchResult found) {
+        return new LateRule(found.group(1), found.group(2), found.group(3), found.group());
+    }
+
+    /** Empty for a foreign key. */
+    public Optional<String> condition() {
+        Matcher check = CHECK.matcher(definition);
+        return check.matches() ? Optional.of(check.group(1)) : Optional.empty();
+    }
+}
