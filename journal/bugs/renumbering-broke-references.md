@@ -1,5 +1,5 @@
 # Renumbering a record's rows deleted or repointed another table's
-Status: partly fixed. Row: L17. Checks: `core-renumbering-repoints-rows` `core-mirror-deletes-updated-row`
+Status: partly fixed. Row: L17. Checks: `core-renumbering-repoints-rows` `core-mirror-deletes-updated-row` `move-mapped-transaction-taken-for-renumbering`
 
 ## Who found it
 The routed case was suspected from reading. An independent tester (a model), of the core, found those of the mirror.
@@ -29,6 +29,9 @@ New refusals. One more query for each `UPDATE` of a table that only one layout h
 ## What failed on the way
 Having the other table follow would need the pairs of rows to travel with the record, so these are refusals. Refusing whenever such a key exists was left: it would stop
 a root's change of key, which cascades in both layouts by itself.
+
+A tester of the fix showed that a move which maps its tables refused an ordinary save: one row deleted, one inserted, and a third, which is referred to, updated. A changed row now counts
+there only if a row that comes has its earlier content. A shift that changes other columns too is missed by that. `aMappedMoveTellsARenumbering...` failed before this.
 
 Still missed: a renumbering that neither changes the written table's key nor a namesake of the other's, and that only swaps numbers or comes in one step with a delete. In a move
 whose plan maps the tables, a whole transaction is one step, and namesakes do not count.

@@ -1,5 +1,5 @@
 # ETags stood still after TRUNCATE or a rewriting ALTER TABLE
-Status: fixed. Row: R5. Checks: `write-version-stands-still`
+Status: fixed. Row: R5. Checks: `write-version-stands-still` `version-vacuum-full-needs-controllers`
 
 ## Who found it
 An independent tester (a model) of writes.
@@ -20,11 +20,14 @@ Three tests in `VersionsTest`. The six cases of the first failed before. The oth
 
 ## Cost
 After such a statement, routed requests and wrapped SQL wait for the controllers, as after a restart. Every ETag of the shard changes, also after a retype that keeps each value.
-By reading, so it does at the first `VACUUM FULL` after a column was added with a default, since that alters the column's catalog row too.
+So it does at the first `VACUUM FULL` after a column was added with a default that has since been dropped.
 One more catalog query in each look. Not measured. The design of a move has a new optional field, and keeps its format.
 
 ## What failed on the way
 Raising each record's version would outlast the statement. Adding a constant to every counter needs no controller, but agents hand a reply's version to indexes and to a move's
 other store, which compare it with the stored one.
+
+A tester of the fix found that the first `VACUUM FULL` after any `ADD COLUMN ... DEFAULT` was taken for a rewrite, and so needed the controllers. It alters the column's catalog row, as a retype
+to the same type does. Only a retype makes the default anew, which tells them apart while there is one (`theFirstRewriteAfterAColumnCameWithADefault...`).
 
 Adding, dropping or renaming a field still changes no version. Nor does detaching a further table's partition.

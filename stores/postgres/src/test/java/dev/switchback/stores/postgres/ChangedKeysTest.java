@@ -81,6 +81,20 @@ class ChangedKeysTest {
         }
     }
 
+    @Test
+    void aMappedMoveTellsARenumberingFromADeleteAnInsertAndAnUpdate() throws SQLException {
+        try (MoveRig rig = new MoveRig(SCHEMA + FOLLOWING + "; UPDATE refunds SET n = 3", TABLES)) {
+            rig.start(items("place", "(order_id, product)"), 1, null).fill().cutOver();
+
+            assertThat(rig.wrapped("UPDATE items SET place = place + 1").toString())
+                    .contains("refunded");
+
+            Rig.served(rig.wrapped("""
+                    DELETE FROM items WHERE place = 2; INSERT INTO items VALUES (1, 4, 'pen'); UPDATE items SET price = 1 WHERE place = 3"""));
+            assertThat(refunded(rig.old)).isEqualTo("laptop1");
+        }
+    }
+
     private static JsonNode items(String number, String key) {
         return Json.MAPPER.readTree("""
                 {"keep": ["orders"],

@@ -54,6 +54,20 @@ class ManagedServerTest {
         hosting.run(() -> new MoveLadderTest().reshaped(name));
     }
 
+    /** An error with them would hold a record's values, and be taken for one of a function's. */
+    @Test
+    void noErrorQuotesOurParameters() throws SQLException {
+        try (Database database = new Database("")) {
+            database.alter(
+                    "DO $$ BEGIN EXECUTE format('ALTER DATABASE %I SET log_parameter_max_length_on_error = 1024', current_database()); END $$");
+            try (Server server = new Server(database.url());
+                    Session session = server.background()) {
+                assertThat(session.texts("SELECT current_setting('log_parameter_max_length_on_error')"))
+                        .containsExactly("0");
+            }
+        }
+    }
+
     @ParameterizedTest
     @EnumSource(names = {"OLD_DEFAULTS", "POOLED_OLD_DEFAULTS"})
     void aRoutedWriteIsDurableAndReadCommittedWhateverTheDefaults(Hosting hosting) throws Throwable {

@@ -168,6 +168,20 @@ class VersionsTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void theFirstRewriteAfterAColumnCameWithADefaultIsToldFromARetype(boolean retypes) throws SQLException {
+        try (Rig rig = new Rig(
+                        "CREATE TABLE orders (id integer PRIMARY KEY); INSERT INTO orders VALUES (1); ALTER TABLE orders ADD tax integer DEFAULT 7",
+                        Json.MAPPER.readTree("{\"orders\": [\"id\"]}"))
+                .adopt()) {
+            rig.database.alter(
+                    retypes ? "ALTER TABLE orders ALTER tax TYPE integer USING tax * 100" : "VACUUM FULL orders");
+
+            assertThat(rig.lookUnder(rig.orders()).admitted()).isEqualTo(!retypes);
+        }
+    }
+
     @Test
     void bothStoresOfAMoveShowSuchVersions() throws SQLException {
         try (MoveRig rig = new MoveRig(

@@ -20,6 +20,11 @@ record References(Blueprint blueprint) {
     /** Statements for a block of store.sql, before it writes the table. {@code mirrored} are the tables whose rows it decides as a mirror. */
     String beforeStoring(Scope ofTable, MappedTable table, List<MappedTable> mirrored) {
         Scope scope = ofTable.with("isPlain", new Effects(blueprint).isPlain())
+                .with("splitting", blueprint.migration() != null)
+                .with("identityNames", Sql.textArray(table.identity()))
+                .with(
+                        "addedToItsRecord",
+                        "(" + Sql.columns("a.", table.key()) + ") = (" + Sql.columns("r.", table.key()) + ")")
                 .with(
                         "ownTables",
                         Sql.textArray(mirrored.stream().map(MappedTable::name).toList()))

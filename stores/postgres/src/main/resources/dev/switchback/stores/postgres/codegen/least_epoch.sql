@@ -11,29 +11,34 @@ DO $switchback$ BEGIN
     -- A row for each such statement that has yet to get its epoch.
     CREATE TABLE ${state}.overhauls (id text PRIMARY KEY DEFAULT gen_random_uuid()::text);
     -- As the last look found them. In the rows of a restored dump, home is not this table, and the rest means nothing.
-    CREATE TABLE ${state}.columns (relation text, name text, place text, altered_by text, files text, home oid, PRIMARY KEY (relation, name));
+    CREATE TABLE ${state}.columns (relation text, name text, place text, altered_by text, files text, home oid, definition text, lazy boolean, PRIMARY KEY (relation, name));
   END IF;
 END $switchback$;
 
 -- VACUUM FULL gives a table other files, and SET DEFAULT alters a column. Only a rewrite of the column does both. It waits for no lock.
+-- But any rewrite alters a lazy column, whose default has yet to be stored in the rows. A retype would have made that default anew.
 CREATE VIEW ${code}.altered_columns AS
   WITH RECURSIVE tree(relation, id) AS (
     SELECT name, to_regclass(name)::oid FROM unnest(${watched}) name
     UNION ALL SELECT relation, inhrelid FROM tree JOIN pg_inherits ON inhparent = id),
   now AS (
     SELECT relation, attname::text COLLATE "default" AS name, concat_ws(' ', attrelid, attnum) AS place, a.xmin::text AS altered_by, files,
-           (${stateName} || '.columns')::regclass::oid AS home
+           (${stateName} || '.columns')::regclass::oid AS home,
+           concat_ws(' ', atttypid, atttypmod, attcollation, (SELECT oid FROM pg_attrdef WHERE (adrelid, adnum) = (attrelid, attnum))) AS definition,
+           atthasmissing AND atthasdef AS lazy
     FROM (SELECT relation, sum((SELECT relfilenode::bigint FROM pg_class WHERE oid = id))::text AS files FROM tree GROUP BY relation) t
     JOIN pg_attribute a ON attrelid = to_regclass(relation) AND attnum > 0 AND NOT attisdropped)
-  SELECT now.*, (was.home = now.home AND (was.place <> now.place OR was.altered_by <> now.altered_by AND was.files <> now.files)) IS TRUE AS has_new_values
+  SELECT now.*, (was.home = now.home AND (was.place <> now.place OR was.altered_by <> now.altered_by AND was.files <> now.files
+                                          AND NOT (was.lazy AND was.definition = now.definition))) IS TRUE AS has_new_values
   FROM now LEFT JOIN ${state}.columns was USING (relation, name) WHERE ROW(was.*) IS DISTINCT FROM ROW(now.*);
 
 CREATE FUNCTION ${code}.note_columns() RETURNS void LANGUAGE plpgsql AS $switchback$
 BEGIN
   WITH altered AS MATERIALIZED (TABLE ${code}.altered_columns),
   noted AS (
-    INSERT INTO ${state}.columns SELECT relation, name, place, altered_by, files, home FROM altered ORDER BY 1, 2
-    ON CONFLICT (relation, name) DO UPDATE SET place = excluded.place, altered_by = excluded.altered_by, files = excluded.files, home = excluded.home)
+    INSERT INTO ${state}.columns SELECT relation, name, place, altered_by, files, home, definition, lazy FROM altered ORDER BY 1, 2
+    ON CONFLICT (relation, name) DO UPDATE
+    SET (place, altered_by, files, home, definition, lazy) = (excluded.place, excluded.altered_by, excluded.files, excluded.home, excluded.definition, excluded.lazy))
   INSERT INTO ${state}.overhauls SELECT FROM altered WHERE has_new_values LIMIT 1;
 END $switchback$;
 

@@ -84,7 +84,11 @@ END $switchback$;
 -- name: unreferred
     IF (CASE current_setting(${updated}, true) WHEN 'keys' THEN _gone${n} IS NOT NULL OR _changed${n} IS NOT NULL
                                                WHEN 'rows' THEN _gone${n} IS NOT NULL AND _added${n} IS NOT NULL END) THEN
-      PERFORM ${code}.require_unreferred(${tableName}, ${tableText}, ${sameRowText}, ${ownTables}, _gone${n}, _changed${n});
+      -- A move lands a whole transaction, whose rows may go, come and change apart. In a shift, one that comes has a changed one's content.
+      PERFORM ${code}.require_unreferred(${tableName}, ${tableText}, ${sameRowText}, ${ownTables}, _gone${n}, CASE
+        WHEN ${splitting} OR current_setting(${updated}) = 'keys' OR EXISTS (
+          SELECT FROM unnest(_changed${n}) r JOIN ${table} t ON ${sameRow} JOIN unnest(_added${n}) a ON ${addedToItsRecord}
+          WHERE to_jsonb(t.*) @> (to_jsonb(a.*) - ${identityNames})) THEN _changed${n} END);
     END IF;
 
 -- name: note_update

@@ -17,6 +17,8 @@ FROM pg_settings JOIN (VALUES
   ('synchronous_commit', (SELECT CASE reset_val WHEN 'off' THEN 'on' END FROM pg_settings WHERE name = 'synchronous_commit')),
   -- Only a warning tells that a commit's wait for a synchronous standby was cancelled.
   ('client_min_messages', 'warning'),
+  -- An error would otherwise quote records, and have a context although no function raised it.
+  ('log_parameter_max_length_on_error', '0'),
   -- Our small tables are never analyzed, so their estimates would have each look compiled, for 0.3 s.
   ('jit', 'off'),
   -- A machine that loses power closes no connection, and by default its sessions would take up the server's for two hours.
