@@ -1,5 +1,5 @@
 # Wrapped transactions filled a pooler's pool, and starved the courier that they waited for
-Status: fixed. Row: H6. Checks: `client-pooler-shared-pool-stalls`
+Status: fixed. Row: H6. Checks: `client-pooler-shared-pool-stalls` `pooler-footholds-fill-small-pool`
 
 ## Who found it
 An independent tester (a model) of the clients.
@@ -24,3 +24,6 @@ One server connection for each agent, in the pool of each new shard. An agent's 
 
 ## What failed on the way
 Two designs were dropped on paper. Failing a waiter sooner only hands its connection to the next one in the queue. Giving way at the start of a call would do so just as a burst of writes begins.
+
+A tester of the fix gave two agents a pool of 2. They kept both sessions, and a `PATCH` went from 26 ms to 1.25 s. A foothold now looks once a second whether its role has any other
+session on that server, and stands down for ten minutes if not. `couriersThatWouldKeepEverySessionOfThePoolKeepNone` failed before. A direct session of the same role hides a full pool from it.

@@ -1,5 +1,5 @@
 # A trigger's message put values in logs and in status
-Status: fixed. Row: S6. Checks: none
+Status: fixed. Row: S6. Checks: `guard-trigger-named-like-ours`
 
 ## Who found it
 The project's own documents.
@@ -21,3 +21,4 @@ A misfit's reason no longer has a trigger's own words; the `misfits` table in th
 
 ## What failed on the way
 The whole suite found two slips. One handler of the mirror lacked the context, and `require_shard`, which is in the state's schema, was taken for a user's function.
+A tester of the fix then had `check_switchback_rollout` taken for ours, so that its refusal got 503. Only the name of one of our schemas, with its dot, counts now.

@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -140,6 +141,34 @@ class ManagedServerTest {
                         next.alter("SELECT pg_advisory_unlock(1)");
                     }
                 }
+            }
+        });
+    }
+
+    @Test
+    @Timeout(60)
+    void couriersThatWouldKeepEverySessionOfThePoolKeepNone() throws Throwable {
+        Hosting.POOLED.run(() -> {
+            List<Server> agents = new ArrayList<>();
+            try (Database database = new Database("")) {
+                // A role that has no session but the pool's.
+                String url = database.url().replaceFirst("//[^@]*@", "//application@");
+                Stream.generate(() -> new Server(url))
+                        .limit(LonePooler.POOL_SIZE)
+                        .forEach(agents::add);
+                long keeping = 0;
+                do {
+                    for (Server agent : agents) {
+                        agent.noteWritesOnTheirWay();
+                        try (Session session = agent.awaitedCourier()) {
+                            keeping = session.number(
+                                    "SELECT count(*) FROM pg_stat_activity WHERE datname = current_database() AND state = 'idle in transaction'");
+                        }
+                    }
+                    assertThat(Thread.interrupted()).as("the time is up").isFalse();
+                } while (keeping == LonePooler.POOL_SIZE - 1);
+            } finally {
+                agents.forEach(Server::close);
             }
         });
     }

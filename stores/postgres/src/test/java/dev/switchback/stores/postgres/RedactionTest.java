@@ -32,7 +32,8 @@ class RedactionTest {
     void aRejectedValueIsLeftOutAndOnlyTheWriterHearsItsOwnTrigger() throws SQLException {
         try (Rig rig = Rig.ofCase("json-to-table")) {
             define(rig, "NULL");
-            rig.database.alter("CREATE TRIGGER veto BEFORE UPDATE ON staff FOR EACH ROW EXECUTE FUNCTION veto()");
+            rig.database.alter(
+                    "CREATE TRIGGER veto BEFORE UPDATE ON staff FOR EACH ROW EXECUTE FUNCTION switchback_veto()");
             rig.adopt();
             for (var each : STATEMENTS.entrySet()) {
                 define(rig, each.getKey());
@@ -55,7 +56,8 @@ class RedactionTest {
             rig.adopt()
                     .expand(Fixtures.plan(
                             Fixtures.yaml("cases/json-to-table/plan.yaml").get("to")));
-            rig.database.alter("CREATE TRIGGER veto BEFORE INSERT ON slips FOR EACH ROW EXECUTE FUNCTION veto()");
+            rig.database.alter(
+                    "CREATE TRIGGER veto BEFORE INSERT ON slips FOR EACH ROW EXECUTE FUNCTION switchback_veto()");
             rig.database.write("UPDATE staff SET pay = '[{\"month\": \"03\", \"gross\": " + MARK + "}]' WHERE id = 1");
 
             assertThat(rig.mirror().faults().toString())
@@ -78,7 +80,7 @@ class RedactionTest {
     }
 
     private static void define(Rig rig, String statement) throws SQLException {
-        rig.database.alter("CREATE OR REPLACE FUNCTION veto() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN " + statement
-                + "; RETURN NEW; END $$");
+        rig.database.alter("CREATE OR REPLACE FUNCTION switchback_veto() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN "
+                + statement + "; RETURN NEW; END $$");
     }
 }

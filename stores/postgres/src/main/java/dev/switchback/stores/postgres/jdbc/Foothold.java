@@ -2,6 +2,7 @@ package dev.switchback.stores.postgres.jdbc;
 
 import dev.switchback.stores.api.StoreException;
 import java.sql.Connection;
+import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
@@ -23,12 +24,21 @@ final class Foothold {
     /** Another link's call may be waiting for a lock. */
     private static final Duration WAIT_FOR_A_TURN = Duration.ofMillis(200);
 
+    private static final Duration STANDING_DOWN = Duration.ofMinutes(10);
+
+    /** The agents' other work has had the pooler open a further session by now, if it may. */
+    private static final String POOL_HAS_OTHERS = """
+            SELECT EXISTS (SELECT FROM pg_stat_activity
+              WHERE datname = current_database() AND usename = session_user AND backend_type = 'client backend' AND pid <> pg_backend_pid()
+                AND (state = 'idle in transaction' AND query ~ 'COMMIT AND CHAIN|^BEGIN ISOLATION') IS NOT TRUE)""";
+
     private final Pool pool;
     private final Semaphore turn = new Semaphore(1, true);
     private @Nullable Connection held;
     private boolean tended;
     private boolean used;
     private volatile boolean needed;
+    private volatile long wantedFromNanos = System.nanoTime();
 
     interface Opening {
         Session open(Connection connection) throws SQLException;
@@ -41,7 +51,8 @@ final class Foothold {
     /** Empty if it cannot be had now. An ordinary session will then show whatever is wrong. */
     Optional<Session> enter(Opening opening) {
         try {
-            if (!turn.tryAcquire(WAIT_FOR_A_TURN.toMillis(), TimeUnit.MILLISECONDS)) {
+            if (System.nanoTime() - wantedFromNanos < 0
+                    || !turn.tryAcquire(WAIT_FOR_A_TURN.toMillis(), TimeUnit.MILLISECONDS)) {
                 return Optional.empty();
             }
         } catch (InterruptedException stopping) {
@@ -91,6 +102,9 @@ final class Foothold {
             tended = used;
             if (!used) {
                 letGo();
+            } else if (held != null && !poolHasOthers(held)) {
+                wantedFromNanos = System.nanoTime() + STANDING_DOWN.toNanos();
+                letGo();
             } else if (!needed && held != null) {
                 endTransaction(held);
                 execute(held, "BEGIN ISOLATION LEVEL READ COMMITTED");
@@ -104,6 +118,15 @@ final class Foothold {
         needed = false;
         turn.release();
         return goesOn;
+    }
+
+    private static boolean poolHasOthers(Connection connection) throws SQLException {
+        try (Statement statement = connection.createStatement()) {
+            statement.execute("SELECT pg_stat_clear_snapshot()");
+            try (ResultSet row = statement.executeQuery(POOL_HAS_OTHERS)) {
+                return row.next() && row.getBoolean(1);
+            }
+        }
     }
 
     private void letGo() {

@@ -16,7 +16,8 @@ final class Redaction {
     /** Its line of the context. The server's other languages keep only the name of a procedural language as it is. */
     private static final Pattern INNERMOST_FUNCTION = Pattern.compile("(?m)^(SQL function |.*PL/\\w).*");
 
-    private static final Pattern OUR_FUNCTION = Pattern.compile("switchback(fn|old|new|ix|sql)?_|inline_code_block");
+    private static final Pattern OUR_FUNCTION =
+            Pattern.compile("(?<!\\w)(switchback(fn|old|new|ix|sql)?_[^.]*\\.|inline_code_block)");
 
     private Redaction() {}
 

@@ -92,7 +92,7 @@ ${normalize}
 
 -- name: in_users_function
 -- Of the _context's line for the innermost function. The server's other languages keep only the name of a procedural language as it is.
-(split_part(substring(_context FROM '(?n)^(?:SQL function |.*PL/\w).*'), '(', 1) !~ 'switchback(fn|old|new|ix|sql)?_')
+(split_part(substring(_context FROM '(?n)^(?:SQL function |.*PL/\w).*'), '(', 1) !~ '(?<![a-zA-Z0-9_])switchback(fn|old|new|ix|sql)?_[^.]*\.')
 
 -- name: raised_by_user
 (${inUsersFunction} AND split_part(_context, E'\n', 1) ~ '^(?=.*PL/pgSQL).*(RAISE|ASSERT)')

@@ -31,7 +31,7 @@ class ErrorsTest {
                 "функция PL/pgSQL %s, строка 1, оператор RAISE"
             })
     void aUsersFunctionIsToldFromOursInAnyLanguage(String context) {
-        StoreException theirs = raisedIn(context.formatted("veto(switchbackfn_staff.key)"));
+        StoreException theirs = raisedIn(context.formatted("check_switchback_rollout(switchbackfn_staff.key)"));
         assertThat(theirs.getMessage()).isEqualTo("a trigger or function raised SQLSTATE 23514");
         assertThat(theirs.writersMessage()).isEqualTo("73917");
 
