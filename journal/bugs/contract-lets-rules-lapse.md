@@ -29,6 +29,7 @@ A new store of several links that is restored to between their contracts has the
 
 ## What failed on the way
 The first fix added the checks as constraints too, which waits for every reader. An independent tester (a model) restarted the old server during that wait, and the readmit
-then stayed closed behind the reader. Hence the triggers.
+then stayed closed behind the reader. Hence the triggers. The tester also found that the constraint kept a write to a row that had always broken it from being undone, while
+another link was still mirrored (`steps-late-check-bars-undoing`). The triggers pass what an undoing stores. That is by reading: the script's reader no longer holds a link up, so it stops in its set-up.
 
 The usual way to lock tables first takes the structure lock, which could not work here: routed writes wait at the held fence with their share of it.

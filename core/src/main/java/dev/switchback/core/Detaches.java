@@ -104,7 +104,9 @@ public final class Detaches {
             Recovery.endForDetach(draft, dataset);
             begin(draft, dataset, flagged.withDrainFirst(!command.detach()), then);
         } else {
-            Migration next = (dataset.everyShardReported() ? flagged.withoutCancelling() : flagged)
+            Migration next = (dataset.everyShardReported() && !command.all() && !flagged.removing()
+                            ? flagged.withoutCancelling()
+                            : flagged)
                     .withDrainFirst(flagged.move().drainFirst() && !command.detach())
                     .detached(new Migration.Detach(earlier.epoch(), Collections.max(List.of(earlier.then(), then))));
             if (next.equals(dataset.migration()) && doubts.isEmpty()) {

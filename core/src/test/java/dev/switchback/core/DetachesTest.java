@@ -165,6 +165,10 @@ class DetachesTest {
         assertThat(untilClearing(MoveScenario.cutOver().run(cancelling)).allowCancelling())
                 .isTrue();
 
+        assertThat(untilClearing(MoveScenario.cutOver().run(DETACH).settle().run(cancelling))
+                        .allowCancelling())
+                .isTrue();
+
         MoveScenario late = MoveScenario.cutOver().run(REMOVE);
         assertThat(untilClearing(late).allowCancelling()).isFalse();
         assertThat(late.run(cancelling).rules.orders().allowCancelling()).isTrue();

@@ -128,9 +128,6 @@ record MemorySide(MemoryServer server, int shardIndex, int number, boolean isOld
     }
 
     @Override
-    public void outwaitReaders(LockAttempt attempt) {}
-
-    @Override
     public void shutOutReaders() {}
 
     @Override

@@ -37,9 +37,6 @@ public interface Side {
     /** The same for this many sessions that will serve clients. It takes those that may be serving them now. */
     void warmTraffic(int sessions);
 
-    /** In the old store: returns once no transaction has the tables in use, at a moment, or fails as contended. */
-    void outwaitReaders(LockAttempt attempt);
-
     /** In the old store: has plain SQL's reads of the tables fail from now on, as far as the store can. It waits for none. */
     void shutOutReaders();
 

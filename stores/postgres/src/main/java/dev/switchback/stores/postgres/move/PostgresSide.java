@@ -101,11 +101,6 @@ public record PostgresSide(Site site, Move move, int link, Consumer<DatasetOrder
     }
 
     @Override
-    public void outwaitReaders(LockAttempt attempt) {
-        new OldReaders(site).outwait(attempt);
-    }
-
-    @Override
     public void shutOutReaders() {
         new OldReaders(site).shutOut(move.layout().id());
     }
