@@ -47,3 +47,6 @@ The guard first cast rows to their table's name, so once it ran in every move, a
 
 A row that each freeing write updates would fail a writer above READ COMMITTED in time, but makes all of a link's writes queue on it. Letting the undone record become
 a misfit would always end, but the new store is the authority then, and its lists and SQL would lack the record.
+
+A tester of this fix (`links-purge-slows-later-inserts`) deleted 15,000 rows under an exclusion constraint. Inserting 300 then took 7 to 11 s, since only a write that gave up a value swept
+the settled ones. Now any write of a guarded value does (`anInsertSweepsTheValuesThatAreFreeAgain`, which failed before). Writers above READ COMMITTED still sweep nothing.

@@ -76,6 +76,19 @@ class MergingMoveTest {
     }
 
     @Test
+    void anInsertSweepsTheValuesThatAreFreeAgain() throws SQLException {
+        cutOver("ALTER TABLE people ADD EXCLUDE USING gist (stay WITH &&)");
+        Scope names = Names.of(Fixtures.DATASET).scope();
+        write("DELETE FROM people WHERE id = 2");
+        next.alter(names.fill("DELETE FROM ${move}.outbox"));
+        assertThat(next.texts(names.fill("SELECT was FROM ${code}.freed"))).hasSize(1);
+
+        write("INSERT INTO people VALUES (3, 'm3', '[30,30]')");
+
+        assertThat(next.texts(names.fill("SELECT was FROM ${code}.freed"))).isEmpty();
+    }
+
+    @Test
     void norIsItFreeToItsOwnLinkWhoseOldShardMayLackTheRule() throws SQLException {
         cutOver("ALTER TABLE people ADD UNIQUE (mail)");
         write("UPDATE people SET mail = 'new' WHERE id = 2");

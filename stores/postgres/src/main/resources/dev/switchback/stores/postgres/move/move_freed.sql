@@ -8,7 +8,6 @@ CREATE TABLE ${code}.freed (
   link integer NOT NULL, ${keyDefinition}, relation oid NOT NULL, was text NOT NULL, hash bigint NOT NULL, xid xid8 NOT NULL, spot nummultirange NOT NULL,
   EXCLUDE USING gist (spot WITH &&));
 ALTER TABLE ${code}.freed REPLICA IDENTITY FULL;
-CREATE INDEX ON ${code}.freed (link);
 CREATE INDEX ON ${code}.freed (hash, xid);
 
 -- Two queries of a row $1: its value under the rule, if it has one, and whether it breaks the rule with any of the rows $2.
@@ -116,10 +115,6 @@ BEGIN
   IF _link IS NULL THEN
     RETURN;
   END IF;
-  -- Once in a transaction. Above READ COMMITTED, another's sweep would fail this one.
-  IF current_setting(${swept}, true) IS DISTINCT FROM 'on' AND current_setting('transaction_isolation') LIKE 'read%committed' THEN
-    PERFORM set_config(${swept}, 'on', true), ${code}.sweep_freed(_link);
-  END IF;
   INSERT INTO ${code}.freed VALUES (_link, ${keyOfK}, _relation, _row, _hash, pg_current_xact_id(), ${code}.spots(_hash, _spot, _spot + 1e-19));
 END $switchback$;
 
@@ -133,6 +128,10 @@ BEGIN
     _old := ${code}.value_under(_rule, _was);
     _new := ${code}.value_under(_rule, _is);
     CONTINUE WHEN _old.written = _new.written;
+    -- Once in a transaction. Above READ COMMITTED, another's sweep would fail this one.
+    IF current_setting(${swept}, true) IS DISTINCT FROM 'on' AND current_setting('transaction_isolation') LIKE 'read%committed' THEN
+      PERFORM set_config(${swept}, 'on', true), ${code}.sweep_freed();
+    END IF;
     IF _new.hash IS NOT NULL THEN
       PERFORM ${code}.require_free(k, _relation, _rule, _new.hash, _is);
     END IF;
@@ -149,9 +148,9 @@ BEGIN
   RETURN (SELECT set_config(${writer}, 'mirror', true) WHERE EXISTS (SELECT FROM ${move}.fences WHERE authority) OR EXISTS (SELECT FROM ${move}.outbox));
 END $switchback$;
 
-CREATE FUNCTION ${code}.sweep_freed(_link integer) RETURNS void LANGUAGE plpgsql AS $switchback$
+CREATE FUNCTION ${code}.sweep_freed() RETURNS void LANGUAGE plpgsql AS $switchback$
 BEGIN
-  DELETE FROM ${code}.freed WHERE ctid = ANY (ARRAY(SELECT ctid FROM ${code}.freed k WHERE link = _link AND NOT ${hasEntry} FOR UPDATE SKIP LOCKED));
+  DELETE FROM ${code}.freed WHERE ctid = ANY (ARRAY(SELECT ctid FROM ${code}.freed k WHERE NOT ${hasEntry} FOR UPDATE SKIP LOCKED));
 END $switchback$;
 
 -- name: has_entry
