@@ -16,7 +16,7 @@ Nothing tells that commit from another, but a later commit that did wait confirm
 - A read, a list or a failed condition tells its agent, in a notice, the newest transaction among the version rows that it saw. A page counts the tombstones in its range. No signature changes.
 - The agent keeps the oldest transaction that was running at its last confirming commit. An answer from before that goes out at once. Any other is held, with its connection given back, until a commit that began after it has waited, on the same run of the server. Readers share that commit.
 - Each batch of documents waits for one before it goes to an index, the copy's and a repair's too.
-- A wrapped transaction that has written nothing logs a message, so that its own commit waits.
+- A wrapped transaction that has written nothing is [followed by one that logs a message](wrapper-needed-the-right-to-log.md), whose commit waits.
 - The agent's pulse moves the horizon every 10 s where nobody reads, and at no cost while no standby is named.
 
 A move's courier needs nothing: what it has carried, the readmit brings back. A shadow read shows nothing to a client.

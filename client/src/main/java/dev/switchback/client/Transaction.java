@@ -14,17 +14,20 @@ import org.jspecify.annotations.Nullable;
 final class Transaction {
     private static final String IDENTIFY = "SELECT pg_catalog.pg_current_xact_id_if_assigned()::text";
 
-    // A reader may have seen a commit that the synchronous standbys lack. Its own waits for them only if it has logged
-    // something.
-    private static final String AWAIT_STANDBYS =
-            "CASE WHEN pg_catalog.current_setting('synchronous_standby_names') <> ''"
-                    + " AND pg_catalog.pg_current_xact_id_if_assigned() IS NULL AND NOT pg_catalog.pg_is_in_recovery()"
-                    + " THEN pg_catalog.pg_logical_emit_message(true, 'switchback', '') END";
+    private static final String SERVER_RUN =
+            "pg_catalog.date_part('epoch', pg_catalog.pg_postmaster_start_time())::numeric::text";
 
     // Only a warning tells that the commit's wait for a synchronous standby was cancelled.
-    private static final String COMMIT = IDENTIFY + ", " + AWAIT_STANDBYS
-            + ", CASE WHEN pg_catalog.current_setting('client_min_messages') = 'error'"
+    private static final String AND_COMMIT = ", CASE WHEN pg_catalog.current_setting('client_min_messages') = 'error'"
             + " THEN pg_catalog.set_config('client_min_messages', 'warning', true) END; COMMIT";
+
+    // A reader may have seen a commit that the synchronous standbys lack, and its own does not wait for them. The
+    // function that does is not called here: an earlier release has none.
+    private static final String COMMIT = IDENTIFY
+            + ", CASE WHEN pg_catalog.current_setting('synchronous_standby_names') <> ''"
+            + " AND pg_catalog.pg_current_xact_id_if_assigned() IS NULL AND NOT pg_catalog.pg_is_in_recovery()"
+            + " AND pg_catalog.to_regprocedure(?) IS NOT NULL THEN " + SERVER_RUN + " END"
+            + ", pg_catalog.current_setting('synchronous_commit')" + AND_COMMIT;
 
     // The undoing that it waits for may itself wait for a row that this transaction has locked.
     private static final Duration READS_WAIT = Duration.ofSeconds(1);
@@ -42,6 +45,9 @@ final class Transaction {
     private boolean awaitingReads;
     private boolean commitSent;
     private @Nullable SQLException endedBy;
+
+    /** {@code run} is that of the server, if what the transaction has read still awaits the standbys. */
+    private record Committed(long id, @Nullable String run, String synchronousCommit) {}
 
     Transaction(Stores stores, @Nullable String placementValue, Search.Found found) {
         SqlTicket given = found.ticket();
@@ -135,7 +141,7 @@ final class Transaction {
             if (session.isBroken()) {
                 throw SqlFailures.noStore("it was closed", null);
             }
-            if (ticket != null && stores.settler().isFailing(ticket) && run(IDENTIFY) != 0) {
+            if (ticket != null && stores.settler().isFailing(ticket) && hasWritten()) {
                 stores.settler().requireWorking(ticket);
             }
             awaitingReads = ticket != null && ticket.undoable();
@@ -188,11 +194,17 @@ final class Transaction {
 
     /** One round trip. Unlike a bare COMMIT, it fails in a transaction that an earlier error has aborted. */
     private long commitOnServer() throws SQLException {
+        Committed committed = null;
         try {
-            return run(COMMIT);
+            committed = sendCommit();
+            if (committed.run() != null) {
+                awaitStandbys(committed);
+            }
+            return committed.id();
         } catch (SQLException failed) {
             // The server can go down, or be shut down, between saving the commit and answering.
-            if (failed instanceof SQLWarning
+            if (committed != null
+                    || failed instanceof SQLWarning
                     || session.isLostIn(failed)
                     || failed.getSQLState() == null
                     || SqlFailures.is(failed, "08", "53", "57P", "58", "XX")) {
@@ -207,23 +219,51 @@ final class Transaction {
         }
     }
 
-    private long run(String sql) throws SQLException {
-        try (PreparedStatement statement = session.connection().prepareStatement(sql)) {
+    private boolean hasWritten() throws SQLException {
+        try (PreparedStatement statement = session.connection().prepareStatement(IDENTIFY);
+                ResultSet row = statement.executeQuery()) {
+            return row.next() && row.getLong(1) != 0;
+        }
+    }
+
+    private Committed sendCommit() throws SQLException {
+        try (PreparedStatement statement = session.connection().prepareStatement(COMMIT)) {
             statement.setFetchSize(0);
+            statement.setString(1, SqlTicket.awaitStandbysCall(stores.dataset()));
             statement.execute();
-            long id;
+            Committed committed;
             try (ResultSet row = statement.getResultSet()) {
-                id = row.next() ? row.getLong(1) : 0;
+                row.next();
+                committed = new Committed(row.getLong(1), row.getString(2), row.getString(3));
             }
             try {
                 ServerMessages.throwIfStandbysMayLack(statement);
             } catch (SQLWarning cancelled) {
-                if (id != 0) {
-                    tellReaders(id, cancelled);
+                if (committed.id() != 0) {
+                    tellReaders(committed.id(), cancelled);
                 }
                 throw cancelled;
             }
-            return id;
+            return committed;
+        }
+    }
+
+    /** A commit that has waited confirms all earlier ones of its server, and a pooler may lead to another by now. */
+    private void awaitStandbys(Committed reader) throws SQLException {
+        try (PreparedStatement statement = session.connection()
+                .prepareStatement(
+                        "SELECT " + SERVER_RUN + " = ?, pg_catalog.set_config('synchronous_commit', ?, true), "
+                                + SqlTicket.awaitStandbysCall(stores.dataset()) + AND_COMMIT)) {
+            statement.setFetchSize(0);
+            statement.setString(1, reader.run());
+            statement.setString(2, reader.synchronousCommit());
+            statement.execute();
+            try (ResultSet row = statement.getResultSet()) {
+                if (!row.next() || !row.getBoolean(1)) {
+                    throw new SQLException("the server has been replaced");
+                }
+            }
+            ServerMessages.throwIfStandbysMayLack(statement);
         }
     }
 

@@ -5,11 +5,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.sql.Connection;
 import java.sql.Statement;
+import java.util.List;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.postgresql.ds.PGSimpleDataSource;
 
 class CancelledCommitTest extends SqlFixture {
     private static final String CANCEL =
@@ -59,6 +61,41 @@ class CancelledCommitTest extends SqlFixture {
             return null;
         }));
         assertThat(main.texts("SELECT id FROM doubted")).isEmpty();
+    }
+
+    @Test
+    void anApplicationNeedsNoRightToLogMessages() throws Exception {
+        main.execute("""
+                CREATE ROLE unlogging;
+                GRANT USAGE ON SCHEMA switchbacksql_notes TO unlogging;
+                GRANT ALL ON ALL TABLES IN SCHEMA public TO unlogging;
+                DO $$ DECLARE f regprocedure; BEGIN
+                  FOR f IN SELECT oid FROM pg_proc WHERE proname = 'pg_logical_emit_message' LOOP
+                    EXECUTE format('REVOKE EXECUTE ON FUNCTION %s FROM PUBLIC', f);
+                  END LOOP;
+                END $$""");
+        PGSimpleDataSource limited = main.source();
+        limited.setOptions("-c role=unlogging");
+        SwitchbackDataSource wrapped = builder().store("main", List.of(limited)).build();
+        try (Connection connection = wrapped.getConnection()) {
+            FakeShard.texts(connection, "INSERT INTO notes VALUES (1) RETURNING id");
+            assertThat(FakeShard.texts(connection, "SELECT id FROM notes")).containsExactly("1");
+
+            loseStandby();
+            assertWaitsUntilCancelled(new FutureTask<>(() -> {
+                FakeShard.texts(connection, "SELECT set_config('synchronous_commit', 'on', true) FROM notes");
+                return null;
+            }));
+        }
+    }
+
+    @Test
+    void aReadGoesOnWithTheFunctionsOfAnEarlierRelease() throws Exception {
+        main.execute("DROP FUNCTION switchbacksql_notes.await_standbys");
+        loseStandby();
+        try (Connection connection = both().getConnection()) {
+            assertThat(FakeShard.texts(connection, "SELECT id FROM notes")).isEmpty();
+        }
     }
 
     /** Only the transactions that ask for it wait. */

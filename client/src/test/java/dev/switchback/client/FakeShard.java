@@ -30,6 +30,8 @@ final class FakeShard {
                 CREATE SCHEMA switchbacksql_notes;
                 CREATE TABLE doubted (id bigint);
                 CREATE FUNCTION switchbacksql_notes.doubt(bigint) RETURNS bigint LANGUAGE sql AS 'INSERT INTO doubted VALUES ($1) RETURNING id';
+                CREATE FUNCTION switchbacksql_notes.await_standbys() RETURNS pg_lsn LANGUAGE sql SECURITY DEFINER
+                  AS $$SELECT pg_logical_emit_message(true, 'switchback', '')$$;
                 CREATE FUNCTION switchbacksql_notes.begin(value text) RETURNS text LANGUAGE plpgsql AS $$
                 BEGIN
                   PERFORM pg_advisory_xact_lock_shared(1);

@@ -49,7 +49,16 @@ public record SqlTicket(LayoutId layout, long mark, List<Part> parts, boolean un
         return function(dataset, "doubt(" + transactionId + ")");
     }
 
+    /** An expression that has its transaction's commit wait for the synchronous standbys. It is also the function's signature. */
+    public static String awaitStandbysCall(String dataset) {
+        return qualified(dataset, "await_standbys()");
+    }
+
     private static String function(String dataset, String call) {
-        return "SELECT \"switchbacksql_" + dataset.replace("\"", "\"\"") + "\"." + call;
+        return "SELECT " + qualified(dataset, call);
+    }
+
+    private static String qualified(String dataset, String call) {
+        return "\"switchbacksql_" + dataset.replace("\"", "\"\"") + "\"." + call;
     }
 }

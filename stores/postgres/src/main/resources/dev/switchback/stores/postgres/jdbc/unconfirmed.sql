@@ -62,6 +62,13 @@ BEGIN
 END $switchback$;
 GRANT EXECUTE ON FUNCTION ${sql}.doubt TO PUBLIC;
 
+-- A commit waits only if its transaction has logged something, which an application may have no right to do.
+CREATE OR REPLACE FUNCTION ${sql}.await_standbys() RETURNS void LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $switchback$
+BEGIN
+  PERFORM pg_logical_emit_message(true, 'switchback', '');
+END $switchback$;
+GRANT EXECUTE ON FUNCTION ${sql}.await_standbys TO PUBLIC;
+
 -- name: run
 extract(epoch FROM pg_postmaster_start_time())::text
 
