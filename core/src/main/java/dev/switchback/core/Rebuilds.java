@@ -34,11 +34,10 @@ final class Rebuilds {
                 return Indexes.set(draft, index, "searches of " + index.name() + " are already cut over");
             }
             // It calls off a rollback that waits for a suspended layout, which may never come back.
+            // An agent that has started since then reports no layout as serving.
             Route wanted = index.serving();
-            Route served = index.served();
-            Index judged = wanted != null && served != null && index.isSuspended(wanted.authority())
-                    ? index.withServing(served)
-                    : index;
+            Index judged =
+                    wanted != null && index.isSuspended(wanted.authority()) ? index.withServing(index.served()) : index;
             Gates.require(Gates.cutover(draft.state(), Subject.of(draft.state(), judged), _ -> true));
             return Commands.changed(
                     "switching searches of " + index.name() + " to layout " + command.migration(),

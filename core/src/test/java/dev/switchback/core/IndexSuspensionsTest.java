@@ -119,6 +119,16 @@ class IndexSuspensionsTest {
     }
 
     @Test
+    void soDoesOneAfterTheAgentHasForgottenWhichLayoutServes() {
+        IndexScenario world = IndexScenario.cutOver();
+        lose(world, oldest(world));
+        world.run(ROLLBACK).settle().fence = null;
+
+        assertThat(world.settle().run(CUTOVER).settle().status(REBUILD).busy()).isFalse();
+        assertThat(world.fence.authority()).isEqualTo(world.newest());
+    }
+
+    @Test
     void aClusterThatHasGoneCanStillBeGivenUp() {
         IndexScenario world = IndexScenario.cutOver();
         world.clusterDown = true;

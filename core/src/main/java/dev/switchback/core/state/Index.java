@@ -166,7 +166,7 @@ public record Index(
         return new Index(name, dataset, store, alias, epoch, own, next, serving, leaving, seen, suspensions);
     }
 
-    public Index withServing(Route next) {
+    public Index withServing(@Nullable Route next) {
         return new Index(name, dataset, store, alias, epoch, own, migration, next, leaving, seen, suspensions);
     }
 
