@@ -2,6 +2,7 @@ package dev.switchback.stores.opensearch;
 
 import dev.switchback.protocol.Blocker;
 import dev.switchback.protocol.search.AliasCodes;
+import dev.switchback.stores.api.StoreException;
 import java.util.Optional;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
@@ -11,6 +12,7 @@ import tools.jackson.databind.JsonNode;
 
 /** Whether an alias would show the same documents on another index. */
 record AliasFit(Cluster cluster, String alias, JsonNode definition) {
+    private static final int COMPARISONS = 3;
     private static final Pattern KEYED_BY_FIELD =
             Pattern.compile("terms?(_set)?|range|prefix|wildcard|regexp|fuzzy|intervals|(match|geo|span)(_\\w+)?");
     private static final Pattern WORD = Pattern.compile("[\\p{L}_@*][\\p{L}\\d_@.*-]*");
@@ -50,6 +52,34 @@ record AliasFit(Cluster cluster, String alias, JsonNode definition) {
         return Searches.tryCount(cluster, toName, filter, "&terminate_after=1").status() == 400
                 ? unfit(subject, "its filter does not suit that one's mappings", "correct the mappings")
                 : Optional.empty();
+    }
+
+    /**
+     * Whether it shows as many documents on the one index as on the other. Writes go on meanwhile, so the second's count may lie
+     * anywhere between two of the first's.
+     */
+    boolean showsAsMany(String from, String to) {
+        if (hasRouting()) {
+            return false;
+        }
+        try {
+            for (int tries = 0; tries < COMPARISONS; tries++) {
+                long before = shownOn(from);
+                long there = shownOn(to);
+                long after = shownOn(from);
+                if (Math.min(before, after) <= there && there <= Math.max(before, after)) {
+                    return true;
+                }
+            }
+            return false;
+        } catch (StoreException unanswered) {
+            return false;
+        }
+    }
+
+    private long shownOn(String index) {
+        cluster.send(Call.of("POST", Call.path(index, "/_refresh"), "")).json();
+        return Searches.count(cluster, index, Indexes.hiding(definition).path("filter"));
     }
 
     private Optional<Blocker> unfit(String subject, String why, String cure) {

@@ -3,10 +3,12 @@ package dev.switchback.stores.opensearch;
 import dev.switchback.stores.api.SearchStore;
 import dev.switchback.stores.api.StoreException;
 import dev.switchback.stores.api.StoreException.Kind;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 
 /** OpenSearch's account of a failed request, or of one failed item. Its own words may quote a document or a query. */
@@ -26,6 +28,12 @@ record Fault(int status, JsonNode error) {
 
     private static final Pattern OF_THE_CLUSTER = Pattern.compile(
             "^$|^exception$|^i_o_|alias|closed|cluster|corrupt|engine|node|shard|timeout|translog|transport");
+
+    private static final Pattern MISTAKES = Pattern.compile(String.join(
+            "|",
+            "(aggregation_(execution|initialization)|invalid_aggregation_path|illegal_argument|class_cast|number_format"
+                    + "|unsupported_operation|query_shard|script)_exception",
+            "illegal_state_exception: .*(collapse|position data)"));
 
     /** The parts of a rejection that name fields and limits, and no value. */
     private static final Pattern SAFE_WORDS = Pattern.compile(String.join(
@@ -59,6 +67,25 @@ record Fault(int status, JsonNode error) {
         // A new field had to wait too long for the cluster's manager to map it.
         boolean mappingIsLate = status == 500 && type().equals("mapper_exception");
         return !isBlock() && (status == 429 || status == 503 || mappingIsLate);
+    }
+
+    /** Whether a search got 500 for nothing but mistakes in its query, on every shard that failed. */
+    boolean isMistakenSearch() {
+        List<JsonNode> causes = causesIn(error)
+                .filter(cause -> !cause.path("type").asString("").equals("search_phase_execution_exception"))
+                .toList();
+        return status == 500
+                && !causes.isEmpty()
+                && causes.stream()
+                        .allMatch(cause -> MISTAKES.matcher(cause.path("type").asString("") + ": "
+                                        + cause.path("reason").asString(""))
+                                .lookingAt());
+    }
+
+    private static Stream<JsonNode> causesIn(JsonNode node) {
+        return Stream.concat(
+                Stream.of(node).filter(each -> each.has("type")),
+                node.valueStream().flatMap(Fault::causesIn));
     }
 
     boolean isBlock() {

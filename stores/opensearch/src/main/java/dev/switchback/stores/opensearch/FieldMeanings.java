@@ -73,7 +73,26 @@ final class FieldMeanings {
             addDefinition(meaning, "analyzer", "default");
             addDefinition(meaning, "analyzer", "default_search");
         }
+        fields.forEach((other, definition) -> {
+            if (name.startsWith(other + ".")) {
+                addEnclosure(meaning, other, definition);
+            }
+            JsonNode copies = definition.path("copy_to");
+            if (copies.valueStream().anyMatch(target -> target.asString("").equals(name))) {
+                meaning.withArrayProperty("copied from").add(other);
+            }
+        });
         return meaning;
+    }
+
+    /** A plain query does not reach into a nested object, and one that is not enabled is not indexed. */
+    private static void addEnclosure(ObjectNode meaning, String name, JsonNode parent) {
+        if (parent.path("type").asString("").equals("nested")
+                || !parent.path("enabled").asBoolean(true)) {
+            meaning.set(
+                    "within " + name,
+                    parent.asObject().deepCopy().remove(CHILDREN).remove(HARMLESS));
+        }
     }
 
     /** With those of its parts. One that is built in has none. */

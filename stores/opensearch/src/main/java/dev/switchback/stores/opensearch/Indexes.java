@@ -17,6 +17,7 @@ import tools.jackson.databind.node.ObjectNode;
 final class Indexes {
     static final String WRITABLE = "is_write_index";
     static final String MARKER = ".serves.";
+    static final String COPIED = ".pipeline.";
     private static final String OWN_PREFIX = "switchback-";
     // OpenSearch gives up on a change of the cluster's state after 30 s, and then says so.
     private static final Duration CHANGE_LIMIT = Duration.ofSeconds(40);
@@ -126,7 +127,7 @@ final class Indexes {
         apply(actions);
     }
 
-    void set(String name, String setting, String value) {
+    void set(String name, String setting, @Nullable String value) {
         change(
                         "PUT",
                         Call.path(name, "/_settings"),
@@ -154,6 +155,7 @@ final class Indexes {
         List<String> ours = others.stream()
                 .filter(alias -> alias.equals(ownAlias(layout))
                         || alias.startsWith(ownAlias(layout) + MARKER)
+                        || alias.startsWith(ownAlias(layout) + COPIED)
                         || AliasDoors.isLaterDoor(layout, alias)
                         || Primaries.isRunAlias(layout, alias))
                 .toList();

@@ -100,8 +100,8 @@ final class Searches {
     }
 
     private static Result resultOf(Reply reply, IndexLayout layout) {
-        if (reply.hasTooManyBuckets()) {
-            // Clients repeat what gets 503.
+        if (reply.hasTooManyBuckets() || (!reply.isOk() && reply.fault().isMistakenSearch())) {
+            // Clients repeat what gets 500 or 503.
             return new Result(400, reply.text());
         }
         if (reply.isOk() || !isClientsFault(reply.fault(), layout)) {

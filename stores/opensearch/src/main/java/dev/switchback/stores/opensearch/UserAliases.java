@@ -82,12 +82,16 @@ record UserAliases(Cluster cluster, Indexes indexes, IndexPlan plan) {
     /** Each switch replaces the marker, also where the aliases stay. So a late call finds none to remove, and fails whole. */
     private void moveMarker(ArrayNode actions, List<Held> layouts, Held target, String marker) {
         for (Held each : layouts) {
-            String prefix = Indexes.ownAlias(plan.index() + "-" + each.id()) + Indexes.MARKER;
+            String prefix = ownAlias(each) + Indexes.MARKER;
             each.index().path("aliases").propertyNames().stream()
                     .filter(alias -> alias.startsWith(prefix) && !alias.equals(marker))
                     .forEach(
                             alias -> Indexes.remove(actions, each.name(), alias).put("must_exist", true));
         }
+        addMarker(actions, target, marker);
+    }
+
+    private static void addMarker(ArrayNode actions, Held target, String marker) {
         if (!target.has(marker)) {
             Indexes.add(
                     actions,
@@ -168,10 +172,7 @@ record UserAliases(Cluster cluster, Indexes indexes, IndexPlan plan) {
             if (to.has(alias)) {
                 Indexes.remove(actions, from.name(), alias).put("must_exist", true);
             } else if (all) {
-                Optional<Blocker> obstacle = alias.equals(plan.alias()) && to.id() < from.id()
-                        ? Optional.empty()
-                        : new AliasFit(cluster, alias, definition)
-                                .obstacle(from.index(), to.name(), to.index(), to.name());
+                Optional<Blocker> obstacle = obstacle(alias, definition, from, to);
                 obstacle.ifPresentOrElse(obstacles::add, () -> {
                     // So that a late call fails, and brings back no alias that has been moved or removed since.
                     Indexes.remove(actions, from.name(), alias).put("must_exist", true);
@@ -180,6 +181,17 @@ record UserAliases(Cluster cluster, Indexes indexes, IndexPlan plan) {
             }
         });
         return obstacles;
+    }
+
+    /** Nobody is asked to mend an alias before a rollback, so there the documents may overrule the mappings. */
+    private Optional<Blocker> obstacle(String alias, JsonNode definition, Held from, Held to) {
+        boolean back = to.id() < from.id();
+        if (back && alias.equals(plan.alias())) {
+            return Optional.empty();
+        }
+        AliasFit fit = new AliasFit(cluster, alias, definition);
+        return fit.obstacle(from.index(), to.name(), to.index(), to.name())
+                .filter(_ -> !back || !fit.showsAsMany(from.name(), to.name()));
     }
 
     private void place(ArrayNode actions, Held on, String alias, JsonNode definition) {
@@ -219,12 +231,28 @@ record UserAliases(Cluster cluster, Indexes indexes, IndexPlan plan) {
     }
 
     private void passOnPipeline(List<Held> layouts) {
-        serving(layouts)
-                .ifPresent(serving -> pipelineOf(serving.index())
-                        .ifPresent(pipeline -> layouts.stream()
-                                .filter(layout -> layout.id() > serving.id()
-                                        && pipelineOf(layout.index()).isEmpty())
-                                .forEach(layout -> indexes.set(layout.name(), SEARCH_PIPELINE, pipeline))));
+        serving(layouts).ifPresent(serving -> {
+            Optional<String> wanted = pipelineOf(serving.index());
+            for (Held layout : layouts) {
+                Optional<String> found = pipelineOf(layout.index());
+                boolean isOwn = found.isPresent() && !layout.has(copyMarker(layout, found.get()));
+                if (layout.id() > serving.id() && !isOwn && !found.equals(wanted)) {
+                    ArrayNode actions = Reply.JSON.createArrayNode();
+                    wanted.ifPresent(pipeline -> addMarker(actions, layout, copyMarker(layout, pipeline)));
+                    indexes.apply(actions);
+                    indexes.set(layout.name(), SEARCH_PIPELINE, wanted.orElse(null));
+                }
+            }
+        });
+    }
+
+    /** Tells a pipeline that we have passed on from the layout's own. Not every pipeline's name could be an alias's. */
+    private String copyMarker(Held layout, String pipeline) {
+        return ownAlias(layout) + Indexes.COPIED + Integer.toHexString(pipeline.hashCode());
+    }
+
+    private String ownAlias(Held layout) {
+        return Indexes.ownAlias(plan.index() + "-" + layout.id());
     }
 
     private static Optional<String> pipelineOf(JsonNode index) {

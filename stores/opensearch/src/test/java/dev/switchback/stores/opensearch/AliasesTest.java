@@ -192,6 +192,64 @@ class AliasesTest extends OnAServer {
     }
 
     @Test
+    void thatCopyFollowsTheServingLayoutsUntilItsTeamChangesIt() {
+        IndexLayout old = adopted("guild", "'guild':{}", "guild");
+        showOnly("red", old);
+        IndexLayout rebuilt = filled(layout("guild", 2));
+        showOnly("blue", old);
+        pointAlias(store, rebuilt);
+        assertThat(found(rebuilt)).containsExactly("b");
+
+        pointAlias(store, old);
+        behind.call("PUT", "/guild_v1/_settings", "{'index.search.default_pipeline':null}");
+        pointAlias(store, rebuilt);
+        assertThat(found(rebuilt)).containsExactlyInAnyOrder("r", "b");
+
+        showOnly("green", rebuilt);
+        pointAlias(store, old);
+        pointAlias(store, rebuilt);
+        assertThat(found(rebuilt)).isEmpty();
+    }
+
+    private static void showOnly(String team, IndexLayout on) {
+        behind.call(
+                "PUT",
+                "/_search/pipeline/team_" + team,
+                "{'request_processors':[{'filter_query':{'query':{'term':{'team':'" + team + "'}}}}]}");
+        behind.call(
+                "PUT",
+                "/" + on.concreteIndex() + "/_settings",
+                "{'index.search.default_pipeline':'team_" + team + "'}");
+    }
+
+    @Test
+    void anAliasFollowsARollbackToAnotherMappingIfItShowsAsMuchThere() {
+        IndexLayout old = adopted("tribe", "'tribe':{}", "tribe");
+        pointAlias(store, filled(layout(building("tribe", "{}", "{'properties':{'team':{'type':'text'}}}"), 2)));
+        behind.call("PUT", "/tribe-2/_alias/tribe_red", "{'filter':{'match':{'team':'red'}}}");
+        behind.call("PUT", "/tribe-2/_alias/tribe_rest", "{'filter':{'bool':{'must_not':{'match':{'team':'RED'}}}}}");
+
+        pointAlias(store, old);
+        assertThat(behind.indexes("tribe_red")).containsExactly("tribe_v1");
+        assertThat(behind.indexes("tribe_rest")).containsExactly("tribe-2");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            nested | 'access':{'type':'nested','properties':{'level':{'type':'keyword'}}}
+            copied | 'access':{'properties':{'level':{'type':'keyword'}}},'team':{'type':'keyword','copy_to':'access.level'}
+            """)
+    void aFilterWhoseFieldWouldBeFilledOtherwiseIsRefused(String name, String fields) {
+        String index = "vault_" + name;
+        String plain = "{'properties':{'access':{'properties':{'level':{'type':'keyword'}}}}}";
+        pointAlias(store, filled(layout(building(index, "{}", plain), 1)));
+        behind.call("PUT", "/" + index + "-1/_alias/" + index + "_open", "{'filter':{'term':{'access.level':'open'}}}");
+
+        IndexLayout rebuilt = filled(layout(building(index, "{}", "{'properties':{" + fields + "}}"), 2));
+        expect(refusal(() -> pointAlias(store, rebuilt)), "alias_does_not_fit", index + "_open");
+    }
+
+    @Test
     void anOldLayoutGetsNoSearchPipelineFromTheNew() {
         behind.call(
                 "PUT",

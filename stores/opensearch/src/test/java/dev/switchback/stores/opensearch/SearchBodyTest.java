@@ -75,6 +75,21 @@ class SearchBodyTest extends OnAServer {
         assertThat(result.body()).contains("too_many_buckets_exception");
     }
 
+    @Test
+    void soAreTheMistakesThatOpenSearchAnswersWith500() {
+        IndexLayout layout = created("mistaken");
+        store.write(layout, Doors.FIRST, List.of(document("a", 1, "{'team':['red','blue']}")));
+        store.refresh(layout);
+
+        for (String mistake : List.of(
+                "{'aggs':{'a':{'terms':{'field':'team','order':{'absent':'desc'}}}}}",
+                "{'aggs':{'a':{'terms':{'field':'team'}},'b':{'max_bucket':{'buckets_path':'a>absent'}}}}",
+                "{'collapse':{'field':'team'}}",
+                "{'query':{'span_term':{'team':'red'}}}")) {
+            assertThat(search(layout, mistake).status()).as(mistake).isEqualTo(400);
+        }
+    }
+
     private Result search(IndexLayout layout, String body) {
         return store.search(layout, Map.of(), json(body));
     }
