@@ -52,14 +52,13 @@ public record Site(Server server, Names names, Slicing slicing, int index) {
     }
 
     private String lock(String ownCalls, String first, List<String> tables, LockMode mode, LockAttempt attempt) {
-        Scope scope = inOrder(tables, attempt);
+        Scope scope = inOrder(tables, attempt).with("stopsReaders", mode == LockMode.EVERYONE);
         return scope.render("shard/locks#weakly") + "\n"
                 + scope.with("waitMillis", attempt.patience().toMillis())
                         .with("ownCalls", ownCalls)
                         .with("checksOfWaiters", scope.render("shard/locks#checks_of_waiters"))
                         .with("wait", scope.render("shard/locks#wait"))
                         .with("mode", mode.sql)
-                        .with("stopsReaders", mode == LockMode.EVERYONE)
                         .with("holding", !first.isBlank())
                         .with("first", Sql.literal(first))
                         .render("shard/locks#strongly");

@@ -10,10 +10,11 @@ LOCK TABLE ${tables} IN SHARE UPDATE EXCLUSIVE MODE;
 SELECT pg_advisory_xact_lock(${structureLock});
 
 -- name: checks_of_waiters
--- When the holders of our tables that wait for someone else will look for a deadlock. That other one may be waiting for us by then.
+-- When the sessions in our way that wait for someone else will look for a deadlock. That other one may be waiting for us by then.
 (WITH held AS MATERIALIZED (TABLE pg_locks)
  SELECT array_agg(waitstart + current_setting('deadlock_timeout')::interval) FROM held
- WHERE NOT granted AND pid IN (SELECT pid FROM held WHERE granted AND relation = ANY (_tables)))
+ WHERE NOT granted AND pid IN (SELECT pid FROM held WHERE granted AND relation = ANY (_tables)
+                                 AND (${stopsReaders} OR mode NOT IN ('AccessShareLock', 'RowShareLock'))))
 
 -- name: wait
 -- For one lock, while we hold another. It ends a little before any of those checks.
