@@ -138,7 +138,7 @@ class WholeTransactionTest {
     void aTriggerThatKeepsToItsRowWaitsForNoOtherWrite() throws SQLException {
         cutOver("""
                 CREATE FUNCTION tidy() RETURNS trigger LANGUAGE plpgsql AS
-                  'BEGIN IF NEW.name IS DISTINCT FROM OLD.name THEN NEW.name := lower(NEW.name); END IF; RETURN NEW; END';
+                  'BEGIN IF NEW.name IS DISTINCT FROM OLD.name THEN SELECT lower(trim(FROM NEW.name)) INTO NEW.name; END IF; RETURN NEW; END';
                 CREATE TRIGGER tidy BEFORE UPDATE ON accounts FOR EACH ROW EXECUTE FUNCTION tidy()""").stopAgent();
 
         rig.writeUnsettled("1", "{\"name\": \"Ann\"}");
@@ -169,6 +169,24 @@ class WholeTransactionTest {
                 .isEmpty();
 
         assertThat(rig.old.texts("SELECT account FROM notes")).containsExactly("2");
+    }
+
+    @Test
+    void deletesThatCascadeOnlyIntoATableThatStaysLandTogether() throws SQLException {
+        cutOver("""
+                CREATE TABLE notes (account integer REFERENCES accounts ON DELETE CASCADE);
+                INSERT INTO notes SELECT generate_series(1, 8);
+                CREATE SEQUENCE tries;
+                CREATE FUNCTION tried() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN PERFORM nextval('tries'); RETURN NULL; END $$;
+                CREATE TRIGGER tried AFTER DELETE ON notes FOR EACH ROW EXECUTE FUNCTION tried()""").stopAgent();
+        IntStream.rangeClosed(1, 8).mapToObj(Integer::toString).forEach(rig::deleteUnsettled);
+
+        assertThat(rig.side(true)
+                        .outbox()
+                        .land(rig.side(false).outbox().take(List.of()).parcel()))
+                .isEmpty();
+
+        assertThat(rig.old.texts("SELECT last_value FROM tries")).containsExactly("8");
     }
 
     @Test

@@ -112,6 +112,13 @@ CREATE FUNCTION ${code}.is_clash(_state text, _constraint text) RETURNS boolean 
       OR _constraint = 'switchback_misfit' AND EXISTS (SELECT FROM pg_attribute WHERE attrelid = ANY (${tables}) AND attidentity = 'a')
 $switchback$;
 
+CREATE FUNCTION ${code}.cascades_between_records() RETURNS boolean LANGUAGE plpgsql STABLE AS $switchback$
+BEGIN
+  RETURN EXISTS (SELECT FROM ${code}.record_keys child, ${code}.record_keys parent, pg_constraint k
+                 WHERE (k.conrelid, k.confrelid, k.confdeltype) = (to_regclass(child.relation), to_regclass(parent.relation), 'c')
+                   AND ${code}.ties_to_record(k, child.columns, parent.columns) IS NOT TRUE);
+END $switchback$;
+
 -- How to land a parcel. The impatient count a lock as a fault. It is in flight if it comes from the outbox of a store that has
 -- restarted too: nothing may undo it then, so it lands as it would have with no restart.
 CREATE TYPE ${code}.manner AS (steps ${code}.step[], impatient boolean, in_flight boolean);
@@ -153,7 +160,8 @@ BEGIN
   FROM ${move}.links WHERE link = _link;
   -- One unit's delete may have cascaded through a row that another had saved, and then stored again. Halving lands each by itself.
   IF _ties <> '{}' THEN
-    IF EXISTS (SELECT FROM ${code}.written_since(_ties) WHERE acts_on_delete AND parent_lost AND child_changed) THEN
+    IF EXISTS (SELECT FROM ${code}.written_since(_ties) WHERE acts_on_delete AND parent_lost AND parent_gained AND child_changed)
+       AND ${code}.cascades_between_records() THEN
       RAISE restrict_violation;
     END IF;
   END IF;

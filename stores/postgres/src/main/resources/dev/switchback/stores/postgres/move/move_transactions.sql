@@ -44,16 +44,19 @@ BEGIN
   RETURN true;
 END $switchback$;
 
--- Whether some trigger of the user's may look beyond its own row: by a query, or through another function of theirs.
+-- Whether some trigger of the user's may read other records: it names their tables or a view, makes up a statement, or calls a function of theirs.
 CREATE FUNCTION ${code}.triggers_may_read() RETURNS boolean LANGUAGE plpgsql STABLE AS $switchback$
 BEGIN
   RETURN EXISTS (
     SELECT FROM unnest(${tables}::oid[]) t(relation), LATERAL (SELECT t.relation UNION SELECT relid FROM pg_partition_tree(t.relation)) part,
       LATERAL (SELECT tgfoid FROM pg_trigger WHERE tgrelid = part.relation AND NOT tgisinternal AND tgenabled <> 'D' AND tgname !~ 'switchback(ix)?_' OFFSET 0) g,
       LATERAL (SELECT prosrc FROM pg_proc WHERE oid = g.tgfoid OFFSET 0) f
-    WHERE regexp_replace(prosrc, '\mdistinct\s+from\M', '', 'gi') ~* '\m(from|execute|set|into|table)\M'
-       OR EXISTS (SELECT FROM regexp_matches(prosrc, '(?:"([^"]+)"|([\w$]+))\s*\(', 'g') called(name)
-                  WHERE EXISTS (SELECT FROM pg_proc WHERE proname = coalesce(name[1], lower(name[2]))::name AND oid >= 16384 OFFSET 0)));
+    WHERE EXISTS (
+      SELECT FROM regexp_matches(prosrc, '(?:"([^"]+)"|([\w$]+))(\s*\()?', 'g') found(parts), coalesce(parts[1], lower(parts[2])) word
+      WHERE word = 'execute'
+         OR EXISTS (SELECT FROM pg_class WHERE relname = word::name AND oid >= 16384
+                      AND (relkind = 'v' OR coalesce(pg_partition_root(oid), oid) = ANY (${tables})) OFFSET 0)
+         OR parts[3] IS NOT NULL AND EXISTS (SELECT FROM pg_proc WHERE proname = word::name AND oid >= 16384 OFFSET 0)));
 END $switchback$;
 
 -- A trigger fires only in this store, so the old one cannot judge what it made of a write that is then undone. A routed write therefore
