@@ -1,5 +1,5 @@
 # Controllers on empty folders retired every router
-Status: partly fixed. Row: H5. Checks: none
+Status: partly fixed. Row: H5. Checks: `operator-restore-retires-returned-router`
 
 ## Who found it
 The project's own documents.
@@ -21,3 +21,5 @@ None measured.
 
 ## What failed on the way
 An id for the cluster would be plainer, but needs a new stored format, and a backup from before it has none.
+
+A tester of the fix had a router that was down at the time of the backup retired by the restore. Only what follows a recovery counts now (`aRouterIsRetiredOnlyByWhatHasHappenedSinceTheRecovery`; only the check was seen to fail).

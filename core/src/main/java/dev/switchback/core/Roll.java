@@ -7,11 +7,13 @@ import dev.switchback.core.state.RollEntry;
 import dev.switchback.core.state.State;
 import dev.switchback.protocol.Blocker;
 import dev.switchback.protocol.Epoch;
+import dev.switchback.protocol.operator.History;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 
@@ -42,17 +44,24 @@ public final class Roll {
     }
 
     public static Absence absenceOf(State state, String router, String url) {
+        Optional<History.Entry> recovery = Recovery.latest(state);
+        // It may have joined again after what the state has from before a recovery.
+        long since = recovery.map(History.Entry::number).orElse(0L);
         if (state.routers().containsKey(router)
-                || wasTakenOff(state, router)
-                || wasTakenOff(state, placeBesideNamesake(router, url))
-                || state.audit().changes().size() >= AuditLog.CHANGES_KEPT) {
+                || wasTakenOff(state, router, since)
+                || wasTakenOff(state, placeBesideNamesake(router, url), since)) {
             return Absence.RETIRED;
         }
-        return Recovery.latest(state).isPresent() ? Absence.FORGOTTEN : Absence.STRANGER;
+        if (recovery.isPresent()) {
+            return Absence.FORGOTTEN;
+        }
+        return state.audit().changes().size() >= AuditLog.CHANGES_KEPT ? Absence.RETIRED : Absence.STRANGER;
     }
 
-    private static boolean wasTakenOff(State state, String place) {
-        return state.audit().has(place, "retire_router") || state.audit().has(place, "router_left");
+    private static boolean wasTakenOff(State state, String place, long sinceEntry) {
+        return state.audit().history(place).entries().stream()
+                .anyMatch(entry -> entry.number() > sinceEntry
+                        && Set.of("retire_router", "router_left").contains(entry.action()));
     }
 
     private static String placeBesideNamesake(String router, String url) {
@@ -93,7 +102,7 @@ public final class Roll {
             return Commands.changed(router + " is retired", Epoch.NONE);
         }
         // The audit log tells a repeated command from a mistyped name.
-        if (!wasTakenOff(draft.state(), router)) {
+        if (!wasTakenOff(draft.state(), router, 0)) {
             throw Checks.unknown("router", router);
         }
         return Commands.alreadySo(router + " is already off the roll", Epoch.NONE);

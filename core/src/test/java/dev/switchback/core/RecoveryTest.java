@@ -68,6 +68,19 @@ class RecoveryTest {
     }
 
     @Test
+    void aRouterIsRetiredOnlyByWhatHasHappenedSinceTheRecovery() {
+        Scenario scenario = Scenario.adopted().join("back");
+        scenario.input(new Input.Leave("back", null));
+        assertThat(Roll.absenceOf(scenario.state, "back", "http://back")).isEqualTo(Roll.Absence.RETIRED);
+
+        restore(scenario, scenario.state);
+        assertThat(Roll.absenceOf(scenario.state, "back", "http://back")).isEqualTo(Roll.Absence.FORGOTTEN);
+
+        scenario.join("back").run(new Command.RetireRouter("back"));
+        assertThat(Roll.absenceOf(scenario.state, "back", "http://back")).isEqualTo(Roll.Absence.RETIRED);
+    }
+
+    @Test
     void aLostOrderThatReachedNoStoreIsFencedOut() {
         Scenario scenario = Scenario.verified();
         State backup = scenario.state;
