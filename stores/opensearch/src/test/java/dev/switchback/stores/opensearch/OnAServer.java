@@ -2,6 +2,8 @@ package dev.switchback.stores.opensearch;
 
 import static dev.switchback.stores.opensearch.Fixtures.document;
 import static dev.switchback.stores.opensearch.Fixtures.layout;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.switchback.fleet.LoneSearchServer;
 import dev.switchback.protocol.search.IndexLayout;
@@ -99,7 +101,15 @@ abstract class OnAServer {
     }
 
     static List<Document> page(SearchStore.Scan scan) {
-        List<String> ids = scan.next().stream().map(SearchStore.Listed::id).toList();
-        return new ArrayList<>(scan.read(ids, document -> document).values());
+        List<SearchStore.Listed> page = scan.next();
+        List<String> ids = page.stream().map(SearchStore.Listed::id).toList();
+        Map<String, Document> read = scan.read(ids, document -> document);
+        List<Document> documents = new ArrayList<>();
+        for (SearchStore.Listed listed : page) {
+            Document document = requireNonNull(read.get(listed.id()), () -> listed + " was not read");
+            assertThat(document.version()).as("version of %s", listed.id()).isEqualTo(listed.version());
+            documents.add(document);
+        }
+        return documents;
     }
 }
