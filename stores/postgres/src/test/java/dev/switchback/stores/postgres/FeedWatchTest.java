@@ -50,13 +50,17 @@ class FeedWatchTest {
                 assertThat(stirs(() -> feed.close(feed.fence(), new Epoch(2)))).isTrue();
                 assertThat(stirs(() -> feed.suspensions(LAYOUT).take(new Epoch(3), true)))
                         .isTrue();
+                String rewrite = "ALTER TABLE orders ALTER note TYPE text USING note || '!'";
                 for (String change : List.of(
                         shout.formatted("lower"),
-                        "ALTER TABLE orders ALTER note TYPE text USING note || '!'",
+                        rewrite,
                         "ALTER TABLE " + rig.site().names().state() + ".versions DISABLE TRIGGER updated_1")) {
                     assertThat(stirs(() -> rig.database.alter(change)))
                             .as(change)
                             .isTrue();
+                    if (change.equals(rewrite)) {
+                        rig.readmit();
+                    }
                 }
             }
         });

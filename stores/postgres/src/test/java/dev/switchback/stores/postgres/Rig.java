@@ -248,15 +248,12 @@ final class Rig implements AutoCloseable {
         return order(Stage.ACTIVE, MigrationOrders.Stage.MIRRORING, next);
     }
 
-    /** What an agent does when a look says that the tables have changed. */
+    /** What an agent does when a look says that the tables have changed. A rewrite needs {@link #readmit}. */
     void follow() {
         Look look = shard.look(orders).orElseThrow();
         assertThat(look.outdated()).isTrue();
-        if (look.facts().admitted()) {
-            shard.apply(orders, PATIENT);
-        } else {
-            readmit();
-        }
+        assertThat(look.facts().admitted()).as("admitted").isTrue();
+        shard.apply(orders, PATIENT);
     }
 
     DatasetOrders orders() {

@@ -53,7 +53,8 @@ class SpellingsTest {
         rig.database.alter(
                 RENAME
                         + "; CREATE TYPE mood AS ENUM ('glad', 'sad'); ALTER TABLE bills ALTER mood TYPE mood USING mood::text::mood");
-        rig.follow();
+        assertThat(isOutdated()).isTrue();
+        rig.readmit();
 
         assertThat(rig.patch("1", "{\"mood\": \"sad\"}").record()).contains("sad");
         rig.database.alter("DROP TYPE feeling");
