@@ -45,8 +45,14 @@ M is an untrue manual, and N has no known fix. A bug with no row was found later
 | L15 | [Under a search index, wrapped reads failed while the routers were down](wrapper-reads-need-routers.md) | fixed |
 | L16 | [A move dropped the declaration of `xml` inside a composite](xml-in-a-composite-altered.md) | fixed |
 | L16 | [Adopting an index erased the fields that `document` lacked](adoption-erases-fields.md) | fixed |
+| L17 | [A backup that was restored after a detach won over the new store's later writes](restore-after-detach-won.md) | fixed |
 | L17 | [A column that is added during a migration has one copy until amend](added-column-has-one-copy.md) | partly fixed |
+| L17 | [A write through the other layout replaced rows that were loaded past our triggers](load-replaced-by-other-layout.md) | partly fixed |
+| L17 | [An upgrade left the earlier functions, and their bugs, where a table had been altered](upgrade-waited-for-amend.md) | partly fixed |
+| L17 | [Renumbering a record's rows deleted or repointed another table's](renumbering-broke-references.md) | partly fixed |
+| L17 | [Suspected: an ETag used twice after a crash with `synchronous_commit = off`](etag-after-asynchronous-commit.md) | does not happen |
 | L17 | [The wrapper could miss a COMMIT in SQL text](wrapper-misses-commit-behind-backslash.md) | fixed |
+| L17 | [Under another lc_messages, a PANIC at commit could be taken for a refusal](panic-taken-for-refusal.md) | fixed |
 | R1 | [A backend's interim reply was taken for its answer](interim-reply-taken-for-the-answer.md) | fixed |
 | R2 | [A partition that came and went between two looks left its documents](brief-partition-left-documents.md) | fixed |
 | R2 | [A rollback took a record from searches without a word](rollback-hid-a-misfit.md) | fixed |
@@ -56,10 +62,23 @@ M is an untrue manual, and N has no known fix. A bug with no row was found later
 | R3 | [Aliases and pipelines were changed on a guess](aliases-changed-on-a-guess.md) | fixed |
 | R4 | [A record's "today" was copied as the date of the copy](clock-word-in-a-record.md) | fixed |
 | R4 | [Values were parsed in our types and settings, and not as plain SQL would](values-were-parsed-in-our-types-and-settings.md) | fixed |
+| R5 | [ETags stood still after TRUNCATE or a rewriting ALTER TABLE](version-stood-still.md) | fixed |
 | R5 | [The generated functions kept a default or a name that had changed](names-in-functions-not-followed.md) | partly fixed |
+| R6 | [A move left Flyway's history behind, and took a collation by its name](move-left-history-and-order.md) | partly fixed |
+| R6 | [A retype refused ordinary values, and lost its statistics](retype-refused-ordinary-values.md) | fixed |
 | R6 | [A trigger that is told its table as an argument was carried to the new store](trigger-argument-missed.md) | fixed |
+| R6 | [A view that contract made again kept its casts to a column's old type](view-kept-its-casts.md) | fixed |
 | R6 | [Invoice numbers repeated, or overflowed, after a move's cutover](move-cuts-formatted-numbers.md) | partly fixed |
-| R6 | [Triggers and defaults gave other values after a move's cutover](move-ignores-database-settings.md) | partly fixed |
+| R6 | [Triggers and defaults gave other values after a move's cutover](move-ignores-database-settings.md) | fixed |
+| R7 | [A commit that no synchronous standby had was read or searched, and then lost](unconfirmed-commit-shown.md) | fixed |
+| R7 | [A move's old tables answered stale reads while contract waited to drop them](old-store-stale-at-contract.md) | fixed for roles that read by a grant |
+| R8 | [The console acted on what it had not shown](console-acts-on-what-it-did-not-show.md) | fixed |
+| R8 | [The console said what was untrue](console-says-what-is-untrue.md) | fixed |
+| R9 | [A write whose document the index rejects is acknowledged, and searches do not find it](rejected-document-acknowledged.md) | open |
+| R9 | [An index raised alarms that needed an operator](index-false-alarms.md) | partly fixed |
+| R9 | [An index's aliases, and its old indexes, answered with the wrong documents](aliases-answered-from-the-wrong-documents.md) | fixed |
+| R9 | [Some faults of a search cluster could go unnoticed](search-cluster-faults-of-other-kinds.md) | partly fixed |
+| R10 | [A new store was called verified while it was being emptied](stale-verdict-of-an-emptied-store.md) | fixed |
 | S1 | [Privileged code trusted the writer's session](settings-and-search-path-trusted.md) | fixed |
 | S2 | [What we created showed more than the dataset's tables](our-objects-widen-rights.md) | fixed |
 | S3 | [A few requests ran a node out of memory](requests-that-fill-a-heap.md) | partly fixed |
@@ -67,33 +86,103 @@ M is an untrue manual, and N has no known fix. A bug with no row was found later
 | S5 | [A key ran as a formula, or as a terminal's escape](keys-run-as-commands.md) | fixed |
 | S5 | [A router answered 401 to a valid token of another role](wrong-role-got-401.md) | fixed |
 | S5 | [A search could read any index of the cluster](search-reads-another-index.md) | fixed |
+| S6 | [A restore of the controllers revived revoked tokens](restore-revives-tokens.md) | partly fixed |
+| S6 | [A trigger's message put values in logs and in status](triggers-words-in-logs.md) | fixed |
+| S6 | [Connections to the stores were not verified by default](stores-not-verified.md) | partly fixed |
+| S6 | [Raft's port took calls from anyone who could reach it](raft-port-open.md) | fixed |
+| H1 | [A step waited for a long transaction with half of it done, and a recovery never got its lock](step-waits-half-done.md) | fixed |
+| H1 | [Cutover's gate did not see an unwrapped writer whose transaction was open](gate-misses-open-writer.md) | fixed |
+| H2 | [Batches were bounded by count, so large records ran every agent out of memory](batches-bounded-by-count.md) | partly fixed |
 | H3 | [A connection that a firewall had forgotten stopped lists for good](forgotten-connection-stops-lists.md) | fixed |
+| H3 | [A connection that the network had forgotten stopped a copy for good](forgotten-connection-stops-copy.md) | fixed |
 | H3 | [A silent agent kept the application's tables locked](silent-agent-keeps-locks.md) | fixed |
 | H4 | [In a rolling upgrade, rollback stuck and writes stopped](upgrade-bars-rollback.md) | partly fixed |
 | H5 | [After a recovery or a wrong address, no command led on](halt-with-no-way-out.md) | partly fixed |
+| H5 | [Controllers on empty folders retired every router](empty-controllers-retire-routers.md) | partly fixed |
 | H6 | [A restored old store was never readmitted if records of two links had swapped a unique value](swap-across-links-stopped-readmit.md) | fixed |
+| H6 | [A row on the wrong shard stopped a merge, and `status` blamed a lock](misplaced-row-stops-merge.md) | fixed |
+| H6 | [One byte that is not UTF-8 stopped a whole link](foreign-byte-stops-link.md) | fixed |
 | H6 | [One locked row in the old store stopped every write of a link](locked-row-stopped-link.md) | fixed |
+| H6 | [Wrapped transactions filled a pooler's pool, and starved the courier that they waited for](shared-pool-starves-courier.md) | fixed |
+| H7 | [A copy that had filled the disk could not be rolled back](full-disk-bars-rollback.md) | fixed for migrations that this release starts |
+| H7 | [One agent that was cut off stopped what another could have done](cut-off-agent-kept-its-work.md) | fixed |
+| H7 | [`rollback --all --cancel-blockers` did not end a session in a move's new store](cancel-blockers-new-store.md) | fixed |
 | H8 | [A NOT VALID check that old rows break stopped a plan](not-valid-check-stopped-a-plan.md) | fixed |
 | H8 | [Rows were stored in one fixed order, which valid records could break](rows-were-stored-in-one-fixed-order.md) | fixed |
 | H8 | [Two plain transactions deadlocked once their tables were adopted](adopted-tables-deadlock.md) | partly fixed |
 | H9 | [`readdress` refused a server that `status` had just called unreachable](readdress-ahead-of-the-agents.md) | fixed |
 | H9 | [`readdress` was refused just after `status` had shown the server out of reach](readdress-refused-after-status.md) | fixed |
+| H10 | [A copy on many shards of one machine overloaded it](copy-on-many-shards-overloads.md) | partly fixed |
+| H10 | [An old store that came back empty was never readmitted](empty-old-store-never-readmitted.md) | partly fixed |
+| H10 | [Many datasets can fill a server's memory, and hold each other up](many-datasets-fill-a-server.md) | open |
+| H11 | [After both stores restarted, a readmit waited for an operator](readmit-waits-after-both-restart.md) | open |
+| H11 | [An index's rollback was refused while its old layout was suspended](index-rollback-refused-while-suspended.md) | fixed |
 | M1 | [A search with too many buckets was repeated as if the index were down](refused-search-called-an-outage.md) | fixed |
 | M1 | [HEAD failed over HTTP/2](head-had-a-body-in-http2.md) | fixed |
 | M2 | [The manual said that a restarted shard always takes plain SQL](manual-promised-sql-without-controllers.md) | fixed |
 | N1 | [Bugs for which no fix is known that keeps the other promises](no-safe-fix-known.md) | open |
+| N2 | [A disk from before the move stayed unfenced while the new store was down](unfenced-while-new-store-down.md) | partly fixed |
+| N5 | [Nothing said that a suspension's writes may have been lost](suspended-writes-lost-in-silence.md) | fixed |
 |  | [A CallableStatement failed for good after a handoff or an error](wrapper-forgets-out-parameters.md) | fixed |
 |  | [A body that broke off after `Upgrade: h2c` was passed on as whole](upgrade-cuts-a-body.md) | fixed |
+|  | [A cutover brought back a search pipeline that had been replaced](replaced-search-pipeline-came-back.md) | fixed |
+|  | [A database that is put back in a later one's place is trusted](database-put-back-is-trusted.md) | open |
+|  | [A delete landed ahead of an earlier write, and its cascade took rows that the write had saved](landing-out-of-order.md) | fixed |
+|  | [A disk that still had a dropped partition was never readmitted](dropped-partition-bars-readmit.md) | fixed |
+|  | [A document that shows an integer's width was stale after a widening](document-showed-an-integers-width.md) | fixed |
+|  | [A large wrapped statement committed, and was told that its outcome was unknown](wrapper-gives-up-on-a-backlog.md) | fixed |
+|  | [A leader with a slow disk kept the lead, and nothing committed](slow-leader-disk.md) | fixed |
+|  | [A listing could not get past a link's range, a large record or a long key](listings-that-could-not-go-on.md) | fixed |
+|  | [A mistake in a query, which OpenSearch answers with 500, was called an outage](mistaken-search-called-an-outage.md) | fixed |
 |  | [A pool below the wrapper set a loan up for another tenant](wrapper-borrows-on-another-thread.md) | partly fixed |
-|  | [A query's script runs on tombstones, and fails the search](script-runs-on-tombstones.md) | open |
+|  | [A publication's row filter on a layout's table failed every update](publication-fails-updates.md) | partly fixed |
+|  | [A query's script ran on tombstones, and failed the search](script-runs-on-tombstones.md) | fixed |
+|  | [A readmit held every writer while it restamped](readmit-restamps-under-lock.md) | fixed |
 |  | [A removal kept an added column on some shards and dropped it on others](rollback-leaves-shards-unlike.md) | fixed |
 |  | [A repair overwrote a good value with its rounded copy](repair-takes-a-rounded-copy.md) | fixed |
+|  | [A replaced new store sorted otherwise, and verification passed a missing row](replaced-store-sorts-otherwise.md) | partly fixed |
+|  | [A restore of the controllers sent traffic back to a former primary](restore-forgets-readdress.md) | partly fixed |
 |  | [A root row that gives no record was reset by a PATCH, and ended a listing](root-row-that-gives-no-record.md) | fixed |
+|  | [A routed write's trigger went by a write that was then undone](trigger-trusts-undone-write.md) | partly fixed |
+|  | [A search that took OpenSearch over 7 s always got 503](slow-search-never-answered.md) | fixed |
+|  | [A sequence that stayed in a move's old store could run into the new store's ids](rules-weaken-at-contract.md) | partly fixed |
+|  | [A server that logs errors' parameters had one large record stop a link](logged-parameters-stop-link.md) | fixed |
+|  | [A setting that was made with quotes did not follow a cutover](wrapper-misses-quoted-setting.md) | fixed |
+|  | [A shard that was restored after contract kept a half-copied table for good](restore-after-contract-left-half-a-table.md) | fixed |
+|  | [A stable alias came back without its team's filter](stable-alias-returned-unfiltered.md) | fixed |
+|  | [A stale layout's aliases answer again when an agent takes over](alias-reopens-at-takeover.md) | open |
+|  | [A step could make a transaction that was already waiting a deadlock's victim](step-makes-deadlock-victim.md) | partly fixed |
 |  | [A stopping router cut a service's request off](sigterm-cut-a-request-off.md) | fixed |
+|  | [A store that missed two amendments of an enum never caught up](enum-amended-twice.md) | fixed |
+|  | [A swap of unique values is undone while the old table has an added column](swap-refused-beside-an-added-column.md) | open |
+|  | [A transaction from before the copy found a replaced table empty](old-snapshot-finds-table-empty.md) | fixed on the primary |
 |  | [A trigger that writes another record missed it after a reshard, or failed during a canary](trigger-reached-another-record.md) | partly fixed |
-|  | [A write could not be undone, because a later one had taken its unique value](undoing-met-a-later-write.md) | partly fixed |
+|  | [A value that a function failed on, with an unlisted code, suspended an index](one-error-code-stopped-an-index.md) | fixed |
+|  | [A wrapped connection that lost its session went on with an earlier tenant](wrapper-restores-earlier-setting.md) | fixed |
+|  | [A wrapped reader that has a transaction id does not wait for the standby](reader-with-an-id-not-confirmed.md) | open |
+|  | [A wrapped statement lacked the holdability that had just been set](wrapper-holdability.md) | fixed |
+|  | [A write could not be undone, because a later one had taken its unique value](undoing-met-a-later-write.md) | fixed |
+|  | [A write that was undone got 200](undone-write-acknowledged.md) | fixed |
 |  | [A write's reply was read before the deferred triggers had run](reply-came-before-deferred-triggers.md) | fixed |
+|  | [Adopting an index could erase an inner field](adoption-missed-an-inner-field.md) | fixed |
+|  | [After a move's cutover, new ids had no partition](ids-leave-partitions.md) | fixed |
+|  | [After a restore in one transaction, rollback --all dropped the rows of a side table](restored-side-table-not-kept.md) | fixed |
+|  | [After an agent's restart, `cutover` no longer called off a rollback that waited for a suspended layout](waiting-rollback-not-called-off.md) | fixed |
+|  | [An alias showed what it had hidden once its field's parent became `nested`](alias-filter-under-nested.md) | fixed |
+|  | [An alias that was added after a cutover did not follow the rollback](alias-lost-in-rollback.md) | partly fixed |
+|  | [An emptied old store is not filled if two records refer to each other](refill-stops-at-mutual-keys.md) | open |
+|  | [An old store that is restored across a swap of unique values stays closed](restore-across-a-swap.md) | open |
 |  | [Columns added in different orders stopped a link for good](amend-columns-in-different-orders.md) | fixed |
+|  | [Contract's gate missed a nightly writer of the old layout, and a trigger that needs a table which goes](contract-gate-gaps.md) | partly fixed |
+|  | [DROP COLUMN ... CASCADE during a migration fails the table's writes, and `status` gave two dead ends](drop-column-cascade.md) | open |
+|  | [During a move's contract, neither store enforced foreign keys between records or NOT VALID checks](contract-lets-rules-lapse.md) | fixed |
+|  | [ETags stand still when a record changes with no rewrite](versions-stand-still-without-rewrite.md) | open |
+|  | [Every wrapped commit needed the right to log a message](wrapper-needed-the-right-to-log.md) | fixed |
 |  | [Storing only a write's change broke four things](storing-only-the-change-broke-four-things.md) | fixed |
+|  | [The lock of an index build was free for a moment](build-lock-free-for-a-moment.md) | fixed |
 |  | [Threads that shared a wrapped connection lost writes](wrapper-shared-by-threads.md) | fixed |
+|  | [Three more ways in which restored controllers lost an amendment](restore-forgets-more-amendments.md) | fixed |
+|  | [Three steps wait until an operator has removed a cause](steps-that-never-end.md) | open |
+|  | [With the driver's simple queries, any SET closed a wrapped connection](wrapper-simple-queries.md) | fixed |
+|  | [`amend` took a renamed enum value for an added one](enum-label-used-again.md) | fixed |
 |  | [amend took the new store's own type or rule for the one that it was to carry](amend-takes-a-namesake.md) | fixed |
