@@ -120,7 +120,11 @@ class SuspensionIT extends MoveScenario {
         cluster.thaw(Side.NEW.server);
         assertThat(firstAnswer(() -> records.get(ANN)).json().findValuesAsString("gross"))
                 .containsExactly("2");
-        awaitStatus("the suspension is over", status -> status.notes().isEmpty() && !status.busy());
+        awaitStatus(
+                "the suspension is over, and only the write that it may have lost is noted",
+                status -> !status.busy()
+                        && status.notes().size() == 1
+                        && status.notes().getFirst().contains("that its disk lacks are lost"));
     }
 
     @Test
