@@ -132,14 +132,20 @@ final class Faults {
                 .allMatch(readmit -> readmit != null && readmit.epoch().value() > move.value());
     }
 
-    /** The promises assume that the two stores do not both lose a write, so one must be mended before the next is restored. */
+    /** The promises assume that the two stores do not both lose a write, so one must be mended before the other is restored. */
     private boolean restore(Machine machine) {
         List<Backup> usable = backups.stream()
                 .filter(backup ->
                         backup.machine().equals(machine) && backup.move().equals(world.mirroredMove()))
                 .toList();
-        if (usable.isEmpty() || world.lacking() != null || world.holdsAnOnlyCopy(machine)) {
+        Machine lacking = usable.isEmpty() ? null : world.lacking();
+        if (usable.isEmpty()
+                || (lacking != null && !(run.restoresOverlap && lacking.isOld == machine.isOld))
+                || world.holdsAnOnlyCopy(machine)) {
             return false;
+        }
+        if (lacking != null) {
+            run.reached.add((machine.isOld ? "old" : "new") + " store restored before it was mended");
         }
         if (Client.KEYS.stream().anyMatch(world::isSuspended)) {
             run.reached.add((machine.isOld ? "old" : "new") + " store restored during a suspension");

@@ -26,6 +26,9 @@ final class Run {
     /** The faults have ended. */
     boolean calm;
 
+    /** A store may be restored again before its last restore has been mended. */
+    boolean restoresOverlap;
+
     Run(long seed) {
         random = new SplittableRandom(seed);
         scheduler = new Scheduler(random);

@@ -45,6 +45,11 @@ public final class Simulate implements Callable<Integer> {
             description = "Run sequences of restores, sweeps, copies and amendments, with no storm.")
     boolean sequences;
 
+    @Option(
+            names = "--overlapping-restores",
+            description = "In a storm, restore a store again before it has been mended.")
+    boolean overlappingRestores;
+
     @Option(names = "--keep-going", description = "Go on after a failure, and print only its last line.")
     boolean keepGoing;
 
@@ -73,7 +78,9 @@ public final class Simulate implements Callable<Integer> {
         for (; runs < seeds && (keepGoing || failures == 0); runs++) {
             Simulation simulation = sequences
                     ? Simulation.ofSequence(first + runs, stores.open())
-                    : Simulation.of(first + runs, stores.open());
+                    : overlappingRestores
+                            ? Simulation.ofOverlappingRestores(first + runs, stores.open())
+                            : Simulation.of(first + runs, stores.open());
             operations += simulation.operations();
             turns += simulation.turns();
             simulation.reached().forEach(branch -> branches.merge(branch, 1, Integer::sum));

@@ -42,6 +42,13 @@ final class Simulation {
         return played(new Simulation(seed, false), stores);
     }
 
+    /** The same, but a store may be restored again before it has been mended. */
+    static Simulation ofOverlappingRestores(long seed, Stores stores) {
+        Simulation simulation = new Simulation(seed, false);
+        simulation.run.restoresOverlap = true;
+        return played(simulation, stores);
+    }
+
     /** The same with a {@link Sequence} in the place of the storm. */
     static Simulation ofSequence(long seed, Stores stores) {
         return played(new Simulation(seed, true), stores);
@@ -164,21 +171,34 @@ final class Simulation {
                 && dataset.shards().stream().allMatch(Shard::reported);
     }
 
-    /** False if the promises allow it never to happen. */
+    /** False if a known limit keeps it from happening. */
     private boolean eventually(String what, BooleanSupplier attempt) {
         long deadline = run.nanosAfter(TO_RECOVER);
         while (!attempt.getAsBoolean()) {
             if (run.scheduler.nanos() > deadline) {
-                Violation.unless(
-                        operator.isAskedToLie() || operator.isAskedForALaterDisk(),
-                        "progress",
-                        "still waiting for " + what + ": " + operator.status());
-                run.reached.add(operator.hasContracted() ? "held for a later disk" : "held for a restored old store");
+                Optional<String> limit = knownLimit();
+                Violation.unless(limit.isPresent(), "progress", "still waiting for " + what + ": " + operator.status());
+                run.reached.add("held for " + limit.orElseThrow());
                 return false;
             }
             run.sleep(100, 500);
         }
         return true;
+    }
+
+    /** An old disk alone is no excuse, since the readmit must mend it with no statement. */
+    private Optional<String> knownLimit() {
+        if (operator.isAskedForALaterDisk()) {
+            return Optional.of("a later disk");
+        }
+        if (!operator.isAskedToLie()) {
+            return Optional.empty();
+        }
+        if (world.hasCommittedADetach()) {
+            return Optional.of("an old disk after a detach");
+        }
+        return Optional.of("a record that an old disk rejects")
+                .filter(_ -> String.valueOf(operator.status().waiting()).contains("cannot take back"));
     }
 
     private void require(String what, BooleanSupplier condition) {

@@ -89,6 +89,17 @@ class SimulationTest {
     }
 
     @Test
+    void aStoreThatIsRestoredAgainBeforeItIsMendedLosesNoWrite() {
+        Set<String> reached = new TreeSet<>();
+        LongStream.rangeClosed(1, COVERING_SET)
+                .forEach(seed -> reached.addAll(passing(Simulation.ofOverlappingRestores(seed, new MemoryStores()))
+                        .reached()));
+
+        assertThat(reached)
+                .contains("old store restored before it was mended", "new store restored before it was mended");
+    }
+
+    @Test
     void sequencesOfRestoresLoseNoWriteAndBringBackNoDelete() {
         Set<String> reached = new TreeSet<>();
         LongStream.rangeClosed(1, SEQUENCES)

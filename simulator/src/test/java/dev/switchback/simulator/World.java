@@ -18,6 +18,7 @@ import dev.switchback.simulator.stores.Stores;
 import dev.switchback.stores.api.Standing;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -41,9 +42,8 @@ final class World {
     final Map<Integer, Register> registers = new TreeMap<>();
 
     private final Set<Integer> suspendedLinks = new TreeSet<>();
-    private Machine restored;
+    private final Map<Machine, Epoch> restoredAt = new LinkedHashMap<>();
     private int restores;
-    private Epoch restoredAt;
     private long events;
     private long values;
 
@@ -127,36 +127,45 @@ final class World {
 
     void noteRestore(Machine machine) {
         restores++;
-        restored = machine;
-        restoredAt = control.dataset().epoch();
+        restoredAt.put(machine, control.dataset().epoch());
     }
 
     int restores() {
         return restores;
     }
 
-    /** The server that may lack acknowledged writes, because it was restored and has not been readmitted since; or null. */
-    Machine lacking() {
-        Dataset dataset = control.dataset();
-        if (restored != null && (!dataset.moving() || linksOf(restored).allMatch(this::isMended))) {
-            restored = null;
-        }
-        return restored;
+    /** The servers that may lack acknowledged writes, because they were restored and have not been readmitted since. */
+    List<Machine> allLacking() {
+        boolean moving = control.dataset().moving();
+        restoredAt
+                .entrySet()
+                .removeIf(restore ->
+                        !moving || linksOf(restore.getKey()).allMatch(link -> isMended(link, restore.getValue())));
+        return List.copyOf(restoredAt.keySet());
     }
 
-    /** The restore that has not been mended took a new store back to before the end of its copy. */
+    /** One of those, or null. All are of the same store. */
+    Machine lacking() {
+        return allLacking().stream().findFirst().orElse(null);
+    }
+
+    /** From then on no readmit gives the old store what it lacks. */
+    boolean hasCommittedADetach() {
+        return control.dataset().moving() && control.dataset().running().detach() != null;
+    }
+
+    /** A restore that has not been mended took a new store back to before the end of its copy. */
     boolean newStoreLostItsCopy() {
-        Machine machine = lacking();
         DatasetOrders orders = orders();
-        return machine != null
-                && !machine.isOld
-                && linksOf(machine)
-                        .anyMatch(link -> !stores.driver()
-                                .openSide(orders, link, false)
-                                .look(orders, "")
-                                .orElseThrow()
-                                .facts()
-                                .copied());
+        return allLacking().stream()
+                .filter(machine -> !machine.isOld)
+                .flatMapToInt(this::linksOf)
+                .anyMatch(link -> !stores.driver()
+                        .openSide(orders, link, false)
+                        .look(orders, "")
+                        .orElseThrow()
+                        .facts()
+                        .copied());
     }
 
     /** Whether every new shard is to get each later write of this old server. */
@@ -220,7 +229,7 @@ final class World {
         for (Machine machine : List.of(holder(true, key), holder(false, key))) {
             Version held = machine.server.versionOf(key);
             Violation.unless(
-                    machine.equals(lacking())
+                    allLacking().contains(machine)
                             || held.compareTo(version) >= 0
                             || hasCollected(machine, key, version)
                             || (!machine.isOld && isSuspended(key)),
@@ -263,13 +272,13 @@ final class World {
         });
     }
 
-    private boolean isMended(int link) {
+    private boolean isMended(int link, Epoch restore) {
         Dataset dataset = control.dataset();
         Intent.Readmit readmit = dataset.shards().get(link).intent().readmit();
         return dataset.shards().get(link).reported()
                 && dataset.shards().get(link).intent().suspension() != Intent.Suspension.IN_FORCE
                 && readmit != null
-                && readmit.epoch().isAfter(restoredAt);
+                && readmit.epoch().isAfter(restore);
     }
 
     private void add(String name, Map<Integer, String> rows) {

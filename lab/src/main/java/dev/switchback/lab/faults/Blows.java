@@ -12,9 +12,6 @@ import java.util.function.Function;
 record Blows(Machines machines, Addresses addresses, Random random) {
     private static final Duration CLEAN_SHUTDOWN = Duration.ofSeconds(10);
 
-    /** Logged time never goes back, so a leader that was ahead holds every window up for that long. */
-    private static final int MOST_SECONDS_A_CONTROLLER_IS_AHEAD = 15;
-
     private static final int MOST_SECONDS_OF_SKEW = 2 * 24 * 3600;
 
     private static final int MOST_MILLIS_AS_STANDBY = 2000;
@@ -165,8 +162,7 @@ record Blows(Machines machines, Addresses addresses, Random random) {
 
     private Blow skewClock(Machine victim) {
         long size = (long) Math.pow(MOST_SECONDS_OF_SKEW, random.nextDouble()) + 1;
-        long most = victim.role.equals(Machines.CONTROLLER) ? MOST_SECONDS_A_CONTROLLER_IS_AHEAD : size;
-        long ahead = random.nextBoolean() ? Math.min(size, most) : -size;
+        long ahead = random.nextBoolean() ? size : -size;
         victim.setClock(ahead);
         return new Blow("%+d s".formatted(ahead), () -> victim.setClock(0));
     }

@@ -24,6 +24,9 @@ public interface Faults {
          */
         boolean replace(String server, Fault kind, String part, BooleanSupplier isHarmless);
 
+        /** Kills these servers, and lets them start again with their own disks once the work is over. */
+        void whileDown(List<String> servers, String part, Runnable work);
+
         /** Sets every agent's clock a day ahead, for good. */
         void skipADay();
 
@@ -48,8 +51,8 @@ public interface Faults {
     /** When a fault last ended, as by {@link System#nanoTime}. */
     long lastEndedNanos();
 
-    /** How many times a controller's clock has been wrong, counting one that still is as a new time at each call. */
-    long controllerClockChanges();
+    /** Whether a majority of the controllers' clocks are known to be right at all times. */
+    boolean keepsMostClocksRight();
 
     /** Absent if this kind of fault is not dealt, or not now. */
     Optional<Levers> levers(Fault kind);

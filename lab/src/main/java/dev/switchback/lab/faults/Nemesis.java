@@ -12,7 +12,6 @@ import static dev.switchback.lab.faults.Fault.PARTITION;
 import static dev.switchback.lab.faults.Fault.PAUSE;
 import static dev.switchback.lab.faults.Fault.RESTART;
 import static dev.switchback.lab.faults.Fault.SILENT_CRASH;
-import static dev.switchback.lab.faults.Fault.SKEWED_CLOCK;
 import static dev.switchback.lab.faults.Machines.AGENT;
 import static dev.switchback.lab.faults.Machines.CONTROLLER;
 import static dev.switchback.lab.faults.Machines.OPENSEARCH;
@@ -36,7 +35,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -74,8 +72,6 @@ public final class Nemesis implements Faults, Faults.Levers, AutoCloseable {
     private final AtomicInteger holds = new AtomicInteger();
     private final AtomicInteger inForce = new AtomicInteger();
     private final AtomicBoolean armed = new AtomicBoolean();
-    private final AtomicInteger wrongControllerClocks = new AtomicInteger();
-    private final AtomicLong controllerClockChanges = new AtomicLong();
     private volatile String leader = "";
     private volatile boolean closed;
     private volatile long lastEndedNanos = System.nanoTime();
@@ -133,9 +129,10 @@ public final class Nemesis implements Faults, Faults.Levers, AutoCloseable {
         return lastEndedNanos;
     }
 
+    /** Only the random series skews a clock, and it ends each fault before the next. */
     @Override
-    public long controllerClockChanges() {
-        return controllerClockChanges.addAndGet(wrongControllerClocks.get());
+    public boolean keepsMostClocksRight() {
+        return true;
     }
 
     @Override
@@ -169,6 +166,23 @@ public final class Nemesis implements Faults, Faults.Levers, AutoCloseable {
                     .run();
         }
         return harmless;
+    }
+
+    @Override
+    public void whileDown(List<String> servers, String part, Runnable work) {
+        List<Machine> down = servers.stream().map(machines::named).toList();
+        down.forEach(machine -> machine.turn.acquireUninterruptibly());
+        // As in replace, they count as faults in force only afterwards.
+        try {
+            down.forEach(Machine::kill);
+            diary.note("down, " + part + ": " + servers);
+            work.run();
+        } finally {
+            for (Machine machine : down) {
+                inForce.incrementAndGet();
+                strike(KILL, machine, List.of(), part, aim).run();
+            }
+        }
     }
 
     @Override
@@ -346,8 +360,6 @@ public final class Nemesis implements Faults, Faults.Levers, AutoCloseable {
 
     /** Takes a victim that is reserved, and gives what ends the fault. */
     private Runnable strike(Fault kind, Machine victim, List<String> peers, String step, Random random) {
-        int wrongClock = kind == SKEWED_CLOCK && victim.role.equals(CONTROLLER) ? 1 : 0;
-        wrongControllerClocks.addAndGet(wrongClock);
         Blows.Blow blow;
         try {
             blow = new Blows(machines, addresses, random).deal(kind, victim, peers);
@@ -366,8 +378,6 @@ public final class Nemesis implements Faults, Faults.Levers, AutoCloseable {
                 blow.undo().run();
                 lastEndedNanos = System.nanoTime();
                 diary.note("ended " + kind + " " + victim.name);
-                controllerClockChanges.addAndGet(wrongClock);
-                wrongControllerClocks.addAndGet(-wrongClock);
             } finally {
                 release(victim);
             }

@@ -36,8 +36,8 @@ public final class OutsideFaults implements Faults {
 
     /** Any clock may be wrong at any time. */
     @Override
-    public long controllerClockChanges() {
-        return System.nanoTime();
+    public boolean keepsMostClocksRight() {
+        return false;
     }
 
     @Override

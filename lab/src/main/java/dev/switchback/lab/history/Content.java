@@ -2,6 +2,7 @@ package dev.switchback.lab.history;
 
 import dev.switchback.protocol.Json;
 import java.util.SplittableRandom;
+import java.util.regex.Pattern;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
@@ -19,6 +20,11 @@ public final class Content {
 
     /** Begins the name of a column that a scenario adds in the middle of a history, and checks by itself. */
     private static final String ADDED = "added_";
+
+    /** Torture numbers the columns that it adds. Nothing writes them, so each must keep this default. */
+    public static final String NUMBERED_DEFAULT = "3";
+
+    private static final Pattern NUMBERED = Pattern.compile(ADDED + "\\d+");
 
     /** What a merge patch can replace by itself. */
     public enum Part {
@@ -55,6 +61,11 @@ public final class Content {
                 if (field.equals("name")) {
                     content |= Part.NAME.holding(Long.hashCode(value(parser)));
                 } else if (field.startsWith(ADDED)) {
+                    if (NUMBERED.matcher(field).matches()
+                            && !(parser.currentToken().isNumeric()
+                                    && parser.getString().equals(NUMBERED_DEFAULT))) {
+                        return GARBLED;
+                    }
                     parser.skipChildren();
                 } else if (!field.equals("id")) {
                     rest += mix(field.hashCode() * 31L + value(parser));

@@ -46,6 +46,11 @@ final class Commander implements Suspensions.Controllers {
         return give(command, true) instanceof Accepted(var reply) && reply.changed();
     }
 
+    /** The code with which a dry run is refused, if it is. */
+    Optional<String> wouldRefuse(Command command) {
+        return give(command, true) instanceof Refused(Problem problem) ? Optional.of(problem.code()) : Optional.empty();
+    }
+
     private Answer give(Command command, boolean dryRun) {
         var request = new CommandRequest(UUID.randomUUID().toString(), "lab", dryRun, command);
         return patience.get("the controllers answer " + command.getClass().getSimpleName(), () -> {

@@ -5,22 +5,31 @@ import dev.switchback.lab.check.Violation;
 import dev.switchback.lab.data.Shards;
 import dev.switchback.lab.faults.Fault;
 import dev.switchback.lab.faults.Faults;
+import dev.switchback.lab.history.Content;
+import dev.switchback.lab.load.Waiting;
 import dev.switchback.protocol.operator.Command;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** What happens to one subject's stores between the steps of its migrations. Each begins and ends at rest. */
 final class Detours {
     private static final String PUBLISH =
             "DROP PUBLICATION IF EXISTS changes; CREATE PUBLICATION changes FOR ALL TABLES";
+    private static final String RESTARTED = "old_store_restarted";
+
+    /** A move that failed to wait would by then have acknowledged writes with one copy. */
+    private static final Duration LONG_ENOUGH_TO_SUSPEND = Duration.ofSeconds(4);
 
     private final Subject subject;
     private final SplittableRandom random;
@@ -34,6 +43,7 @@ final class Detours {
     /** The last of each kind that was made in this round's old store. */
     private final Map<Redefinition.Kind, Redefinition> owed = new EnumMap<>(Redefinition.Kind.class);
 
+    private int oldDisks;
     private long addedColumns;
     private long redefinitions;
 
@@ -123,7 +133,8 @@ final class Detours {
         String column = "added_" + addedColumns++;
         run(
                 new Shards(List.of(urls.get(random.nextInt(urls.size())))),
-                "ALTER TABLE %s ADD IF NOT EXISTS %s integer NOT NULL DEFAULT 3".formatted(table.name(), column));
+                "ALTER TABLE %s ADD IF NOT EXISTS %s integer NOT NULL DEFAULT %s"
+                        .formatted(table.name(), column, Content.NUMBERED_DEFAULT));
         count.accept(store + ": " + column);
         tour.verifyBy(new Command.Amend(tour.name, null));
     }
@@ -192,14 +203,44 @@ final class Detours {
      */
     private void replaceOnceHarmless(
             Subject.Loss loss, Tour tour, Faults.Levers levers, BooleanSupplier backupSuffices) {
-        while (backupSuffices.getAsBoolean()
-                && !levers.replace(
-                        loss.server(),
-                        loss.kind(),
-                        loss.part(),
-                        () -> !loss.ofOldStore() || !tour.pilot.isSuspended())) {
+        while (backupSuffices.getAsBoolean()) {
+            if (loss.ofOldStore() && setting.plans().waitWhenDown() && oldDisks++ % 2 == 0) {
+                replaceWhileNewStoreIsDown(loss, tour, levers);
+                return;
+            }
+            if (replace(loss, tour, levers)) {
+                return;
+            }
             tour.verify();
         }
+    }
+
+    /** A move that waits has no write with one copy, so the new store must give back all that the old disk lacks. */
+    private void replaceWhileNewStoreIsDown(Subject.Loss loss, Tour tour, Faults.Levers levers) {
+        String store = subject.table(tour.round).newStore();
+        List<String> servers = IntStream.range(0, Shards.of(fleet, store).count())
+                .mapToObj(shard -> store + "-" + shard)
+                .toList();
+        levers.whileDown(servers, "as the new store, beside an old disk", () -> {
+            Waiting.sleep(LONG_ENOUGH_TO_SUSPEND);
+            if (!replace(loss, tour, levers)) {
+                setting.patience()
+                        .diary()
+                        .violated(new Violation(Violation.Promise.P1, tour.name + " is to wait, and was suspended"));
+            }
+            tour.tryToGiveUpNewStore(Set.of(RESTARTED));
+        });
+    }
+
+    private boolean replace(Subject.Loss loss, Tour tour, Faults.Levers levers) {
+        return levers.replace(loss.server(), loss.kind(), loss.part(), () -> {
+            if (!loss.ofOldStore()) {
+                return true;
+            }
+            tour.pilot.noteOldDisk();
+            tour.tryToGiveUpNewStore(Set.of("old_store_unreachable", RESTARTED));
+            return !tour.pilot.isSuspended();
+        });
     }
 
     private void run(Shards shards, String statements) {

@@ -20,6 +20,7 @@ import java.util.stream.Collectors;
 
 /** Takes one migration to the phase that is asked for, whatever fails meanwhile, by doing what its blockers say. */
 final class Pilot {
+    private static final String STATEMENT = "--old-store-lost-nothing";
     private static final String SCHEMA_CHANGED = "schema_changed";
     private static final Set<Phase> AT_REST_WHEN_VERIFIED = Set.of(Phase.VERIFIED, Phase.CANARY, Phase.WINDOW);
     private static final Set<Phase> HANDING_OVER = Set.of(Phase.CUTOVER, Phase.ROLLBACK, Phase.CONTRACT);
@@ -46,6 +47,7 @@ final class Pilot {
     private final List<OperatorCall> calls = new ArrayList<>();
     private String lastRefusal = "";
     private boolean accepted;
+    private boolean oldStoreMayLackWrites;
     private Runnable carryByHand = () -> {};
 
     Pilot(String migration, Tour.Setting setting, Suspensions suspensions, Consumer<MigrationStatus> whileSuspended) {
@@ -115,6 +117,32 @@ final class Pilot {
         return reached.getFirst();
     }
 
+    /**
+     * The controllers must come to refuse it with one of these codes, and then do so in earnest. It is not given sooner,
+     * because they cannot refuse a detach for a failure that they have not heard of.
+     */
+    void expectRefused(Command.Rollback detach, Set<String> refusals) {
+        String command = String.join(" ", words(detach));
+        patience.until(migration + " refuses " + command + " with one of " + refusals, () -> {
+            Optional<String> code = commander.wouldRefuse(detach);
+            return Patience.unless(
+                    code.filter(refusals::contains).isPresent(), "a dry run gives " + code.orElse("no refusal"));
+        });
+        if (attempt(detach) || (lastRefusal.contains(STATEMENT) && vouchIfTrue(detach))) {
+            diary.violated(new Violation(
+                    Violation.Promise.P1, migration + " took " + command + " while its old store was in doubt"));
+        }
+    }
+
+    void noteOldDisk() {
+        oldStoreMayLackWrites = true;
+    }
+
+    /** Only a verification shows it. */
+    void noteOldStoreWhole() {
+        oldStoreMayLackWrites = false;
+    }
+
     /** For a change to the tables that {@code amend} will not carry. */
     void carryByHandIfRefused(Runnable makeOnBothSides) {
         carryByHand = makeOnBothSides;
@@ -140,9 +168,8 @@ final class Pilot {
         Set<String> codes = codes(status.blockers());
         if (command instanceof Command.Rollback rollback
                 && (rollback.detach() || rollback.all())
-                && (codes.contains("old_store_restarted") || lastRefusal.contains("--old-store-lost-nothing"))) {
-            // True, because no detach begins until a store with an old disk has been verified.
-            accepted = attempt(new Command.Rollback(migration, rollback.all(), false, false, rollback.detach(), true));
+                && (codes.contains("old_store_restarted") || lastRefusal.contains(STATEMENT))) {
+            accepted = vouchIfTrue(rollback);
         } else if (Suspensions.isInForce(status)) {
             // It gets no command, because it must come back unaided.
             whileSuspended.accept(status);
@@ -165,6 +192,12 @@ final class Pilot {
         } else if (command instanceof Command.Verify && codes.contains("not_verified_since_cutover")) {
             accepted = false;
         }
+    }
+
+    /** Work that only a false statement would resume is stuck. */
+    private boolean vouchIfTrue(Command.Rollback rollback) {
+        return !oldStoreMayLackWrites
+                && attempt(new Command.Rollback(migration, rollback.all(), false, false, rollback.detach(), true));
     }
 
     /** A readmit that found loss may have undone any step that contract needs. */
@@ -193,7 +226,7 @@ final class Pilot {
             case Command.Cutover cutover -> "cutover --percent " + (int) cutover.percent();
             case Command.Rollback rollback ->
                 "rollback" + (rollback.all() ? " --all" : "") + (rollback.detach() ? " --detach" : "")
-                        + (rollback.oldStoreLostNothing() ? " --old-store-lost-nothing" : "");
+                        + (rollback.oldStoreLostNothing() ? " " + STATEMENT : "");
             default -> command.getClass().getSimpleName().toLowerCase(Locale.ROOT);
         };
         return List.of(line.split(" "));

@@ -18,6 +18,7 @@ import dev.switchback.protocol.orders.Throttle;
 import java.time.Duration;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
@@ -55,6 +56,8 @@ final class Tour {
 
     /** A move's old servers as they were before its last verification, or else at its start. Empty if one was down. */
     private OptionalLong trustedRuns = OptionalLong.empty();
+
+    private int triesToGiveUp;
 
     Tour(
             Subject subject,
@@ -95,7 +98,6 @@ final class Tour {
     }
 
     private void migrate() {
-        long clockChanges = faults.controllerClockChanges();
         subject.take(this::start);
         // Even the shortest run goes forward and back once.
         subject.take(this::cutOver);
@@ -107,8 +109,8 @@ final class Tour {
         }
         MigrationStatus beforeContract = setting.commander().status(name);
         subject.take(this::contract);
-        // The window follows the leader's clock, and is promised only while that is right.
-        Duration window = clockChanges == 0 && faults.controllerClockChanges() == 0 ? WINDOW : Duration.ZERO;
+        // The window is promised only while a majority of the controllers' clocks are right.
+        Duration window = faults.keepsMostClocksRight() ? WINDOW : Duration.ZERO;
         ContractGates.check(pilot.calls(), window, wasUnaidedRoundApproved(beforeContract))
                 .forEach(setting.patience().diary()::violated);
     }
@@ -193,6 +195,7 @@ final class Tour {
         OptionalLong before = oldRuns();
         step(command, Pilot::isVerified, Layouts.BOTH);
         trustedRuns = before;
+        pilot.noteOldStoreWhole();
     }
 
     private OptionalLong oldRuns() {
@@ -230,6 +233,12 @@ final class Tour {
         boolean removing = all || !detach;
         step(rollback(removing, detach), in(removing ? Phase.ROLLED_BACK : Phase.DETACHED), Layouts.OLD);
         start();
+    }
+
+    /** While the old server is down or on an old disk, and the new store may have the only copy of some writes. */
+    void tryToGiveUpNewStore(Set<String> refusals) {
+        boolean all = triesToGiveUp++ % 2 == 0;
+        pilot.expectRefused(rollback(all, !all), refusals);
     }
 
     /** The last handoff may still be under way. */
@@ -300,7 +309,7 @@ final class Tour {
         };
     }
 
-    private Command rollback(boolean all, boolean detach) {
+    private Command.Rollback rollback(boolean all, boolean detach) {
         return new Command.Rollback(name, all, false, false, detach, false);
     }
 

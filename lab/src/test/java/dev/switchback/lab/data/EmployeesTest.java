@@ -62,6 +62,15 @@ class EmployeesTest {
         assertThat(content(1, record.substring(0, 40))).isEqualTo(Content.GARBLED);
     }
 
+    @Test
+    void aColumnThatTortureAddedMustHoldItsDefault() {
+        String record = "{'id':1,'name':'A','added_0':%s}";
+
+        assertThat(content(1, record.formatted("3"))).isEqualTo(content(1, "{'id':1,'name':'A'}"));
+        assertThat(List.of("4", "null", "'3'", "3.0"))
+                .allMatch(value -> content(1, record.formatted(value)) == Content.GARBLED);
+    }
+
     private static long content(int id, String json) {
         return Content.of(id, json.replace("O'N", "ON").replace('\'', '"').getBytes(StandardCharsets.UTF_8));
     }
