@@ -28,7 +28,7 @@ Each entry of the tester's list has a line here. "Sound" is a judgement from tha
 ### Changed after a failure
 | Commit | What it was | Now |
 |---|---|---|
-| 86072520 | 60 requests a core with three search nodes, not 100, and other seeds got three nodes. | **Not done.** The one run at 100 a core failed; see below. `recopy` had been put back already. |
+| 86072520 | 60 requests a core with three search nodes, not 100, and other seeds got three nodes. | **Put back:** 100 a core, and every even seed. One run at that rate failed and a shorter one passed; see below. None had eight cores. `recopy` had been put back already. |
 | bed97063 | `main` keeps its disk if a late write has landed since the backup. | **Sound**, for c792018b's reason, and the timeline says when it happens. Why that write was 17 s late was not looked into here. |
 | bed97063 | The leave load has at most 512 connections. | **Not done.** |
 | e4c15ee8 | The 90 s count from the end of the last fault. | **Sound.** Work cannot be required while a fault lasts. A stall of under 90 s still passes. |
@@ -69,6 +69,7 @@ These are all the runs. Torture had four cores of a machine whose load average w
 | Seed 15, 6 minutes, `--rate 100 --faults old_disk,async_failover,recopy,skewed_clock` | Clean. Nine old disks, five of them beside a new store that was down. Controllers were 41,767 s ahead and 40,638 s behind. |
 | Seed 1, 3 minutes, `--rate 100` | Clean. One old disk. The operator made the statement three times, after restarts that lost nothing. |
 | Seed 2, 2 minutes, three search nodes at 100 requests a core, on the same cores as the run above | **Failed**, with five `PROGRESS` violations, and an error in the final check. No migration could start, because connections to the stores timed out. Starvation is likely, and was not shown. |
+| Seed 2 again at that rate, for 30 s, with no second run on its cores | Clean, with only 3 faults. It does not explain the failure. |
 | The simulator, 400 seeds each with and without overlapping restores, with the first form of the waiver | **Three failed in each**; see below. |
 | `SimulationTest`, `FoundSchedulesTest`, `MutantsTest` | Passed. |
 

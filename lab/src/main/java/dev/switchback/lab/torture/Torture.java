@@ -81,8 +81,8 @@ public final class Torture implements Callable<Integer> {
     @Option(
             names = "--rate",
             paramLabel = "N",
-            description = "Requests a second. Default: 100 for each of up to 8 cores, or 60 with three search nodes.")
-    private @Nullable Integer rate;
+            description = "Requests a second. Default: 100 for each core, up to 800.")
+    private int rate = Math.min(800, 100 * Runtime.getRuntime().availableProcessors());
 
     @Option(names = "--faults", split = ",", paramLabel = "KIND", description = "Only these: ${COMPLETION-CANDIDATES}.")
     private Set<Fault> kinds = EnumSet.allOf(Fault.class);
@@ -90,7 +90,7 @@ public final class Torture implements Callable<Integer> {
     @Option(
             names = "--search-nodes",
             paramLabel = "N",
-            description = "1, or 3 with two replicas. Default: 3 if the seed is 2 or 3 modulo 4.")
+            description = "1, or 3 with two replicas. Default: 3 for an even seed.")
     private @Nullable Integer searchNodes;
 
     @Option(
@@ -130,7 +130,7 @@ public final class Torture implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
-        if (rate() < FEWEST_REQUESTS_PER_SECOND || rate() > MOST_REQUESTS_PER_SECOND) {
+        if (rate < FEWEST_REQUESTS_PER_SECOND || rate > MOST_REQUESTS_PER_SECOND) {
             throw new CommandLine.ParameterException(
                     spec.commandLine(),
                     "--rate must be from " + FEWEST_REQUESTS_PER_SECOND + " to " + MOST_REQUESTS_PER_SECOND);
@@ -158,7 +158,7 @@ public final class Torture implements Callable<Integer> {
         int westShards = seed % 4 == 0 ? 3 : 1;
         var sizes = new FleetSpec(
                         2, 2, 2, Map.of(LeaveTables.NEW_STORE, 1, Clients.EAST, 2, Clients.WEST, westShards), true)
-                .withSearchNodes(searchNodes());
+                .withSearchNodes(Objects.requireNonNullElse(searchNodes, seed % 2 == 0 ? 3 : 1));
         try (Machines machines = new Machines(rig.fleetFolder(), sizes, diary)) {
             FleetInfo fleet = Fleet.up(rig.fleetFolder());
             FleetInfo relayed = machines.forClients(fleet);
@@ -194,19 +194,8 @@ public final class Torture implements Callable<Integer> {
         }
     }
 
-    private int searchNodes() {
-        return Objects.requireNonNullElse(searchNodes, outside == null && Math.floorMod(seed, 4) >= 2 ? 3 : 1);
-    }
-
-    /** With replicas, this machine indexes each write three times. */
-    private int rate() {
-        int cores = Math.min(8, Runtime.getRuntime().availableProcessors());
-        return Objects.requireNonNullElse(
-                rate, Math.max(FEWEST_REQUESTS_PER_SECOND, cores * (searchNodes() > 1 ? 60 : 100)));
-    }
-
     private Terms terms() {
-        return new Terms(duration, rate(), whenDown == null ? seed % 5 == 0 : whenDown == WhenDown.WAIT);
+        return new Terms(duration, rate, whenDown == null ? seed % 5 == 0 : whenDown == WhenDown.WAIT);
     }
 
     private void leaveEvidence(Rig rig, Map<String, List<?>> histories) throws IOException {
