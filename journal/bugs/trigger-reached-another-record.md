@@ -17,7 +17,7 @@ the dataset's tables and fields of its row, but never the placement column. Whic
 
 The canary's writes are refused whole, and nothing is lost. At first `plan` only named the trigger. A second tester then showed that a canary also lets a rule pass: each store ran a trigger that
 refuses a second booking on its own lagging copy, and 171 of 200 rooms were booked twice. So the move's design now carries that warning, and `cutover --percent` is refused with it.
-Left: a move that began before the upgrade, and a trigger that names the placement column or no field at all.
+Left: a move that began before the upgrade, and a trigger that finds some rows by the placement column, or names no field at all.
 
 ## Test
 Three cases of `MovePlanTest` in moves.yaml, which fail without the fix. `MovesTest.aMoveWhoseDesignRulesOutACanaryIsCutOverWhole` cannot be built without it.
@@ -27,3 +27,5 @@ A new refusal. It also meets a trigger that stays on its shard by some other col
 
 ## What failed on the way
 The first form counted the trigger's own table whenever it had a `WHEN` condition, and so named triggers that read nothing.
+
+The first refusal of a canary did not stop the tester's own trigger, whose `id <> NEW.id` counted as finding rows by the placement column. A field in such a comparison no longer counts.

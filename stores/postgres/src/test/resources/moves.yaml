@@ -221,6 +221,15 @@ remarks:
     no_canary: true
     has: [TRIGGER counting]
 
+  a trigger that names its row's id only to leave that row out:
+    setup: |
+      ALTER TABLE things ADD room integer;
+      CREATE FUNCTION one_each() RETURNS trigger LANGUAGE plpgsql AS $$
+        BEGIN ASSERT NOT EXISTS (SELECT FROM things WHERE room = NEW.room AND id <> NEW.id); RETURN NEW; END $$;
+      CREATE TRIGGER one_each BEFORE INSERT ON things FOR EACH ROW EXECUTE FUNCTION one_each();
+    warns: [one_each on public.things uses the dataset's tables without its row's id]
+    no_canary: true
+
   a trigger that writes its own record, towards two shards:
     setup: |
       CREATE FUNCTION touch() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN UPDATE things SET name = name WHERE id = NEW.thing_id; RETURN NULL; END $$;

@@ -17,10 +17,16 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.UnaryOperator;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /** Decides what goes to the new store, and when, and says what does not. */
 final class Packer {
+    /** A field that leaves rows out finds none, as in {@code WHERE room = NEW.room AND id <> NEW.id}. */
+    private static final Pattern EXCLUSION = Pattern.compile(
+            "(?i)(<>|!=|is\\s+distinct\\s+from)\\s*(new|old)\\.(\\w+|\"[^\"]+\")|\\b(new|old)\\.(\\w+|\"[^\"]+\")\\s*(?=<>|!=|is\\s+distinct)");
+
     private static final String LEFT = "not_carried";
 
     private final Definitions definitions;
@@ -145,11 +151,15 @@ final class Packer {
 
     /** A trigger's function reads the row's columns by name, unseen by the catalog. */
     private Stream<String> fieldsReadBy(Attachment attachment) {
+        return fieldsReadBy(attachment, body -> body);
+    }
+
+    private Stream<String> fieldsReadBy(Attachment attachment, UnaryOperator<String> inPart) {
         return attachment.kind() != Attachment.Kind.TRIGGER
                 ? Stream.empty()
                 : definitions.of(attachment.needs()).stream()
                         .flatMap(used -> Stream.ofNullable(used.body()))
-                        .flatMap(body -> SqlText.mentions(body).stream())
+                        .flatMap(body -> SqlText.mentions(inPart.apply(body)).stream())
                         .filter(mention -> "new".equals(mention.schema()) || "old".equals(mention.schema()))
                         .map(SqlText.Mention::name);
     }
@@ -163,7 +173,9 @@ final class Packer {
                 .toList();
         if (definitions.closure(functions).stream().anyMatch(Definition::holdsRows)) {
             String placement = recordKey(trigger.table()).get(target.column());
-            List<String> fields = fieldsReadBy(trigger).toList();
+            List<String> fields = fieldsReadBy(
+                            trigger, body -> EXCLUSION.matcher(body).replaceAll(" "))
+                    .toList();
             crossings.triggerOnMovingTables(
                     trigger, placement, !fields.isEmpty() && !fields.contains(placement), splitsShards);
         }
