@@ -27,4 +27,4 @@ Saving the rows before each overwrite was considered: it would have buried the f
 Not covered: a write that a trigger makes, since its snapshot has the outer statement's unmirrored work; triggers that were off on a partition alone; and a row that is loaded
 in the moment between a statement's snapshot and its mirror, while the triggers stay off.
 
-The trigger that looks for such a load is STABLE, and so was given the guard against rewrites. Plain SQL that had waited for a rewrite then got `40001`. `RewriteTest` caught it, and triggers get no guard now.
+The trigger that looks for such a load is STABLE, and so was given the guard against rewrites. Plain SQL that had waited for a rewrite then got `40001`. `RewriteTest` caught it, and the trigger now names no table itself.

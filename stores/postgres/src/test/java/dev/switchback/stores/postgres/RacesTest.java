@@ -215,7 +215,12 @@ class RacesTest {
                     "UPDATE items SET code = 'c' WHERE id = 1",
                     run::cutOver,
                     "UPDATE items SET code = 'd' WHERE id = 2");
-            passesALongTransaction(run, "TABLE items", run::contract, "TABLE items");
+            passesALongTransaction(run, "TABLE items", run::contract, """
+                    DO $$ BEGIN
+                      PERFORM FROM items;
+                      RAISE 'the old store gave rows that it no longer keeps current';
+                    EXCEPTION WHEN insufficient_privilege THEN
+                    END $$""");
             assertThat(run.next().texts(NEW_ROWS)).startsWith("(1,c)", "(2,d)");
         }
     }

@@ -20,13 +20,14 @@ public record Bypasses(Blueprint blueprint) {
 
     /** Only for two layouts in one database. */
     String functions() {
-        List<String> parts = new ArrayList<>(List.of(blueprint.scope().render("codegen/bypasses#functions")));
+        List<String> parts = new ArrayList<>(List.of(asking(blueprint.scope()).render("codegen/bypasses#functions")));
         for (MappedTable table : blueprint.tables()) {
             List<String> others = blueprint.old().has(table.name())
                     ? blueprint.newTables().stream().map(MappedTable::name).toList()
                     : blueprint.old().tableNames();
             for (Event event : Event.values()) {
-                parts.add(asking(blueprint.scope())
+                parts.add(blueprint
+                        .scope()
                         .with("function", vetting(table, event))
                         .with("batches", new WrittenKeys(blueprint, table, false).batches(event.transitionTables()))
                         .with("otherTables", Sql.textArray(others))

@@ -19,10 +19,7 @@ record Rewrites(Blueprint blueprint) {
     private static final Pattern FUNCTION = Pattern.compile(
             "^(CREATE (?:OR REPLACE )?FUNCTION [^;$]*?)\\$switchback\\$(.*?)\\$switchback\\$",
             Pattern.MULTILINE | Pattern.DOTALL);
-
-    /** Nobody would make a trigger's call again. Ours name the tables only so that their plans depend on them. */
-    private static final Pattern STABLE = Pattern.compile("(?<!RETURNS trigger LANGUAGE plpgsql )\\bSTABLE\\b");
-
+    private static final Pattern STABLE = Pattern.compile("\\bSTABLE\\b");
     private static final Pattern FIRST_STATEMENT = Pattern.compile("^BEGIN\\b", Pattern.MULTILINE);
     private static final Pattern COMMENT_OR_LITERAL = Pattern.compile("--.*|'[^']*'|(\"[^\"]*\")");
 

@@ -28,6 +28,12 @@ BEGIN
   RETURN ${code}.bypass_now() IS NOT NULL;
 END $switchback$;
 
+-- For a STABLE trigger. If that named the tables itself, it would get the guard against rewrites, and fail a statement that had waited for one.
+CREATE FUNCTION ${code}.is_bypassed() RETURNS boolean LANGUAGE plpgsql AS $switchback$
+BEGIN
+  RETURN ${wasBypassed};
+END $switchback$;
+
 -- Its snapshot must be from before the write. _tables are those that the write may replace rows of.
 CREATE FUNCTION ${code}.require_unloaded(_keys ${code}.key[], _tables text[]) RETURNS void LANGUAGE plpgsql STABLE ${pinned} AS $switchback$
 #variable_conflict use_column
@@ -64,7 +70,7 @@ CREATE FUNCTION ${code}.${function}() RETURNS trigger LANGUAGE plpgsql STABLE SE
 DECLARE
   _keys ${code}.key[];
 BEGIN
-  IF ${wasBypassed} AND pg_trigger_depth() = 1 THEN
+  IF ${code}.is_bypassed() AND pg_trigger_depth() = 1 THEN
     PERFORM ${code}.require_no_load_since((SELECT mark FROM ${code}.bypass));
     FOR _keys IN ${batches} LOOP
       PERFORM ${code}.require_unloaded(_keys, ${otherTables});
