@@ -2,11 +2,13 @@ package dev.switchback.simulator.stores;
 
 import dev.switchback.fleet.LoneServer;
 import dev.switchback.protocol.Json;
+import dev.switchback.protocol.orders.DatasetOrders;
 import dev.switchback.stores.api.StoreDriver;
 import dev.switchback.stores.postgres.PostgresDriver;
 import java.io.IOException;
 import java.lang.reflect.Method;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
@@ -55,7 +57,15 @@ public final class PostgresStores implements Stores {
                 opening.getReturnType(),
                 (method, arguments) -> lasting(
                         method,
-                        () -> Calls.invoke(opened.computeIfAbsent(driver, _ -> open.get()), method, arguments)));
+                        () -> Calls.invoke(
+                                opened.computeIfAbsent(driver, _ -> open.get()), method, withRealOrders(arguments))));
+    }
+
+    /** A new store that is installed reaches the old one by its orders. */
+    private Object[] withRealOrders(Object[] arguments) {
+        return Arrays.stream(arguments)
+                .map(argument -> argument instanceof DatasetOrders ? withRealUrls(argument) : argument)
+                .toArray();
     }
 
     private void replaceDriver() {
