@@ -26,6 +26,8 @@ import org.junit.jupiter.params.provider.EnumSource;
 
 /** Races with which other migration tools have failed, within one store and in a move. */
 class RacesTest {
+    private static final String ANY_LOCK = "true";
+
     @ParameterizedTest
     @EnumSource
     void aTransactionThatOpenedBeforeMirroringLandsInBothLayouts(Way way) throws Exception {
@@ -215,7 +217,9 @@ class RacesTest {
                     "UPDATE items SET code = 'c' WHERE id = 1",
                     run::cutOver,
                     "UPDATE items SET code = 'd' WHERE id = 2");
-            passesALongTransaction(run, "TABLE items", run::contract, """
+            // Contract waits for other locks before it takes the right to read away, and for this one only afterwards.
+            String lastWait = "relation = 'items'::regclass AND mode = 'AccessExclusiveLock'";
+            passesALongTransaction(run, "TABLE items", run::contract, lastWait, """
                     DO $$ BEGIN
                       PERFORM FROM items;
                       RAISE 'the old store gave rows that it no longer keeps current';
@@ -225,12 +229,17 @@ class RacesTest {
         }
     }
 
-    /** The other statement ends while the long transaction is still open, so it cannot have queued behind our step. */
     private static void passesALongTransaction(Migrating run, String sql, Callable<Migrating> step, String other)
             throws Exception {
+        passesALongTransaction(run, sql, step, ANY_LOCK, other);
+    }
+
+    /** The other statement ends while the long transaction is still open, so it cannot have queued behind our step. */
+    private static void passesALongTransaction(
+            Migrating run, String sql, Callable<Migrating> step, String lock, String other) throws Exception {
         try (Connection slow = begin(run, sql)) {
             Future<Migrating> done = inBackground(step);
-            awaitOurWait(run, done);
+            awaitOurWait(run, done, lock);
             run.old().write("SET lock_timeout = '1min'; " + other);
             assertThat(done).isNotDone();
             slow.commit();
@@ -251,12 +260,15 @@ class RacesTest {
         return task;
     }
 
-    /** Returns once a step is seen waiting for a lock of the old store. It must not end instead. */
     private static void awaitOurWait(Migrating run, Future<?> step) throws Exception {
-        while (run.old()
-                .texts(
-                        "SELECT 1 FROM pg_locks JOIN pg_database d ON d.oid = database WHERE datname = current_database() AND NOT granted")
-                .isEmpty()) {
+        awaitOurWait(run, step, ANY_LOCK);
+    }
+
+    /** Returns once a step is seen waiting for such a lock of the old store. It must not end instead. */
+    private static void awaitOurWait(Migrating run, Future<?> step, String lock) throws Exception {
+        String waits = "SELECT 1 FROM pg_locks JOIN pg_database d ON d.oid = database"
+                + " WHERE datname = current_database() AND NOT granted AND " + lock;
+        while (run.old().texts(waits).isEmpty()) {
             if (step.isDone()) {
                 throw new AssertionError("it did not wait, and gave " + step.get());
             }
