@@ -1,14 +1,67 @@
-# What the round of fixes cost a lone request
+# What the round of fixes cost
 
-The third release, 06b7e546, against 59c4051a. Each ran three times, in turn and the release first, on a 32-core AMD EPYC virtual machine that ran nothing else, with no
-run to warm up:
+"Before" is the third release, 06b7e546, and "after" is 029f6991. Later commits have not been measured. For each benchmark both ran three times, in turn and the release first, with no
+run to warm up, on an AMD EPYC virtual machine of 32 cores that ran nothing else. Its host had other tenants. Every run is here, and each cell has its three in order.
+
+## A split under load
+
+```sh
+bin/bench split --only switchback --runs 1 --seed 4127
+```
+
+This is the default size: 700,000 employees on 4 shards of PostgreSQL 15, beside 4,000 writes and 4,000 reads a second. [docs/benchmarks.md](../docs/benchmarks.md#split) has the method.
+The peer and the limit were not run. All six histories passed the check, with no violation and no failed request.
+
+**The median time to verified went from 19 s to 76 s.** The ranges overlap, because the release's first run took 149 s, so three runs do not settle the size of the change.
+
+| | Before | After |
+|---|---|---|
+| Seconds to verified | 149.0, 19.1, 18.2 | 76.4, 81.7, 20.0 |
+| Seconds to copied | 146.6, 18.5, 17.6 | 74.1, 79.3, 19.8 |
+| Write p99 until verified, ms; the target is 20 | 18.0, 15.8, 17.0 | 16.2, 15.5, 20.02 |
+| The same in the worst 10 s window | 26.8, 18.0, 20.1 | 29.4, 22.9, 24.4 |
+| The same on the worst shard | 18.9, 16.3, 17.5 | 17.3, 16.7, 21.6 |
+| `p99_held`: both of those kept to 20 ms | no, yes, no | no, no, no |
+| Write p99 before the start, ms | 9.3, 7.2, 7.2 | 9.3, 8.2, 7.7 |
+| Write p99 in the cutover step, ms | 12.4, 10.2, 9.9 | 15.2, 15.0, 14.4 |
+| Write p99 during `verify`, ms | 15.2, 23.0, 20.5 | 13.7, 16.6, 13.2 |
+| Write p99 during `contract`, ms | 50, 35, 32 | 72, 107, 80 |
+| Longest wait across a cutover or rollback, ms | 33, 24, 23 | 30, 34, 42 |
+| Seconds that the machine's cores waited for the host's, in the whole run | 53.3, 1.5, 1.2 | 2.4, 34.3, 0.8 |
+
+Two of the three slow runs met a busy host, but the one of 76 s did not. The slow runs lost their time in the copy. The likely cause, which was not tested, is the throttle:
+mirrored writes now start nearer to 20 ms, which leaves the copy less room.
+
+## A lone request
 
 ```sh
 bin/bench cost --only adopted,split,move --records 5000 --calls 600 --seed 4127
 ```
 
 A ratio is our servers' CPU time over that of a plain statement on a twin server, with `fsync` off on both; [docs/benchmarks.md](../docs/benchmarks.md#cost) has the method. Every
-reply was checked, and all six runs passed. Each cell has all three runs, in order. The change is that of the median ratio.
+reply was checked, and all six runs passed. The change is that of the median ratio.
+
+| Request | Ratio before | Ratio after | Change | Ranges overlap | µs before | µs after |
+|---|---|---|---|---|---|---|
+| `routed_write` | 2.85, 2.63, 2.79 | 3.15, 2.84, 3.03 | +9% | yes | 515, 575, 511 | 550, 895, 747 |
+| `sql_write` | 2.15, 2.11, 2.06 | 2.26, 1.95, 2.06 | -2% | yes | 377, 384, 461 | 351, 578, 548 |
+| `routed_read` | 2.29, 2.26, 2.23 | 2.37, 2.22, 2.25 | 0% | yes | 294, 336, 317 | 290, 457, 428 |
+| `mirrored_write` | 5.03, 4.50, 4.70 | 6.52, 6.41, 6.29 | +36% | no | 1069, 1594, 1045 | 1239, 1217, 1353 |
+| `sql_mirrored_write` | 4.75, 3.93, 4.75 | 7.06, 5.76, 6.57 | +38% | no | 909, 1446, 1046 | 1206, 1469, 1198 |
+| `cut_over_write` | 5.45, 4.67, 5.07 | 5.26, 5.74, 6.08 | +13% | yes | 1016, 1832, 997 | 1289, 1397, 1317 |
+| `cut_over_read` | 3.21, 2.86, 3.16 | 3.56, 3.26, 2.97 | +3% | yes | 426, 756, 428 | 417, 547, 626 |
+| `moved_write` | 7.67, 6.84, 6.90 | 8.94, 7.95, 7.91 | +15% | no | 1336, 1480, 1557 | 1576, 1772, 1716 |
+| `cut_over_moved_write` | 8.77, 8.59, 9.01 | 11.06, 11.29, 10.94 | +26% | no | 1519, 1828, 1902 | 2203, 2103, 3175 |
+
+The host was busy in the second and third runs of both: the cores waited 22 to 54 s for it, against under 3 s in the first. The twin's own time varied up to twofold, so the
+microseconds say less than the ratios. Where the ranges overlap, three runs do not show a change.
+
+This is the cost of all the fixes together. It is smaller than the default run, so it does not compare with the figures in docs/benchmarks.md. Keys are drawn evenly and requests
+go one at a time. It does not measure a hot record, a rejected write, a batch, wrapped SQL, a bulk statement, an index, or a move that merges shards, and several fixes cost most there.
+
+### Earlier in the round
+
+The same command and method, with 59c4051a as "after". All six runs passed, and the twin's own time varied by over 40% between them.
 
 | Request | Ratio before | Ratio after | Change | Ranges overlap | µs before | µs after |
 |---|---|---|---|---|---|---|
@@ -21,8 +74,3 @@ reply was checked, and all six runs passed. Each cell has all three runs, in ord
 | `cut_over_read` | 3.40, 2.95, 2.92 | 3.01, 3.60, 3.44 | +17% | yes | 471, 407, 356 | 467, 466, 475 |
 | `moved_write` | 7.26, 7.35, 7.38 | 8.06, 8.40, 8.16 | +11% | no | 1312, 1620, 1085 | 1819, 1518, 1584 |
 | `cut_over_moved_write` | 8.82, 8.57, 8.38 | 10.33, 10.08, 10.77 | +21% | no | 1591, 1777, 1270 | 2049, 1458, 1990 |
-
-The twin's own time varied by over 40% between runs, so the microseconds say less than the ratios. Where the ranges overlap, three runs do not show a change.
-
-This is the cost of all the fixes together. It is smaller than the default run, so it does not compare with the figures in docs/benchmarks.md. Keys are drawn evenly and requests
-go one at a time. It does not measure a hot record, a rejected write, a batch, wrapped SQL, a bulk statement, an index, or a move that merges shards, and several fixes cost most there.
