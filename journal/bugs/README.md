@@ -120,6 +120,7 @@ M is an untrue manual, and N has no known fix. A bug with no row was found later
 | M1 | [A search with too many buckets was repeated as if the index were down](refused-search-called-an-outage.md) | fixed |
 | M1 | [HEAD failed over HTTP/2](head-had-a-body-in-http2.md) | fixed |
 | M2 | [The manual said that a restarted shard always takes plain SQL](manual-promised-sql-without-controllers.md) | fixed |
+| M3 | [Fault tests had been made easier, or never dealt a loss that the manual admitted](eased-fault-tests.md) | partly fixed |
 | N1 | [Bugs for which no fix is known that keeps the other promises](no-safe-fix-known.md) | open |
 | N2 | [A disk from before the move stayed unfenced while the new store was down](unfenced-while-new-store-down.md) | partly fixed |
 | N5 | [Nothing said that a suspension's writes may have been lost](suspended-writes-lost-in-silence.md) | fixed |
@@ -134,6 +135,7 @@ M is an untrue manual, and N has no known fix. A bug with no row was found later
 |  | [A leader with a slow disk kept the lead, and nothing committed](slow-leader-disk.md) | fixed |
 |  | [A listing could not get past a link's range, a large record or a long key](listings-that-could-not-go-on.md) | fixed |
 |  | [A mistake in a query, which OpenSearch answers with 500, was called an outage](mistaken-search-called-an-outage.md) | fixed |
+|  | [A move's contract crashed PostgreSQL 18](contract-crashes-postgresql-18.md) | fixed before any release had it |
 |  | [A pool below the wrapper set a loan up for another tenant](wrapper-borrows-on-another-thread.md) | partly fixed |
 |  | [A publication's row filter on a layout's table failed every update](publication-fails-updates.md) | partly fixed |
 |  | [A query's script ran on tombstones, and failed the search](script-runs-on-tombstones.md) | fixed |

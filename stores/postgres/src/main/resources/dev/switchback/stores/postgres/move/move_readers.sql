@@ -18,7 +18,8 @@ BEGIN
   FOR _revoke IN
     SELECT DISTINCT format('REVOKE SELECT ON %s FROM %s CASCADE', c.oid::regclass, CASE x.grantee WHEN 0 THEN 'PUBLIC' ELSE x.grantee::regrole::text END)
     FROM (${tables}) t JOIN pg_class c ON c.oid = t.id,
-         LATERAL (SELECT c.relacl UNION ALL SELECT attacl FROM pg_attribute WHERE attrelid = c.oid AND NOT attisdropped) held(acl), aclexplode(held.acl) x
+         -- As a lateral UNION ALL, this crashes PostgreSQL 18.6.
+         unnest(c.relacl || ARRAY(SELECT unnest(attacl) FROM pg_attribute WHERE attrelid = c.oid AND NOT attisdropped)) held(acl), aclexplode(ARRAY[held.acl]) x
     WHERE x.privilege_type = 'SELECT' AND x.grantee NOT IN (c.relowner, quote_ident(current_user)::regrole)
   LOOP
     _changed := coalesce(_changed, (SELECT coalesce(json_agg(r), '[]') FROM (SELECT holder, kind, name FROM ${code}.redefined) r));
