@@ -32,6 +32,23 @@ The peer and the limit were not run. All six histories passed the check, with no
 Two of the three slow runs met a busy host, but the one of 76 s did not. The slow runs lost their time in the copy. The likely cause, which was not tested, is the throttle:
 mirrored writes now start nearer to 20 ms, which leaves the copy less room.
 
+### The shards' shared budget alone
+
+The one fix that changed the throttle, [a budget that an agent's shards share](bugs/copy-on-many-shards-overloads.md), was the first suspect. It is not the cause.
+The same command ran four times in turn on ca330954, and on that commit with `Pace.part` always 1. All eight histories passed the check.
+
+| | Without the budget | With it |
+|---|---|---|
+| Seconds to verified | 116.1, 29.1, 32.8, 32.4 | 24.2, 24.3, 23.2, 72.4 |
+| Write p99 until verified, ms | 20.5, 19.0, 19.7, 19.1 | 19.4, 17.7, 20.0, 16.9 |
+| The same in the worst 10 s window | 47.6, 27.8, 32.0, 24.6 | 25.0, 20.3, 27.9, 26.2 |
+| Write p99 before the start, ms | 10.5, 7.8, 7.9, 7.8 | 8.3, 7.6, 7.3, 9.5 |
+| Seconds that the machine's cores waited for the host's | 438, 4, 14, 47 | 20, 71, 34, 71 |
+
+Over all fourteen runs, the time has two modes. Each of the five runs of over 70 s had a write p99 of 8.2 ms or more before the migration began, and four had 9.3 or more.
+Each of the nine runs of 18 to 33 s had 8.3 or less. So a machine that is a little slower leaves the copy far less room under 20 ms, in the release too.
+In the fast mode the release took 18 and 19 s, and the fixed code 20 to 24 s.
+
 ## A lone request
 
 ```sh
