@@ -9,8 +9,25 @@ The project's own manual listed the first two. Independent testers (models), and
 |---|---|
 | In a move, SQL that does not use the wrapper is acknowledged before the other store has it. | No code of ours runs between PostgreSQL's commit and its reply. Such a write is as durable as with no move, and no step loses it. The only cure is to refuse it from `start` on, which stops the application. |
 | A disk from before `start` takes plain SQL until an agent reaches it. | A disk cannot tell its own age. The write is saved and named, but gives way to the newer record. |
-| With one controller of three gone, restarting a second stalls control. | Two of three have then been out, and an intact disk looks like an old one. Trusting it could forget a confirmed command. A clean stop might leave its log position with the survivors; that needs a model first. |
+| With one controller of three gone, restarting a second stalls control. | Two of three have then been out, and an intact disk looks like an old one. Trusting it could forget a confirmed command, also after a clean stop: see below. |
 | Retyping a column and dropping its old type in one transaction fails on an adopted table. | Our types depend on the column's type, as a view's would. It fails loudly, and changes nothing. |
 
 ## What has been tried
-None of the partial fixes has been built yet.
+For the disk from before `start`, see [its own entry](unfenced-while-new-store-down.md).
+
+### A clean stop that leaves its position with a survivor
+This was designed against `Census` and `Founding`, and not built, because the design loses a confirmed command. Call the controllers A, B and C, with C gone.
+At a clean stop B closes Raft, and then tells A its Raft id and its last log position. If B comes back with a log that reaches so far, the two ids are a majority
+whose votes are final. By Raft's rule of election the better of their logs then holds all that their group ever committed, so they could found the next group.
+
+That is right for their group, but does not show that there has been no later one. A and B cannot tell these two histories apart:
+
+1. B stops cleanly and starts again on its own disk. C is dead.
+2. B stops cleanly, and A is then cut off. B starts again, and the operator runs `controllers recover` on B and C, as `status` advises. They confirm a rollback.
+   B then comes back on a copy of its disk from the clean stop, C is silent, and A can be reached again.
+
+In the second only one disk is old, which we promise to bear, and C's disk has the rollback. Today the controllers wait for C. Any rule that goes on unasked
+in the first history goes on in the second too, and forgets the rollback. Two variants fail alike: B hands its whole log to A, or A and B first commit a group of A alone.
+Telling both survivors is worse, since B and C could then part from A with no operator. Forbidding `recover` without A would close the hole, but leave no way on once A is lost.
+
+So the choice stays with the operator, who knows whether C is dead: `controllers recover`, or C on an empty folder, ends the stall.
