@@ -11,10 +11,12 @@ By reading: with no `sslmode`, the driver believes any server, and falls back to
 We kept libpq's default.
 
 ## Fix
-Before it connects, `adopt`, or `plan` or `start` of a move, refuses a store with a host beyond loopback unless the URL or `PGSSLMODE` names a mode. Left: a store that is already in use keeps its URL, since a refusal there would stop traffic in a rolling upgrade, and `readdress` takes any URL, since controllers do not know the agents' environment.
+Before it connects, `adopt`, or `plan` or `start` of a move, refuses a store with a host beyond loopback unless the URL or `PGSSLMODE` names a mode. `readdress` refuses a URL that drops the mode of the present one, which is easily done in the haste of a failover. It cannot ask for more, since controllers do not know the agents' environment.
+
+Left: a store that is already in use keeps its URL, since a refusal there would stop traffic in a rolling upgrade.
 
 ## Test
-`TlsSettingsTest.aStoreBeyondLoopbackMustNameItsMode`. It tests the new check alone, so it could not be run without it, and no fleet has had a store beyond loopback.
+`TlsSettingsTest.aStoreBeyondLoopbackMustNameItsMode`. It tests the new check alone, so it could not be run without it, and no fleet has had a store beyond loopback. `AddressesTest` failed before `readdress` had its check.
 
 ## Cost
 A new refusal, `sslmode_missing`.

@@ -25,6 +25,7 @@ import java.util.stream.Stream;
 /** Changing a shard's URL. Whatever server answers there has a run of its own, so it is readmitted as after a restart. */
 public final class Addresses {
     private static final Pattern HOSTS_AND_DATABASE = Pattern.compile("://(?:[^@/]*@)?([^/?]*)([^?]*)");
+    private static final Pattern TLS_MODE = Pattern.compile("[?&](?:sslmode=[^&]|ssl=true|sslrootcert=system)");
     private static final String READDRESS = "readdress";
 
     private Addresses() {}
@@ -52,6 +53,13 @@ public final class Addresses {
         }
         StoreSpec store = shard.storeWith(command.url());
         Checks.store(store);
+        if (TLS_MODE.matcher(shard.url()).find()
+                && !TLS_MODE.matcher(command.url()).find()) {
+            throw ProblemException.refused(
+                    "sslmode_missing",
+                    shard.name() + "'s present URL says how its server is checked, and the new one does not",
+                    "carry over the sslmode and sslrootcert of " + shard.url() + ", or name another sslmode");
+        }
         all(draft.state())
                 .filter(other -> other.store().equals(shard.store()) || isInUse(draft.state(), other.store()))
                 .filter(other -> overlap(other.url(), command.url()) && !overlap(other.url(), shard.url()))
