@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.switchback.protocol.Json;
 import java.sql.SQLException;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -31,6 +32,7 @@ class ChangedKeysTest {
             n     | (order_id, n) DEFERRABLE | ''                | SET n = 5 - n
             n     | (order_id, product)      | ''                | SET n = 5 - n
             place | (order_id, product)      | ''                | SET place = place - 1
+            place | (order_id, product)      | ''                | SET place = 5 - place
             place | (order_id, product)      | ON DELETE CASCADE | SET place = place + 7
             """)
     void aSplitRefusesWhatWouldRepointOrDeleteAReference(String number, String key, String action, String change)
@@ -92,6 +94,24 @@ class ChangedKeysTest {
             Rig.served(rig.wrapped("""
                     DELETE FROM items WHERE place = 2; INSERT INTO items VALUES (1, 4, 'pen'); UPDATE items SET price = 1 WHERE place = 3"""));
             assertThat(refunded(rig.old)).isEqualTo("laptop1");
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"n", "place"})
+    void aMappedMoveKnowsWhichColumnsMakeTheOldKeys(String number) throws SQLException {
+        try (MoveRig rig = new MoveRig(SCHEMA + FOLLOWING, TABLES)) {
+            rig.start(items(number, "(order_id, product)"), 1, null).fill().cutOver();
+
+            for (String change : List.of(
+                    "UPDATE items SET %1$s = 5 - %1$s",
+                    "DELETE FROM items WHERE %1$s = 2; UPDATE items SET %1$s = 2",
+                    "UPDATE items SET %1$s = %1$s - 1, price = 7")) {
+                assertThat(rig.wrapped(change.formatted(number)).toString()).contains("refunded");
+            }
+
+            Rig.served(rig.wrapped("UPDATE items SET price = 3 - " + number));
+            assertThat(refunded(rig.old)).isEqualTo("book1");
         }
     }
 

@@ -1,9 +1,16 @@
 package dev.switchback.stores.postgres.codegen;
 
+import dev.switchback.protocol.spec.TableSpec;
+import dev.switchback.stores.postgres.catalog.Lineage;
 import dev.switchback.stores.postgres.catalog.MappedTable;
+import dev.switchback.stores.postgres.catalog.Mapping;
+import dev.switchback.stores.postgres.model.Move;
+import dev.switchback.stores.postgres.model.PlannedFact;
 import dev.switchback.stores.postgres.sql.Scope;
 import dev.switchback.stores.postgres.sql.Sql;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
 
 /** Fills in references.sql. */
 record References(Blueprint blueprint) {
@@ -36,23 +43,50 @@ record References(Blueprint blueprint) {
                 + (mirrored.contains(table) ? scope.render(TEMPLATES + "unreferred") : "");
     }
 
-    /** A statement for the trigger of a split's table. A column with the name of a key's in the other layout is taken for that. */
+    /** A statement for the trigger of a split's table. */
     String noteUpdate(Scope ofTrigger, MappedTable table) {
         boolean isOld = blueprint.old().has(table.name());
         if (blueprint.migration() == null || (isOld && !blueprint.isDropped(table))) {
             return "";
         }
+        return ofTrigger.with("hasList", hasList(table)).render(TEMPLATES + "note_update");
+    }
+
+    /** The columns that tell this table's rows apart, and those that the other layout's keys are computed from. */
+    List<String> keyColumns(MappedTable table) {
+        if (!hasList(table)) {
+            return table.identity();
+        }
+        boolean isOld = blueprint.old().has(table.name());
+        Blueprint.Migration migration = blueprint.migration();
+        Mapping own = isOld || migration == null ? blueprint.old() : migration.next();
         List<MappedTable> others = isOld ? blueprint.newTables() : blueprint.droppedTables();
-        List<String> columns = table.storedNames().stream()
-                .filter(name -> table.identity().contains(name)
-                        || (hasList(table)
-                                && others.stream()
-                                        .anyMatch(other -> other.identity().contains(name))))
+        Set<String> sources = new Lineage(Stream.concat(
+                                Stream.ofNullable(own.layout().record()),
+                                others.stream().map(MappedTable::rows))
+                        .toList())
+                .behind(Stream.concat(
+                                others.stream().flatMap(other -> other.identity().stream()), keysInOldStore(table))
+                        .toList());
+        return Stream.concat(
+                        table.identity().stream(), table.storedNames().stream().filter(sources::contains))
+                .distinct()
                 .toList();
-        return ofTrigger
-                .with("keyColumns", "ROW(" + Sql.columns("t.", columns) + ")::text")
-                .with("hasList", hasList(table))
-                .render(TEMPLATES + "note_update");
+    }
+
+    /** For a table of a move's new store, the keys of the tables that it may stand for. */
+    private Stream<String> keysInOldStore(MappedTable table) {
+        Move move = blueprint.move();
+        if (move == null || move.isOld()) {
+            return Stream.empty();
+        }
+        return PlannedFact.keysByTable(move.transplant().definitions()).entrySet().stream()
+                .filter(keys -> keys.getKey().equals(table.field())
+                        || (table.source() == TableSpec.Source.QUERY
+                                && blueprint.tables().stream()
+                                        .noneMatch(kept -> kept.source() != TableSpec.Source.QUERY
+                                                && kept.field().equals(keys.getKey()))))
+                .flatMap(keys -> keys.getValue().stream());
     }
 
     private static boolean hasList(MappedTable table) {

@@ -32,6 +32,7 @@ final class WrittenCode {
                 .with("newRows", keys.rows(Event.NEW_ROWS))
                 .with("mirrorNoted", new PendingCode(blueprint).mirrorNoted(true))
                 .with("identity", Sql.columns("t.", table.identity()))
+                .with("keyColumns", "ROW(" + Sql.columns("t.", new References(blueprint).keyColumns(table)) + ")::text")
                 .with("unadmitted", base.render("codegen/unfenced#unadmitted"));
     }
 

@@ -404,7 +404,7 @@ END $switchback$;
         _rekeyed boolean := false;
       BEGIN
         IF TG_OP = 'UPDATE' THEN
-          _rekeyed := EXISTS (SELECT row_number() OVER (), ${identity} FROM ${oldRows} t EXCEPT SELECT row_number() OVER (), ${identity} FROM ${newRows} t);
+          _rekeyed := EXISTS (SELECT row_number() OVER (), ${keyColumns} FROM ${oldRows} t EXCEPT SELECT row_number() OVER (), ${keyColumns} FROM ${newRows} t);
         END IF;
         _ignored := concat(CASE WHEN _rekeyed THEN set_config(${rekeyed}, 'on', true) END,
                            ${code}.note_step(_keys, _rekeyed, TG_LEVEL = 'STATEMENT' AND pg_trigger_depth() = 1, ${code}.this_statement(_batches)));
