@@ -11,14 +11,15 @@ A table was partitioned by ranges of its serial id. Every gate passed, and after
 A sequence's block was fitted to the columns' types alone.
 
 ## Fix
-`BlockFit` tries the block's first and thousandth value on the range partitions, one-column checks and domains of each column that takes or refers to the sequence's
-values. It does so in both layouts, since the old one is given each new row too. `plan` refuses, and names the rule and two ways on.
+`BlockFit` tries the block's first and thousandth value on the partitions, checks and domains of each column that takes or refers to the sequence's
+values. It does so in both layouts, since the old one is given each new row too. A rule that reads other columns too gets them from up to 1,000 rows and from one that is all null,
+and counts if it takes a row with the present id and not with the new one. `plan` refuses, and names the rule and two ways on.
 
 ## Test
-`BlockFitTest`, which failed without the fix for a partition, a check and a domain.
+`BlockFitTest`, which failed without the fix for a range, a list, a domain, and checks of one column and of two.
 
 ## Cost
-A new refusal. Running moves are not checked. Neither are list partitions, checks on several columns, or a rule that `amend` brings.
+A new refusal. Running moves are not checked. Neither is a rule that `amend` brings.
 
 ## What failed on the way
 Fitting the block below the last bound unasked was rejected. The old sequence is capped where the block starts, so a table whose job keeps a few partitions

@@ -11,15 +11,15 @@ A default of `lpad(nextval(...)::text, 6, '0')` gave the same number for every i
 The new store's block starts about 10^9 above the old values, or lower if a column cannot hold that. Only columns whose default is a bare `nextval` were counted.
 
 ## Fix
-A column that a trigger's statement fills from a sequence now counts like one with such a default. A text column that takes the number through `lpad`, `to_char` or the like, or has a length, is refused until the sequence has a `MAXVALUE` of its own, which the block then honours. Only the format's author knows how many digits fit.
+A column that a trigger's statement fills from a sequence now counts like one with such a default, also if the value passes through up to three variables. A text column that takes the number through `lpad`, `to_char` or the like, or has a length, is refused until the sequence has a `MAXVALUE` of its own, which the block then honours. Only the format's author knows how many digits fit.
 A sequence in the root's schema that has been called, though nothing in the database uses it, gets a warning: nobody can tell which tables the application calls it for. `OWNED BY` has it move.
 
 ## Test
-`MovedBehaviourTest.aNumberOfFixedWidthNeedsASequenceThatKnowsIt` and `theBlockFitsAColumnThatATriggerFills`. All seven cases failed before, and so did `aSequenceThatOnlyTheApplicationCallsIsNamedUntilAColumnOwnsIt`.
+`MovedBehaviourTest.aNumberOfFixedWidthNeedsASequenceThatKnowsIt` and `theBlockFitsAColumnThatATriggerFills`. All nine cases failed before, and so did `aSequenceThatOnlyTheApplicationCallsIsNamedUntilAColumnOwnsIt`.
 
 ## Cost
 A new refusal, mended by one `ALTER SEQUENCE`.
 
 ## What failed on the way
-Counting every column that the trigger names was considered and left: one `smallint` flag would have squeezed the old store into a few thousand ids. So a value that passes through a variable or another function is still missed, and is a known issue.
+Counting every column that the trigger names was considered and left: one `smallint` flag would have squeezed the old store into a few thousand ids. So a value that passes through another function is still missed, and is a known issue.
 The fix's tester (a model) saw `varchar(255)` refused as too narrow, and a sequence taken for its namesake in another schema. Only lengths up to 32 count now, and a name's schema does.

@@ -16,6 +16,9 @@ class BlockFitTest {
             (id bigserial PRIMARY KEY) PARTITION BY RANGE (id); CREATE TABLE low PARTITION OF things FOR VALUES FROM (0) TO (4000000) | bigint | the partitions of public.things | CREATE TABLE high PARTITION OF things FOR VALUES FROM (1000000000) TO (MAXVALUE)
             (id bigserial PRIMARY KEY CHECK (id < 1000000)) | bigint | the check things_id_check | ALTER SEQUENCE things_id_seq MAXVALUE 999999
             (id bigserial PRIMARY KEY); CREATE DOMAIN short AS bigint CHECK (VALUE < 1000000) | short | the domain short | ALTER DOMAIN short DROP CONSTRAINT short_check
+            (id bigserial PRIMARY KEY, n int DEFAULT 1, CONSTRAINT both_ CHECK (n > 0 AND id < 1000000)) | bigint | the check both_ | ALTER TABLE things DROP CONSTRAINT both_
+            (id bigserial PRIMARY KEY, most int DEFAULT 99, CONSTRAINT below CHECK (id < most)); INSERT INTO things DEFAULT VALUES | bigint | the check below | ALTER TABLE things DROP CONSTRAINT below, ADD CHECK (id <> most)
+            (id bigserial PRIMARY KEY) PARTITION BY LIST (id); CREATE TABLE few PARTITION OF things FOR VALUES IN (1, 2, 3) | bigint | the partitioning of public.things | CREATE TABLE rest PARTITION OF things DEFAULT
             """)
     void aRuleThatWouldRejectThemIsRefusedUntilItIsMended(String things, String type, String named, String mending)
             throws SQLException {

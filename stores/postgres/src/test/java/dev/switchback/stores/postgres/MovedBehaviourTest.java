@@ -51,7 +51,9 @@ class MovedBehaviourTest {
             strings = {
                 "NEW.number := nextval('counter')",
                 "IF NEW.number IS NULL THEN SELECT nextval('\"counter\"'::regclass) INTO new.\"number\"; END IF",
-                "NEW.number = coalesce(NEW.number, nextval('counter'))"
+                "NEW.number = coalesce(NEW.number, nextval('counter'))",
+                "DECLARE drawn bigint := nextval('counter'); BEGIN NEW.number := drawn; END",
+                "DECLARE a bigint; number bigint; BEGIN SELECT nextval('counter') INTO a; number = a + 1; NEW.number := number; END"
             })
     void theBlockFitsAColumnThatATriggerFills(String statement) throws SQLException {
         try (PlanningRig rig = rig(TRIGGER.formatted(statement, ""))) {

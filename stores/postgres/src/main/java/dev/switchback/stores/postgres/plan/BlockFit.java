@@ -7,6 +7,7 @@ import dev.switchback.stores.postgres.model.SequenceBlock;
 import dev.switchback.stores.postgres.model.SequenceState;
 import dev.switchback.stores.postgres.model.SequenceState.Holder;
 import dev.switchback.stores.postgres.sql.Refusals;
+import dev.switchback.stores.postgres.sql.Scope;
 import java.util.List;
 import java.util.function.Function;
 
@@ -17,7 +18,8 @@ import java.util.function.Function;
  * @param session in a transaction
  */
 record BlockFit(Session session, List<SequenceState> sequences, List<SequenceBlock> blocks) {
-    private record Check(String label, String column, String type, String condition) {}
+    private record Check(
+            String label, String table, String column, String type, String condition, List<String> others) {}
 
     void require(Function<SequenceState, List<Holder>> holdersOf) {
         Refusals refusals = new Refusals();
@@ -45,28 +47,36 @@ record BlockFit(Session session, List<SequenceState> sequences, List<SequenceBlo
                         "unsupported_sequence",
                         jump + "the partitions of " + table + " have no room for",
                         "add a partition for such values" + lower));
-        // One that takes no present value either is about something else.
+        // One that fails for the present value too is about something else.
         session.records(Holder.scope().render("plan/survey#checks_of_holders"), Check.class, holders).stream()
-                .filter(check -> takes(check, sequence.next())
-                        && !block.firstValues().stream().allMatch(value -> takes(check, value)))
+                .filter(check -> !comesToReject(check, sequence.next(), sequence.next())
+                        && block.firstValues().stream().anyMatch(value -> comesToReject(check, sequence.next(), value)))
                 .forEach(check ->
                         refusals.add("unsupported_sequence", jump + check.label() + " rejects", "widen it" + lower));
     }
 
-    private boolean takes(Check check, long value) {
+    /** Its other columns are those of some rows, and of one that is all null. An error counts as a rejection. */
+    private boolean comesToReject(Check check, long present, long value) {
+        Scope scope = new Scope()
+                .with("table", check.table())
+                .with("others", String.join(", ", check.others()))
+                .with("column", check.column())
+                .with("type", check.type())
+                .with("condition", check.condition())
+                .with("present", present)
+                .with("value", value);
+        String rows = check.others().isEmpty() ? "SELECT" : scope.render("plan/survey#other_columns");
         session.execute("SAVEPOINT trying");
         try {
             return session.plainQuery(
-                            "SELECT (%s) IS NOT FALSE, tried FROM (SELECT %d::%s AS %s) tried"
-                                    .formatted(check.condition(), value, check.type(), check.column()),
-                            row -> row.getBoolean(1))
+                            scope.with("rows", rows).render("plan/survey#comes_to_reject"), row -> row.getBoolean(1))
                     .getFirst();
         } catch (StoreException e) {
             if (e.kind() != StoreException.Kind.REJECTED && e.kind() != StoreException.Kind.FAILED) {
                 throw e;
             }
             session.execute("ROLLBACK TO trying");
-            return false;
+            return true;
         }
     }
 }

@@ -48,9 +48,20 @@ FROM (SELECT objid, refobjid, refobjsubid, true, NULL FROM pg_depend WHERE class
            LATERAL (SELECT CASE WHEN c.relkind = 'S' THEN pg_get_expr(f.adbin, 0) END) printed(expression)
       UNION ALL
       -- The server does not record what a body uses, so this goes by the statements that give a field of NEW a sequence's value.
+      -- A variable is replaced with what it was given, for three steps.
       SELECT c.oid, g.tgrelid, field.attnum, true, statement
       FROM pg_trigger g JOIN pg_proc p ON p.oid = g.tgfoid AND NOT g.tgisinternal AND p.prosrc ~* 'nextval',
-           regexp_split_to_table(p.prosrc, '(?i);|\m(then|else|loop|begin)\M') statement,
+           LATERAL (
+             WITH RECURSIVE written(part) AS (SELECT regexp_split_to_table(regexp_replace(p.prosrc, '--[^\n'']*\n', ' ', 'g'), '(?i);|\m(then|else|loop|begin|declare)\M')),
+             variable(name, source) AS (
+               SELECT coalesce(m[1], m[2]), replace(part, '\', '')
+               FROM written, regexp_match(part, '(?i)^\s*(\w+)(?:\s*=|[^.=]*(?::=|\mdefault\M))|\minto\s+(?:strict\s+)?(\w+)\M(?!\s*[.(])') m WHERE m IS NOT NULL),
+             spelled(statement, steps) AS (
+               SELECT part, 0 FROM written WHERE part ~* '\mnew\s*\.'
+               UNION
+               SELECT regexp_replace(statement, use, source, 'i'), steps + 1 FROM spelled, variable, concat('(?<![.''])\m', name, '\M') use
+               WHERE steps < 3 AND statement ~* use AND statement !~* 'nextval')
+             SELECT statement FROM spelled) spelled,
            regexp_match(statement, '(?i)\mnew\s*\.\s*("[^"]+"|[[:alpha:]_]\w*)\s*:?=|\minto\s+(?:strict\s+)?new\s*\.\s*("[^"]+"|[[:alpha:]_]\w*)') target,
            regexp_matches(statement, '(?i)\mnextval\s*\(\s*''(?:("[^"]+"|[[:alpha:]_]\w*)\.)?("[^"]+"|[[:alpha:]_]\w*)''', 'g') drawn,
            pg_attribute field, pg_class c
@@ -83,15 +94,32 @@ FROM holder JOIN pg_attribute a ON (attrelid, attnum) = (relation, place) JOIN p
 WHERE holds IS NOT NULL ORDER BY 1
 
 -- name: checks_of_holders
--- The checks that read nothing but such a column. A domain's are made by the cast.
+-- The rules that read such a column, each with the other columns that it may read. A domain's checks are made by the cast.
 ${holders}
-SELECT DISTINCT rule.label, quote_ident(attname) AS column, rule.type, rule.condition
-FROM holder JOIN pg_attribute a ON (attrelid, attnum) = (relation, place) JOIN pg_type t ON t.oid = atttypid, LATERAL (
-  SELECT format('the check %I of %s', conname, (pg_identify_object('pg_class'::regclass, relation, 0)).identity), format_type(atttypid, atttypmod), pg_get_expr(conbin, conrelid)
-  FROM pg_constraint WHERE conrelid = relation AND contype = 'c' AND conkey = ARRAY[place]
+SELECT DISTINCT format(rule.label, named.identity) AS label, named.identity AS table, quote_ident(attname) AS column, rule.type, rule.condition,
+       ARRAY(SELECT quote_ident(o.attname) FROM pg_attribute o
+             WHERE o.attrelid = relation AND o.attnum > 0 AND o.attnum <> place AND NOT o.attisdropped AND (o.attnum = ANY (rule.reads)) IS NOT FALSE) AS others
+FROM holder JOIN pg_attribute a ON (attrelid, attnum) = (relation, place) JOIN pg_type t ON t.oid = atttypid,
+     pg_identify_object('pg_class'::regclass, relation, 0) named, LATERAL (
+  SELECT format('the check %I of %%s', replace(conname, '%', '%%')), format_type(atttypid, atttypmod), pg_get_expr(conbin, conrelid), conkey
+  FROM pg_constraint WHERE conrelid = relation AND contype = 'c' AND place = ANY (conkey)
   UNION ALL
-  SELECT 'the domain ' || format_type(atttypid, NULL), format_type(atttypid, NULL), 'true' WHERE t.typtype = 'd') rule(label, type, condition)
+  SELECT 'the domain ' || replace(format_type(atttypid, NULL), '%', '%%'), format_type(atttypid, NULL), 'true', '{}' WHERE t.typtype = 'd'
+  UNION ALL
+  SELECT 'the partitioning of %s', format_type(atttypid, atttypmod), string_agg(coalesce(pg_get_partition_constraintdef(relid), 'true'), ' OR ') FILTER (WHERE isleaf), NULL
+  FROM pg_partition_tree(relation) LEFT JOIN pg_partitioned_table ON partrelid = relid
+  HAVING bool_or(partstrat = 'l' OR partexprs IS NOT NULL) AND bool_or(isleaf)) rule(label, type, condition, reads)
 WHERE ${holds} IS NOT NULL ORDER BY 1
+
+-- name: comes_to_reject
+-- Whether the rule takes some row with the present value, and not with that one.
+SELECT EXISTS (SELECT FROM (${rows}) others
+               WHERE (SELECT (${condition}) IS NOT FALSE FROM (SELECT ${present}::${type} AS ${column}, others.*) tried)
+                 AND (SELECT (${condition}) IS FALSE FROM (SELECT ${value}::${type} AS ${column}, others.*) tried)),
+       ${value}::${type}
+
+-- name: other_columns
+(SELECT ${others} FROM ${table} LIMIT 1000) UNION ALL SELECT ${others} FROM (SELECT) one LEFT JOIN ${table} ON false
 
 -- name: without_a_partition
 -- The tables with a level of ranges of such a column, none of which has the value.
