@@ -17,10 +17,16 @@ the dataset's tables and fields of its row, but never the placement column. Whic
 
 The canary's writes are refused whole, and nothing is lost. At first `plan` only named the trigger. A second tester then showed that a canary also lets a rule pass: each store ran a trigger that
 refuses a second booking on its own lagging copy, and 171 of 200 rooms were booked twice. So the move's design now carries that warning, and `cutover --percent` is refused with it.
-Left: a move that began before the upgrade, and a trigger that finds some rows by the placement column, or names no field at all.
+
+That rule judged a function as a whole, so one use of the placement column excused all its statements. `TriggerReach` now judges each statement, also in the functions that are called: every
+table of the dataset in it must have its placement column held equal to the row's, directly or by a join, a variable or an argument.
+
+Left: a statement that is made up at run time, which gets a warning, and a move that began before the upgrade. Its design has no verdict, and the controllers, who decide a cutover, cannot read SQL. Refusing
+every such move's canary would stop those that have no trigger, some of them halfway.
 
 ## Test
 Three cases of `MovePlanTest` in moves.yaml, which fail without the fix. `MovesTest.aMoveWhoseDesignRulesOutACanaryIsCutOverWhole` cannot be built without it.
+`TriggerReachTest` has 14 bodies that passed before, and 16 that must go on passing.
 
 ## Cost
 A new refusal. It also meets a trigger that stays on its shard by some other column, until that names the placement column too. A reshard that is running is not checked.

@@ -178,7 +178,7 @@ public record Table(
         return columns.stream().filter(column -> column.name().equals(wanted)).findFirst();
     }
 
-    boolean isUniqueOn(List<String> names) {
+    public boolean isUniqueOn(List<String> names) {
         return indexes.stream().anyMatch(index -> index.key() && names.containsAll(index.columns()));
     }
 

@@ -17,6 +17,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -164,20 +165,27 @@ final class Packer {
                         .map(SqlText.Mention::name);
     }
 
-    /** One that finds rows by its own row's fields, and never by its placement, reaches other records. */
+    /** One that uses its own row's fields, and never its placement, reaches other records even in statements that it makes up. */
     private void placeTrigger(Attachment trigger) {
         beforeCopy.add(trigger);
         // Its own table is among its needs if it has a condition, which reads only the row.
         List<Definition> functions = definitions.of(trigger.needs()).stream()
                 .filter(each -> !each.holdsRows())
                 .toList();
-        if (definitions.closure(functions).stream().anyMatch(Definition::holdsRows)) {
+        Set<Definition> reached = definitions.closure(functions);
+        if (reached.stream().anyMatch(Definition::holdsRows)) {
+            TriggerReach reach = new TriggerReach(
+                    moved.values(), target.column(), Objects.requireNonNull(moved.get(trigger.table())), reached);
             String placement = recordKey(trigger.table()).get(target.column());
             List<String> fields = fieldsReadBy(
                             trigger, body -> EXCLUSION.matcher(body).replaceAll(" "))
                     .toList();
             crossings.triggerOnMovingTables(
-                    trigger, placement, !fields.isEmpty() && !fields.contains(placement), splitsShards);
+                    trigger,
+                    placement,
+                    (!fields.isEmpty() && !fields.contains(placement))
+                            || functions.stream().anyMatch(reach::leavesItsPlacement),
+                    splitsShards);
         }
     }
 
