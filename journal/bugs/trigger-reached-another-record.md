@@ -26,7 +26,8 @@ every such move's canary would stop those that have no trigger, some of them hal
 
 ## Test
 Three cases of `MovePlanTest` in moves.yaml, which fail without the fix. `MovesTest.aMoveWhoseDesignRulesOutACanaryIsCutOverWhole` cannot be built without it.
-`TriggerReachTest` has 14 bodies that passed before, and 16 that must go on passing.
+`TriggerReachTest` has 14 bodies that passed before, and 16 that must go on passing. The case `triggers` of moves.yaml expected no warning of a function that read every
+record; its functions now keep to their own.
 
 ## Cost
 A new refusal. It also meets a trigger that stays on its shard by some other column, until that names the placement column too. A reshard that is running is not checked.
