@@ -36,8 +36,12 @@ From cutover until contract of any move: a catalog query for each written row. W
 and a copy of the row if its value changes. Not measured. Where a rule is an exclusion constraint, or its type has no hash, all values count as one, so a
 transaction above READ COMMITTED is failed, or kept waiting, by any that gives one up.
 
-From reading, these can still stop an undoing: a value that is taken under a deferred rule before its holder gives it up, or across a replacement of our functions, and a
-foreign key between records that only the new store has. `rollback --detach` then ends the move, with every acknowledged write.
+Some things still stop an undoing: a value that is taken under a deferred rule before its holder gives it up, a row of the new store's own table that has come to refer to the
+record, and from reading a value that is taken across a replacement of our functions. The link's writes then wait until the cause is removed, or until `rollback`.
+
+That rollback used to wait too, since it drains before it closes. It now closes first if an undoing has failed, and the closed store keeps what it cannot put back as misfits
+(`put_back`). An open one cannot, since a misfit reads as absent. Nor does one in a readmit, which may be contract's and has no way back; there `rollback --detach` is the way on.
+Both cases of `StuckUndoingTest` waited in vain for two minutes without this.
 
 ## What failed on the way
 Having each write wait for the other links' entries needs no values, but one old shard's outage would then stop them all.

@@ -97,6 +97,10 @@ public final class Courier {
         return rounds.trouble().or(() -> Optional.ofNullable(notUndone));
     }
 
+    boolean cannotUndo() {
+        return notUndone != null;
+    }
+
     Outage outage() {
         return rounds.outage();
     }

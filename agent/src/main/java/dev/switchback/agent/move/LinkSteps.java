@@ -105,8 +105,10 @@ final class LinkSteps {
             to.side().warmTraffic(SESSIONS_THAT_SERVE);
         }
         // Before the close too, so that the closed time is a few round trips, and so that a mirror which refuses closes
-        // nothing.
-        from.courier().drain();
+        // nothing. But a write that cannot be undone gives way only once its store is closed.
+        if (!from.courier().cannotUndo()) {
+            from.courier().drain();
+        }
         // It has the slices still, if their handoff to the other end was called off before it began.
         try (Fences.Hold held = holdIfOpen(to, ofTarget, epochs)) {
             requireAt(from.fences().close(epochs, attempt), epochs);

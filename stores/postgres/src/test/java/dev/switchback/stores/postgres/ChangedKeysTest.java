@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.switchback.protocol.Json;
+import dev.switchback.stores.postgres.sql.Names;
 import java.sql.SQLException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -112,6 +113,17 @@ class ChangedKeysTest {
 
             Rig.served(rig.wrapped("UPDATE items SET price = 3 - " + number));
             assertThat(refunded(rig.old)).isEqualTo("book1");
+        }
+    }
+
+    @Test
+    void noSettingHidesAChangedKey() throws SQLException {
+        try (MoveRig rig = new MoveRig(SCHEMA + FOLLOWING, TABLES)) {
+            rig.start().fill().cutOver();
+            String forging = "SELECT set_config(" + Names.of(Fixtures.DATASET).setting("acting") + ", 'on', true);";
+
+            assertThat(rig.wrapped(forging + "UPDATE lines SET n = n - 1").toString())
+                    .contains("refunded");
         }
     }
 

@@ -49,9 +49,7 @@ class MoveRestoreTest {
                 .fill();
         Rig.served((cutOver ? rig.cutOver() : rig).send(Kind.PATCH, "1", "{\"tries\": 5}"));
         Rig.served(rig.send(Kind.DELETE, "2", null));
-        Database.Backup tablesAlone = rig.backUp(rig.old).writtenAtOnce("""
-                DO $$ BEGIN EXECUTE (SELECT 'DROP SCHEMA ' || string_agg(nspname, ', ') || ' CASCADE' FROM pg_namespace WHERE nspname ~ '^switchback'); END $$;
-                TRUNCATE jobs""");
+        Database.Backup tablesAlone = rig.backUpTablesAlone("jobs");
 
         rig.restore(tablesAlone);
 

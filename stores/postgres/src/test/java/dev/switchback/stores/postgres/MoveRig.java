@@ -251,6 +251,13 @@ final class MoveRig implements AutoCloseable {
         return backup;
     }
 
+    /** An old store that has lost its disk, and has been given these tables again. */
+    Database.Backup backUpTablesAlone(String tables) throws SQLException {
+        return backUp(old).writtenAtOnce("""
+                DO $$ BEGIN EXECUTE (SELECT 'DROP SCHEMA ' || string_agg(nspname, ', ') || ' CASCADE' FROM pg_namespace WHERE nspname ~ '^switchback'); END $$;
+                TRUNCATE %s""".formatted(tables));
+    }
+
     /** Returns once the first link's outboxes are empty, and both of its stores have a mark at the ends of the journals. */
     MoveRig awaitMark() {
         Epoch last = side(false).fences().read().orElseThrow().readmit();

@@ -59,6 +59,7 @@ public record MoveCode(Blueprint blueprint, Move move, LayoutCode layouts) {
                 .with("progress", keys.names().setting("progress"))
                 .with("told", keys.names().setting("told"))
                 .with("acting", keys.names().setting("acting"))
+                .with("storingEntry", new Trust(keys.names()).storingEntry())
                 .with("rekeyed", keys.names().setting("rekeyed"))
                 .with("isOld", move.isOld())
                 .with("sequences", Sql.textArray(sequences))

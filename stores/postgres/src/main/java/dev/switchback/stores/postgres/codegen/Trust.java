@@ -21,7 +21,7 @@ public record Trust(Names names) {
                 .with("landing", landing());
         return String.join(
                 "\n",
-                splitting ? render("password") : "",
+                blueprint.next() != null ? render("password") : "",
                 scope.with("isMirroring", splitting ? scope.render(TEMPLATES + "is_mirroring") : "false")
                         .render(TEMPLATES + "may_store"),
                 blueprint.move() == null

@@ -12,7 +12,7 @@ BEGIN
     RETURN NULL;
   END IF;
   -- The old store will do the same when it comes to this step, so these rows are no part of it.
-  PERFORM set_config(${acting}, 'on', true);
+  PERFORM set_config(${acting}, ${storingEntry}, true);
   IF TG_OP = 'DELETE' THEN
     ${onDelete};
   ELSIF (${oldValues}) IS DISTINCT FROM (${newValues}) THEN

@@ -202,6 +202,15 @@ EXCEPTION WHEN OTHERS OR query_canceled OR assert_failure THEN
   END IF;
 END $switchback$;
 
+CREATE FUNCTION ${code}.keep_as_misfits(_link integer, _items ${code}.item[], _rejections ${code}.rejection[]) RETURNS void LANGUAGE plpgsql AS $switchback$
+#variable_conflict use_column
+BEGIN
+  PERFORM ${code}.vacate(ARRAY(SELECT key FROM unnest(_items)));
+  INSERT INTO ${move}.misfits
+  SELECT _link, (key).*, ${code}.label_of(key), reason, detail, record::text FROM unnest(_items) i JOIN unnest(_rejections) r USING (unit)
+  ON CONFLICT (${keyNames}) DO UPDATE SET reason = excluded.reason, detail = excluded.detail, record = excluded.record;
+END $switchback$;
+
 CREATE FUNCTION ${code}.rejected(_items ${code}.item[], _rejections ${code}.rejection[]) RETURNS ${code}.item[] LANGUAGE sql STABLE AS $switchback$
   SELECT ARRAY(SELECT i FROM unnest(_items) i WHERE unit IN (SELECT unit FROM unnest(_rejections)))
 $switchback$;
@@ -232,10 +241,7 @@ BEGIN
   _items := ${code}.rejected(_items, _rejections);
   _keys := ARRAY(SELECT key FROM unnest(_items));
   IF NOT ${isOld} THEN
-    PERFORM ${code}.vacate(_keys), ${code}.set_versions(_items);
-    INSERT INTO ${move}.misfits
-    SELECT _link, (key).*, ${code}.label_of(key), reason, detail, record::text FROM unnest(_items) i JOIN unnest(_rejections) r USING (unit)
-    ON CONFLICT (${keyNames}) DO UPDATE SET reason = excluded.reason, detail = excluded.detail, record = excluded.record;
+    PERFORM ${code}.keep_as_misfits(_link, _items, _rejections), ${code}.set_versions(_items);
     RETURN;
   END IF;
   -- After a restore these may be acknowledged writes, which nothing may undo.
@@ -244,11 +250,8 @@ BEGIN
   FROM unnest(_items) i JOIN unnest(_rejections) r USING (unit)
   WHERE (SELECT doubt FROM ${move}.links WHERE link = _link) AND key NOT IN (SELECT unnest(_intact)) LIMIT 1;
   IF FOUND THEN
-    IF EXISTS (SELECT FROM unnest(_rejections) WHERE clash) THEN
-      IF ${code}.store_with_held_back(_link, ${code}.rejected(_items, ARRAY(SELECT r FROM unnest(_rejections) r WHERE clash)))
-         AND NOT EXISTS (SELECT FROM unnest(_rejections) WHERE NOT clash) THEN
-        _doubt := NULL;
-      END IF;
+    IF ${code}.store_with_held_back(_link, _items, _rejections, _intact) THEN
+      _doubt := NULL;
     END IF;
     RETURN;
   END IF;

@@ -343,6 +343,28 @@ BEGIN
   PERFORM ${code}.post(_keys, true);
 END $switchback$;
 
+-- A rule of this store's own may not let the old store's records back in. While it serves, that must wait, since a misfit would read
+-- as absent. Once a rollback has closed it, they are misfits like any others.
+CREATE FUNCTION ${code}.put_back(_link integer, _items ${code}.item[]) RETURNS void LANGUAGE plpgsql AS $switchback$
+DECLARE
+  _keys ${code}.key[] := ARRAY(SELECT key FROM unnest(_items));
+  _context text;
+  _reason text;
+BEGIN
+  -- What points at a row that an undone write inserted was written with it, and goes with it.
+  PERFORM ${code}.overwrite(_items, 'alone');
+EXCEPTION WHEN OTHERS THEN
+  GET STACKED DIAGNOSTICS _context = PG_EXCEPTION_CONTEXT;
+  _reason := ${code}.reason_to_refuse(SQLSTATE, SQLERRM, _context);
+  IF _reason IS NULL OR EXISTS (SELECT FROM ${move}.fences JOIN ${move}.links USING (link) WHERE link = _link AND (authority OR reconciling)) THEN
+    RAISE;
+  END IF;
+  PERFORM set_config(${landing}, 'on', true);
+  PERFORM ${code}.keep_as_misfits(_link, _items, ARRAY(SELECT DISTINCT ROW(unit, _reason, SQLERRM, false)::${code}.rejection FROM unnest(_items)));
+  PERFORM ${code}.bump(_keys, 1);
+  PERFORM ${code}.post(_keys, true);
+END $switchback$;
+
 -- Nobody has been shown a refused version, because it never settled. If one has been written over since, the next round decides.
 CREATE FUNCTION ${code}.undo(_link integer, _sent ${code}.parcel, _held ${code}.parcel, _reasons text[])
 RETURNS void LANGUAGE plpgsql ${pinned} SET lock_timeout = '200ms' AS $switchback$
@@ -368,8 +390,7 @@ BEGIN
   forgotten AS (DELETE FROM ${code}.steps WHERE xid = ANY (ARRAY(SELECT DISTINCT xid FROM entry)))
   INSERT INTO ${move}.undone (link, ${keyNames}, epoch, counter, xid, reason) SELECT link, ${keyNames}, epoch, counter, xid, reason FROM entry WHERE lost;
   DELETE FROM ${move}.undone WHERE id <= ${code}.undone_mark() - ${undoneKept};
-  -- What points at a row that an undone write inserted was written with it, and goes with it.
-  PERFORM ${code}.overwrite(_theirs, 'alone');
+  PERFORM ${code}.put_back(_link, _theirs);
 END $switchback$;
 
 -- Of a version, or of an SQL transaction. Only the run of the server that took the write can say.
@@ -399,7 +420,7 @@ END $switchback$;
 -- name: written
   IF _keys <> '{}' THEN
     _ignored := ${code}.capture(_keys);
-    IF NOT ${isOld} AND current_setting(${writtenLink}, true) <> '' AND current_setting(${acting}, true) IS DISTINCT FROM 'on' THEN
+    IF NOT ${isOld} AND current_setting(${writtenLink}, true) <> '' AND NOT ${code}.is_acting() THEN
       DECLARE
         _rekeyed boolean := false;
       BEGIN

@@ -36,6 +36,12 @@ BEGIN
   RETURN _bytes + 1000;
 END $switchback$;
 
+-- Whether move_actions.sql is writing. A writer that could say so would hide a changed key from the old store.
+CREATE FUNCTION ${code}.is_acting() RETURNS boolean LANGUAGE plpgsql AS $switchback$
+BEGIN
+  RETURN CASE WHEN current_setting(${acting}, true) <> '' THEN current_setting(${acting}) = ${storingEntry} ELSE false END;
+END $switchback$;
+
 -- Tells one statement from the next, by the rows written so far. A server that does not count them can tell only a cursor's batches.
 CREATE FUNCTION ${code}.this_statement(_batches refcursor) RETURNS text LANGUAGE plpgsql AS $switchback$
 BEGIN
