@@ -27,7 +27,8 @@ final class Transaction {
             + ", CASE WHEN pg_catalog.current_setting('synchronous_standby_names') <> ''"
             + " AND pg_catalog.pg_current_xact_id_if_assigned() IS NULL AND NOT pg_catalog.pg_is_in_recovery()"
             + " AND pg_catalog.to_regprocedure(?) IS NOT NULL THEN " + SERVER_RUN + " END"
-            + ", pg_catalog.current_setting('synchronous_commit')" + AND_COMMIT;
+            + ", pg_catalog.current_setting('synchronous_commit'), pg_catalog.current_setting('" + SqlTicket.REACHED
+            + "', true)" + AND_COMMIT;
 
     // The undoing that it waits for may itself wait for a row that this transaction has locked.
     private static final Duration READS_WAIT = Duration.ofSeconds(1);
@@ -47,7 +48,11 @@ final class Transaction {
     private @Nullable SQLException endedBy;
 
     /** {@code run} is that of the server, if what the transaction has read still awaits the standbys. */
-    private record Committed(long id, @Nullable String run, String synchronousCommit) {}
+    private record Committed(
+            long id,
+            @Nullable String run,
+            String synchronousCommit,
+            @Nullable String reached) {}
 
     Transaction(Stores stores, @Nullable String placementValue, Search.Found found) {
         SqlTicket given = found.ticket();
@@ -99,7 +104,9 @@ final class Transaction {
         try {
             checkBeforeCommit();
             commitSent = true;
-            id = commitOnServer();
+            Committed committed = commitOnServer();
+            awaitOtherMoves(committed);
+            id = committed.id();
         } catch (SQLException failed) {
             rollBack();
             throw awaitingReads && ticket != null && SqlFailures.is(failed, "40001")
@@ -193,14 +200,14 @@ final class Transaction {
     }
 
     /** One round trip. Unlike a bare COMMIT, it fails in a transaction that an earlier error has aborted. */
-    private long commitOnServer() throws SQLException {
+    private Committed commitOnServer() throws SQLException {
         Committed committed = null;
         try {
             committed = sendCommit();
             if (committed.run() != null) {
                 awaitStandbys(committed);
             }
-            return committed.id();
+            return committed;
         } catch (SQLException failed) {
             // The server can go down, or be shut down, between saving the commit and answering.
             if (committed != null
@@ -219,6 +226,22 @@ final class Transaction {
         }
     }
 
+    /** Their couriers carry such writes unasked, as they do those of SQL that is not wrapped. */
+    private void awaitOtherMoves(Committed committed) throws SQLException {
+        String reached = committed.reached();
+        if (reached == null || reached.isEmpty()) {
+            return;
+        }
+        try (PreparedStatement statement = session.connection()
+                .prepareStatement(SqlTicket.awaitCarriedStatement(reached, committed.id()) + "; COMMIT")) {
+            statement.setFetchSize(0);
+            statement.execute();
+        } catch (SQLException failed) {
+            throw SqlFailures.unknown(
+                    "it wrote another dataset, which is moving, and both of whose stores may not have that", failed);
+        }
+    }
+
     private boolean hasWritten() throws SQLException {
         try (PreparedStatement statement = session.connection().prepareStatement(IDENTIFY);
                 ResultSet row = statement.executeQuery()) {
@@ -234,7 +257,7 @@ final class Transaction {
             Committed committed;
             try (ResultSet row = statement.getResultSet()) {
                 row.next();
-                committed = new Committed(row.getLong(1), row.getString(2), row.getString(3));
+                committed = new Committed(row.getLong(1), row.getString(2), row.getString(3), row.getString(4));
             }
             try {
                 ServerMessages.throwIfStandbysMayLack(statement);

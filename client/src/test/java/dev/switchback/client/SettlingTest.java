@@ -52,6 +52,30 @@ class SettlingTest extends SqlFixture {
     }
 
     @Test
+    void aWriteThatReachesAnotherMovingDatasetWaitsForItsCourier() throws SQLException {
+        main.execute("""
+                CREATE SCHEMA switchbacksql_leave;
+                CREATE TABLE awaited (id bigint, isolation text);
+                CREATE FUNCTION switchbacksql_leave.await_carried(bigint) RETURNS void LANGUAGE sql
+                  AS $$INSERT INTO awaited VALUES ($1, current_setting('transaction_isolation'))$$;
+                CREATE FUNCTION reach() RETURNS trigger LANGUAGE plpgsql
+                  AS $$BEGIN PERFORM set_config('switchback.reached', 'switchbacksql_leave', true); RETURN NULL; END$$;
+                CREATE TRIGGER reach AFTER INSERT ON notes FOR EACH ROW WHEN (NEW.id <> 2) EXECUTE FUNCTION reach()""");
+        try (Connection connection = both().getConnection()) {
+            connection.setTransactionIsolation(Connection.TRANSACTION_REPEATABLE_READ);
+            insert(connection, 1);
+            insert(connection, 2);
+            assertThat(main.texts("SELECT id || isolation FROM awaited"))
+                    .isEqualTo(main.texts("SELECT xmin::text || 'read committed' FROM notes WHERE id = 1"));
+
+            main.execute("ALTER TABLE awaited ADD CHECK (false) NOT VALID");
+            assertThatThrownBy(() -> insert(connection, 3)).hasFieldOrPropertyWithValue("SQLState", "08007");
+            assertThat(FakeShard.texts(connection, "SELECT count(*) FROM notes"))
+                    .containsExactly("3");
+        }
+    }
+
+    @Test
     void aTransactionMayChooseItsIsolationInItsFirstStatement() throws SQLException {
         try (Connection connection = both().getConnection();
                 Statement plain = connection.createStatement();

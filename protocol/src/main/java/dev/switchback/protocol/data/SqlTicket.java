@@ -2,7 +2,9 @@ package dev.switchback.protocol.data;
 
 import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.LayoutId;
+import java.util.Arrays;
 import java.util.List;
+import java.util.stream.Collectors;
 
 /**
  * What a shard gives an SQL transaction that begins while its records are kept in two stores. Until the ticket has been
@@ -24,6 +26,9 @@ public record SqlTicket(LayoutId layout, long mark, List<Part> parts, boolean un
 
     /** An SQLSTATE of {@link #beginStatement}: the placement value belongs on another shard of this store. */
     public static final String WRONG_SHARD = "SB400";
+
+    /** A setting that lasts until the commit: the other datasets in a move that the transaction has written, as by a cascade. */
+    public static final String REACHED = "switchback.reached";
 
     /**
      * One link.
@@ -49,6 +54,13 @@ public record SqlTicket(LayoutId layout, long mark, List<Part> parts, boolean un
         return function(dataset, "doubt(" + transactionId + ")");
     }
 
+    /** For a transaction that has committed with this in {@link #REACHED}. It fails unless both stores of each soon have its writes. */
+    public static String awaitCarriedStatement(String reached, long transactionId) {
+        return Arrays.stream(reached.split(",", -1))
+                .map(schema -> quoted(schema) + ".await_carried(" + transactionId + ")")
+                .collect(Collectors.joining(", ", "SET TRANSACTION ISOLATION LEVEL READ COMMITTED; SELECT ", ""));
+    }
+
     /** An expression that has its transaction's commit wait for the synchronous standbys. It is also the function's signature. */
     public static String awaitStandbysCall(String dataset) {
         return qualified(dataset, "await_standbys()");
@@ -59,6 +71,10 @@ public record SqlTicket(LayoutId layout, long mark, List<Part> parts, boolean un
     }
 
     private static String qualified(String dataset, String call) {
-        return "\"switchbacksql_" + dataset.replace("\"", "\"\"") + "\"." + call;
+        return quoted("switchbacksql_" + dataset) + "." + call;
+    }
+
+    private static String quoted(String name) {
+        return "\"" + name.replace("\"", "\"\"") + "\"";
     }
 }

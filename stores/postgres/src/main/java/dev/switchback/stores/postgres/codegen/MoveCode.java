@@ -1,5 +1,6 @@
 package dev.switchback.stores.postgres.codegen;
 
+import dev.switchback.protocol.data.SqlTicket;
 import dev.switchback.stores.api.Outbox;
 import dev.switchback.stores.postgres.catalog.Keys;
 import dev.switchback.stores.postgres.catalog.MappedTable;
@@ -112,6 +113,7 @@ public record MoveCode(Blueprint blueprint, Move move, LayoutCode layouts) {
                 .with("partly", Sql.literal(Outbox.PARTLY))
                 .with("unitRecords", UNIT_RECORDS)
                 .with("unitBytes", UNIT_BYTES)
+                .with("reached", Sql.literal(SqlTicket.REACHED))
                 .with("reachedCode", Sql.literal(OtherMoves.CODE))
                 .with("keepsTables", blueprint.old().adopted())
                 .with("mapsTables", move.layout().record() != null)

@@ -71,3 +71,9 @@ BEGIN
   END LOOP;
   RAISE SQLSTATE 'SB503' USING MESSAGE = 'its new store has not confirmed that';
 END $switchback$;
+
+CREATE OR REPLACE FUNCTION ${sql}.await_carried(_xid bigint) RETURNS void LANGUAGE plpgsql SECURITY DEFINER ${pinned} AS $switchback$
+BEGIN
+  PERFORM ${code}.await_carried(_xid);
+END $switchback$;
+GRANT EXECUTE ON FUNCTION ${sql}.await_carried TO PUBLIC;

@@ -70,11 +70,15 @@ BEGIN
     IF NOT ${isOld} AND EXISTS (SELECT FROM unnest(_open) WHERE NOT alone) THEN
       RAISE SQLSTATE 'SB421' USING MESSAGE = 'switchback: until contract, SQL may write this store only through the DataSource wrapper';
     END IF;
-    -- An agent's write of another dataset has come here by a key or a trigger, and must wait for await_carried.
-    IF current_setting('application_name') = 'switchback' AND current_setting(${told}, true) IS DISTINCT FROM 'on' THEN
-      PERFORM set_config(${told}, 'on', true), ${hearWarnings};
-      RAISE WARNING USING ERRCODE = ${reachedCode}, MESSAGE = 'switchback: a moving dataset was written',
-        SCHEMA = (parse_ident(${codeName}))[1], DETAIL = pg_current_xact_id();
+    -- An agent's or a wrapper's write of another dataset may have come here, and must then wait for await_carried.
+    IF current_setting(${told}, true) IS DISTINCT FROM 'on' THEN
+      PERFORM set_config(${told}, 'on', true),
+              set_config(${reached}, concat_ws(',', nullif(current_setting(${reached}, true), ''), (parse_ident(${sqlName}))[1]), true);
+      IF current_setting('application_name') = 'switchback' THEN
+        PERFORM ${hearWarnings};
+        RAISE WARNING USING ERRCODE = ${reachedCode}, MESSAGE = 'switchback: a moving dataset was written',
+          SCHEMA = (parse_ident(${codeName}))[1], DETAIL = pg_current_xact_id();
+      END IF;
     END IF;
     -- Its row in the list of writers shows only once it has committed.
     PERFORM pg_advisory_xact_lock_shared(${unwrappedLock});
