@@ -1,5 +1,5 @@
 # Adopting an index erased the fields that `document` lacked
-Status: fixed, by a refusal. Row: L16. Checks: `search-adoption-not-undone`
+Status: fixed, by a refusal. Row: L16. Checks: `search-adoption-not-undone` `edge-adoption-erases-late-field`
 
 ## Who found it
 An independent tester (a model) of search indexes.
@@ -16,14 +16,19 @@ The scan that finds the highest version now reads each source too (`StoredFields
 plan with `fields_not_kept`. The mappings would not do: with `dynamic: false` a field is stored and not mapped. Inner fields differ from record
 to record, so they are compared only for sampled records. A note says that versions cannot go back, which OpenSearch has no call for.
 
-Still open: a field that the team first writes between `start`'s scan and the copy, and an inner field that no sampled record has.
+The team's writer may go on after that scan, for days if the start is paused. So until the index serves, a courier reads each document that it is about to replace, for the copy, a live write or a repair.
+If another wrote it, and it has an outer field that the new one lacks, it is left alone and its record is a misfit. That keeps the layout from serving, and `status` names the field.
+
+Left: a late inner field, which cannot be told from a stale value, and a write between that read and ours. OpenSearch takes no condition beside an external version.
 
 ## Test
 `RehearsalTest.anAdoptionFindsTheStoredFieldsThatItsDocumentsLack`, on a real server, and `IndexRehearsalTest`. They use a result that did not exist
-before, so they could not be run without the fix.
+before, so they could not be run without the fix. The same holds for `RehearsalTest.aFieldThatIsFirstWrittenAfterwardsIsFoundBeforeItsDocumentIsReplaced`
+and `IndexCourierTest.untilAnAdoptedIndexServesADocumentThatWouldLoseAFieldIsSparedAndNamed`.
 
 ## Cost
-`plan` and `start` of an adoption fetch every source, where they fetched only versions. Not measured.
+`plan` and `start` of an adoption fetch every source, where they fetched only versions. Until the index serves, each bulk follows a read. Neither was measured.
 
 ## What failed on the way
 Taking the fields from the sample's documents alone would refuse a plan whose `WHERE` leaves out the first 200 records, so the query's columns count too.
+Halting the copy at such a document was written first. A live write would still have erased the field, and cannot be halted.

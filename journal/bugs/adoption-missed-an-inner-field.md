@@ -13,7 +13,7 @@ Inner fields differ from record to record, so they were compared only for the sa
 ## Fix
 The scan notes up to three documents for each inner field that no sampled record gives. The agent then makes the documents of just those records. A field that none of them gives is refused.
 
-Left: the inner fields after the first 1,000 such names, a field whose three documents have no record, and one that is first written after the scan.
+Left: the inner fields after the first 1,000 such names, a field whose three documents have no record, and an inner one that is first written after the scan.
 
 ## Test
 `RehearsalTest.andTheInnerFieldsOfDocumentsOutsideItsSample` and `FeedTest.aPlansDocumentsAreMadeForThoseKeysThatHaveRecords`. The older test beside the first shows the miss: with no records to ask, `maker.town` goes unnamed.

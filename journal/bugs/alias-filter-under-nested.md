@@ -12,12 +12,13 @@ A filter hid `access.level = secret`. A rebuild made `access` nested, and after 
 
 ## Fix
 A field's meaning includes each parent that is nested or not enabled, and the names of the fields that `copy_to` it. A difference gives `alias_does_not_fit`.
+A key of a `flat_object` has no mapping, so its filter was not compared at all. It now counts as reading the whole object.
 
 ## Test
-`AliasesTest.aFilterWhoseFieldWouldBeFilledOtherwiseIsRefused`, whose two cases failed without the fix.
+`AliasesTest.aFilterWhoseFieldWouldBeFilledOtherwiseIsRefused`, whose two cases failed without the fix, as did `aFilterOnAKeyOfAFlatObjectFollowsOnlyToAnother`.
 
 ## Cost
 Those plans are refused until the alias or the mappings change.
 
 ## What failed on the way
-Left, from reading: a filter on a key inside a `flat_object` of the old layout is not compared.
+Nothing.

@@ -1,5 +1,5 @@
-# An alias that was added after a cutover did not follow the rollback
-Status: partly fixed. Row: none. Checks: `client-alias-lost-in-rollback`
+# An alias that was added after a cutover did not follow the rollback, and was deleted
+Status: fixed. Row: none. Checks: `client-alias-lost-in-rollback` `edge-rollback-deletes-alias`
 
 ## Who found it
 An independent tester (a model).
@@ -9,17 +9,21 @@ Its filter read a field whose analyzer the rebuild had changed. It stayed on the
 
 ## Cause
 The comparison of what a filter's fields mean came to be asked in both directions, and a rollback drops its obstacles, since nothing may stop one.
+Dropping a layout ignored them too, so a contract lost an alias that had been put on the old layout after the cutover.
 
 ## Fix
 Where the mappings object on the way back, the alias follows if it shows as many documents on the old layout as on the new. Both are refreshed and counted, up to three times, as writes go on.
 
+An alias that still cannot follow is moved, before its layout is dropped, to an empty, closed index that has the layout's mappings: `switchback-NAME-N-was-dropped`.
+Its filter is kept there, a search gets an error with that name, a write cannot make an index of the alias's name, and the agent's log names it.
+
 ## Test
-`AliasesTest.anAliasFollowsARollbackToAnotherMappingIfItShowsAsMuchThere`, which failed without the fix. It also has an alias that would show more, and stays.
+In `AliasesTest`, `anAliasFollowsARollbackToAnotherMappingIfItShowsAsMuchThere` and `anAliasThatCannotFollowOutlastsItsLayoutAndFails`. Each failed without its fix.
 
 ## Cost
-Such an alias adds three to nine refreshes and counts to a rollback. Not measured.
+Such an alias adds three to nine refreshes and counts to a rollback. Not measured. The closed index is the operator's to delete.
 
 ## What failed on the way
-Rejected on paper: moving every alias, which would have a negative filter show what it hides.
+Rejected on paper: moving every alias, which would have a negative filter show what it hides; and holding the drop until the alias is removed, which would stop a rollback.
 
-Left: an alias whose counts differ stays on the new layout and goes with it, and neither the reply nor `status` names it. Equal counts are evidence, and no proof, of equal documents.
+Left: the rollback's reply and `status` do not name the alias, since the controllers know of none. Equal counts are evidence, and no proof, of equal documents.

@@ -52,6 +52,11 @@ final class Documents {
         return new Version(new Epoch(plain >> COUNTER_BITS), plain & ((1L << COUNTER_BITS) - 1));
     }
 
+    /** Whether one of our writes can have left this version. */
+    static boolean isPacked(IndexLayout layout, long version) {
+        return pack(layout, unpack(layout, version)) == version;
+    }
+
     /** One that could not be made is a tombstone, so that its earlier version does not go on being found. */
     static SearchStore.Document of(IndexLayout layout, Feed.Entry entry) {
         return new SearchStore.Document(idOf(entry.key()), pack(layout, entry.version()), entry.source());

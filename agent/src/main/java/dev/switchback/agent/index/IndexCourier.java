@@ -22,6 +22,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.locks.LockSupport;
@@ -166,10 +167,44 @@ public final class IndexCourier {
      * @return false if some met an outsider's version, and have been posted again above it
      */
     boolean send(List<Feed.Entry> entries) {
+        boolean beingAdopted =
+                layout.design().adopted() != null && index.orders().serving() == null;
+        return write(beingAdopted ? sparing(entries) : entries);
+    }
+
+    /**
+     * Makes a misfit of each that would erase a field, and gives the others. The plan was refused for any such field that the index
+     * had then, but its own writers may have gone on.
+     */
+    private List<Feed.Entry> sparing(List<Feed.Entry> entries) {
+        Map<String, Set<String>> erased =
+                store.fieldsErasedBy(layout, documentsOf(entries), version -> Documents.isPacked(layout, version));
+        List<Feed.Entry> harmless = new ArrayList<>();
+        List<Feed.Entry> misfits = new ArrayList<>();
+        for (Feed.Entry entry : entries) {
+            Set<String> fields = erased.get(Documents.idOf(entry.key()));
+            if (fields == null) {
+                harmless.add(entry);
+            } else {
+                misfits.add(failed(
+                        entry,
+                        "its document in the index has been given " + String.join(", ", fields)
+                                + ", which the plan would erase; take that out of the index, and repair"));
+            }
+        }
+        if (!misfits.isEmpty()) {
+            feed.noteMisfits(layout.id(), misfits);
+        }
+        return harmless;
+    }
+
+    private List<SearchStore.Document> documentsOf(List<Feed.Entry> entries) {
+        return entries.stream().map(entry -> Documents.of(layout, entry)).toList();
+    }
+
+    private boolean write(List<Feed.Entry> entries) {
         Map<Integer, SearchStore.Refusal> refusals = store.write(
-                layout,
-                entries.stream().mapToLong(Feed.Entry::door).min().orElse(Doors.FIRST),
-                entries.stream().map(entry -> Documents.of(layout, entry)).toList());
+                layout, entries.stream().mapToLong(Feed.Entry::door).min().orElse(Doors.FIRST), documentsOf(entries));
         List<Feed.Entry> misfits = new ArrayList<>(
                 entries.stream().filter(entry -> entry.failure() != null).toList());
         List<Feed.Entry> rejected = new ArrayList<>();
@@ -191,7 +226,7 @@ public final class IndexCourier {
         if (!misfits.isEmpty()) {
             feed.noteMisfits(layout.id(), misfits);
         }
-        return (rejected.isEmpty() || send(rejected)) && landed;
+        return (rejected.isEmpty() || write(rejected)) && landed;
     }
 
     /** A conflict is a success only if the version held is one that the shard has given out. */

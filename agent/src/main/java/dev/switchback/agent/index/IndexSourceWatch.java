@@ -39,6 +39,7 @@ final class IndexSourceWatch implements AutoCloseable {
     private final IndexDoors doors;
     private final Chores chores;
     private volatile List<Integer> changed = List.of();
+    private volatile boolean matched;
     private long markDueNanos = System.nanoTime();
     private volatile @Nullable String behind;
     private volatile @Nullable String obstacle;
@@ -69,6 +70,11 @@ final class IndexSourceWatch implements AutoCloseable {
         return chores.isResting();
     }
 
+    /** Whether every shard has told this agent that the layout has its records, and none has said otherwise since. */
+    boolean isMatched() {
+        return matched;
+    }
+
     @Override
     public void close() {
         chores.close();
@@ -90,12 +96,11 @@ final class IndexSourceWatch implements AutoCloseable {
     /** A silent shard is not watched, since that would hold up the looks at the others. */
     private Optional<Rest.Settled> look() {
         changed = index.sources().changed(layout.id()).join();
+        boolean allAnswer =
+                index.sources().answering(layout.id()).size() == index.slicing().shards();
+        matched = changed.isEmpty() && (matched || allAnswer);
         chores.looked();
-        return changed.isEmpty()
-                        && index.sources().answering(layout.id()).size()
-                                == index.slicing().shards()
-                ? Optional.of(new Rest.Settled(changed, BACKSTOP))
-                : Optional.empty();
+        return changed.isEmpty() && allAnswer ? Optional.of(new Rest.Settled(changed, BACKSTOP)) : Optional.empty();
     }
 
     private void followOrMark() throws InterruptedException {

@@ -5,7 +5,6 @@ import dev.switchback.protocol.Route;
 import dev.switchback.protocol.search.IndexLayout;
 import dev.switchback.protocol.search.IndexOrders;
 import dev.switchback.stores.api.Feed;
-import dev.switchback.stores.api.StoreException;
 import java.time.Duration;
 import java.util.List;
 import java.util.OptionalLong;
@@ -16,7 +15,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -36,21 +35,17 @@ final class IndexSwitch {
     /** A slow agent's late making of an index, or an old disk's alias, is no fence's concern, so it is put right now and then. */
     private static final Duration ALIAS_INTERVAL = Duration.ofSeconds(10);
 
-    private static final Duration SHUT_INTERVAL = Duration.ofSeconds(2);
-
     private final Index index;
     private final Feed fence;
-    private final Predicate<LayoutId> isStale;
+    private final AliasGuard guard;
     private final Set<LayoutId> removed = ConcurrentHashMap.newKeySet();
     private volatile @Nullable Route serving;
     private volatile boolean underWay;
     private Duration hold = FIRST_HOLD;
     private long aliasDueNanos;
-    private long shutDueNanos = System.nanoTime();
 
-    /** {@code isStale} tells whether a layout has been known for some time to be behind the records. */
-    IndexSwitch(Index index, Predicate<LayoutId> isStale) {
-        this.isStale = isStale;
+    IndexSwitch(Index index, Function<LayoutId, IndexWatch.Standing> standing) {
+        this.guard = new AliasGuard(index, standing);
         this.index = index;
         this.fence = index.feed(0);
     }
@@ -60,7 +55,7 @@ final class IndexSwitch {
         return serving;
     }
 
-    /** Whether the fence was last seen other than open on the layout that should serve, or that one's aliases are to be shut. */
+    /** Whether the fence was last seen other than open on the layout that should serve, or the aliases may be shut. */
     boolean isUnderWay() {
         return underWay;
     }
@@ -82,25 +77,23 @@ final class IndexSwitch {
         }
         Feed.Fence found = fence.fence();
         underWay = !isOpenAt(found, wanted);
+        // First, since the switch may wait long for its target.
+        index.layout(found.serving())
+                .ifPresent(layout -> guard.tend(layout, found.barred().contains(layout.id())));
         if (underWay) {
             reopen(found, wanted);
             if (found.barred().contains(target.id())) {
                 // Searches are off the other layout, and will be back on this one with no further switch.
                 serving = isAt(found, wanted) ? wanted : serving;
                 aliasDueNanos = System.nanoTime();
-                index.layout(found.serving())
-                        .filter(layout -> found.barred().contains(layout.id()))
-                        .ifPresent(this::shutAliases);
                 return;
             }
             if (!isOpenAt(fence.fence(), wanted)) {
                 handOver(wanted, target, index.layout(found.serving()).orElse(null));
             }
         }
-        if (wanted.equals(serving) && isStale.test(target.id())) {
-            underWay = true;
+        if (wanted.equals(serving) && guard.isStale(target)) {
             aliasDueNanos = System.nanoTime();
-            shutAliases(target);
         } else if ((!wanted.equals(serving) || System.nanoTime() - aliasDueNanos > 0)
                 && isOpenAt(fence.fence(), wanted)
                 && index.store()
@@ -109,29 +102,18 @@ final class IndexSwitch {
                                 wanted.epoch(),
                                 () -> isOpenAt(fence.fence(), wanted),
                                 new StableFilter(index, target))) {
+            guard.openIfCurrent(target);
             serving = wanted;
             aliasDueNanos = System.nanoTime() + ALIAS_INTERVAL.toNanos();
             hold = FIRST_HOLD;
             index.store().dropUnfinished(index.orders().name(), index::hasPassed);
         }
-    }
-
-    /** No promise rests on it, so it is not tried on a cluster that may hang, and its failure stops nothing. */
-    private void shutAliases(IndexLayout layout) {
-        index.pulse(layout).beat();
-        if (index.pulse(layout).answers() && System.nanoTime() - shutDueNanos >= 0) {
-            shutDueNanos = System.nanoTime() + SHUT_INTERVAL.toNanos();
-            try {
-                index.store().shutAliases(layout);
-            } catch (StoreException e) {
-                LOG.debug("the aliases of {} still answer", layout.concreteIndex(), e);
-            }
-        }
+        underWay |= guard.mayBeShut();
     }
 
     void removeLayouts() {
         IndexOrders orders = index.orders();
-        remove(orders.dropped(), index.store()::drop);
+        remove(orders.dropped(), layout -> index.store().drop(layout).ifPresent(LOG::warn));
         remove(orders.kept(), index.store()::leave);
     }
 

@@ -44,6 +44,15 @@ final class IndexWatch implements AutoCloseable {
 
     private static final Duration DRAIN_PATIENCE = Duration.ofSeconds(10);
 
+    /** How the layout stands to the records. */
+    enum Standing {
+        CURRENT,
+        /** It has been behind for a moment only, or this agent has yet to find out. */
+        UNSURE,
+        /** It has been behind for long. */
+        STALE
+    }
+
     private final Index index;
     private final IndexLayout layout;
     private final List<Checkpoints> shards;
@@ -55,6 +64,7 @@ final class IndexWatch implements AutoCloseable {
     private @Nullable Runs trustedRuns;
     private long door;
     private @Nullable Long behindSinceNanos;
+    private volatile boolean wasTrusted;
     private volatile @Nullable String behind;
     private volatile @Nullable String failure;
 
@@ -110,14 +120,14 @@ final class IndexWatch implements AutoCloseable {
                 .or(sources::blocker);
     }
 
-    /** Whether it has been behind for long. To be asked several times a second. */
-    synchronized boolean isStale() {
+    /** To be asked several times a second. */
+    synchronized Standing standing() {
         if (blocker().isEmpty()) {
             behindSinceNanos = null;
-            return false;
+            return wasTrusted && sources.isMatched() ? Standing.CURRENT : Standing.UNSURE;
         }
         behindSinceNanos = Objects.requireNonNullElseGet(behindSinceNanos, System::nanoTime);
-        return System.nanoTime() - behindSinceNanos > STALE_AFTER.toNanos();
+        return System.nanoTime() - behindSinceNanos > STALE_AFTER.toNanos() ? Standing.STALE : Standing.UNSURE;
     }
 
     private void look() throws InterruptedException {
@@ -140,6 +150,7 @@ final class IndexWatch implements AutoCloseable {
             vouchFor(runs, 0);
         } else if (runs.continues(trust.runs())) {
             behind = null;
+            wasTrusted = true;
             if (due) {
                 checkpoint(runs, trust);
             }

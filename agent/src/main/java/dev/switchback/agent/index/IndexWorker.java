@@ -65,7 +65,7 @@ final class IndexWorker implements AutoCloseable {
         this.feed = index.feed(shard);
         this.name = index.orders().name() + "@" + shard;
         this.news = news;
-        this.switcher = shard == 0 ? new IndexSwitch(index, this::isStale) : null;
+        this.switcher = shard == 0 ? new IndexSwitch(index, this::standing) : null;
         this.latency = writes.fork();
         this.streams = new Streams(latency.shared());
         this.sampler = new Sampler(feed::probe, latency);
@@ -203,13 +203,13 @@ final class IndexWorker implements AutoCloseable {
     private boolean isWell() {
         return vitals.values().stream().noneMatch(IndexVitals::isLost)
                 && chores.trouble().isEmpty()
-                && watches.values().stream().noneMatch(IndexWatch::isStale)
+                && watches.values().stream().noneMatch(watch -> watch.standing() == IndexWatch.Standing.STALE)
                 && (switcher == null || !switcher.isUnderWay());
     }
 
-    private boolean isStale(LayoutId layout) {
+    private IndexWatch.Standing standing(LayoutId layout) {
         IndexWatch watch = watches.get(layout);
-        return watch != null && watch.isStale();
+        return watch == null ? IndexWatch.Standing.UNSURE : watch.standing();
     }
 
     /** Stands in for the looks while they rest. */

@@ -11,6 +11,7 @@ import dev.switchback.protocol.data.DataReply;
 import dev.switchback.protocol.data.Operation;
 import dev.switchback.protocol.search.IndexDesign;
 import dev.switchback.protocol.search.IndexLayout;
+import dev.switchback.protocol.search.IndexOrders;
 import dev.switchback.stores.api.Answers;
 import dev.switchback.stores.api.Feed;
 import dev.switchback.stores.api.SearchStore;
@@ -18,6 +19,7 @@ import dev.switchback.stores.api.StoreException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -95,6 +97,38 @@ class IndexCourierTest {
         write("a", OPEN_DOOR - 1).join();
         assertThat(takes).hasValue(1);
         assertThat(bulks).containsExactly(List.of("a"));
+    }
+
+    @Test
+    void untilAnAdoptedIndexServesADocumentThatWouldLoseAFieldIsSparedAndNamed() {
+        IndexLayout adopted = new IndexLayout(LAYOUT.id(), null, new IndexDesign("staff", 100));
+        List<Object> misfits = new CopyOnWriteArrayList<>();
+        Index adopting = IndexOutageTest.index(
+                fake(Feed.class, Map.of("noteMisfits", values -> misfits.addAll((List<?>) values[1]))),
+                fake(
+                        SearchStore.class,
+                        Map.of("write", this::send, "fieldsErasedBy", _ -> Map.of("b", Set.of("rank")))),
+                adopted);
+        IndexOrders serving = adopting.orders();
+        adopting.obey(new IndexOrders(
+                "staff",
+                "people",
+                null,
+                serving.epoch(),
+                serving.attached(),
+                null,
+                List.of(),
+                List.of(),
+                false,
+                List.of(),
+                Epoch.NONE));
+        List<Feed.Entry> both = List.of(entry("a", OPEN_DOOR), entry("b", OPEN_DOOR));
+
+        adopting.courier(0, adopted).send(both);
+        adopting.obey(serving);
+        adopting.courier(0, adopted).send(both);
+        assertThat(bulks).containsExactly(List.of("a"), List.of("a", "b"));
+        assertThat(misfits).singleElement().asString().contains("[b]", "rank");
     }
 
     private CompletableFuture<DataReply> write(String key, long door) {

@@ -3,6 +3,7 @@ package dev.switchback.agent.index;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.switchback.agent.index.IndexWatch.Standing;
 import dev.switchback.agent.traffic.Pending;
 import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.LayoutId;
@@ -22,7 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -34,6 +35,8 @@ public class IndexOutageTest {
     private static final LayoutId OLD = new LayoutId(2);
     private static final IndexLayout NEW = new IndexLayout(new LayoutId(5), null, new IndexDesign("staff", 0));
     private static final Route WANTED = new Route(new Epoch(7), NEW.id());
+    private static final Feed.Fence SERVING =
+            new Feed.Fence(WANTED.epoch(), WANTED.epoch(), 3, true, NEW.id(), List.of());
 
     private final List<List<Object>> opened = new CopyOnWriteArrayList<>();
 
@@ -75,29 +78,54 @@ public class IndexOutageTest {
 
     @Test
     void theAliasesFailForAsLongAsTheServingLayoutIsKnownToBeBehind() throws InterruptedException {
+        assertThat(callsAboutAliases(SERVING, Standing.CURRENT, Standing.STALE, Standing.CURRENT))
+                .containsExactly("open", "shut", "open");
+    }
+
+    @Test
+    void anAgentThatTakesOverOpensThemOnlyOnceItKnowsThatTheLayoutIsCurrent() throws InterruptedException {
+        assertThat(callsAboutAliases(SERVING, Standing.UNSURE, Standing.STALE, Standing.UNSURE))
+                .containsExactly("shut");
+        assertThat(callsAboutAliases(SERVING, Standing.UNSURE, Standing.CURRENT))
+                .containsExactly("open");
+    }
+
+    @Test
+    void theyAreShutAndOpenedAlsoWhileASwitchWaitsForItsTarget() throws InterruptedException {
+        Feed.Fence waiting = new Feed.Fence(new Epoch(2), new Epoch(2), 3, true, OLD, List.of(NEW.id()));
+        assertThat(callsAboutAliases(waiting, Standing.STALE, Standing.CURRENT)).containsExactly("shut", "open");
+    }
+
+    /** Those of a new agent, whose layouts stand so in one round after another. A call that repeats the last is left out. */
+    private static List<String> callsAboutAliases(Feed.Fence fence, Standing... rounds) throws InterruptedException {
         List<String> calls = new CopyOnWriteArrayList<>();
-        IndexLayout layout = SearchesTest.layout("new", NEW.id().value());
-        Feed.Fence open = new Feed.Fence(WANTED.epoch(), WANTED.epoch(), 3, true, NEW.id(), List.of());
+        Function<String, Object> note =
+                call -> (!calls.isEmpty() && calls.getLast().equals(call)) || calls.add(call);
         SearchStore store = fake(
                 SearchStore.class,
                 Map.of(
                         "runs", _ -> new SearchStore.Runs(Map.of()),
                         "dropUnfinished", _ -> true,
-                        "pointAlias", _ -> calls.add("open"),
-                        "shutAliases", _ -> calls.add("shut")));
-        Index index = index(fake(Feed.class, Map.of("fence", _ -> open)), store, layout);
-        index.pulse(layout).beat();
-        while (!index.pulse(layout).answers()) {
+                        "pointAlias", _ -> true,
+                        "openAliases", _ -> note.apply("open"),
+                        "shutAliases", _ -> note.apply("shut")));
+        Index index = index(
+                fake(Feed.class, Map.of("fence", _ -> fence)),
+                store,
+                SearchesTest.layout("old", OLD.value()),
+                SearchesTest.layout("new", NEW.id().value()));
+        IndexPulse pulse = index.pulse(index.layout(fence.serving()).orElseThrow());
+        pulse.beat();
+        while (!pulse.answers()) {
             Thread.sleep(1);
         }
-        AtomicBoolean stale = new AtomicBoolean();
-        IndexSwitch switcher = new IndexSwitch(index, _ -> stale.get());
-
-        for (boolean isStale : List.of(false, true, false)) {
-            stale.set(isStale);
+        AtomicReference<Standing> standing = new AtomicReference<>();
+        IndexSwitch switcher = new IndexSwitch(index, _ -> standing.get());
+        for (Standing round : rounds) {
+            standing.set(round);
             switcher.switchSearches();
         }
-        assertThat(calls).containsExactly("open", "shut", "open");
+        return calls;
     }
 
     private IndexSwitch switchFrom(Feed.Fence fence) {
@@ -111,7 +139,7 @@ public class IndexOutageTest {
                                 _ -> new Feed.Batch(List.of(), 0, false),
                                 "open",
                                 values -> opened.add(List.of(values))))),
-                _ -> false);
+                _ -> Standing.UNSURE);
     }
 
     private static Index index(Feed feed) {

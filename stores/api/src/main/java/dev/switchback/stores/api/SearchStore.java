@@ -13,6 +13,7 @@ import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -170,6 +171,13 @@ public interface SearchStore {
         return read(layout, ids, Function.identity());
     }
 
+    /**
+     * The outer fields that the layout stores under these documents' ids, and that they lack, by id.
+     *
+     * @param isOurs tells by its version a stored document that need not be kept
+     */
+    Map<String, Set<String>> fieldsErasedBy(IndexLayout layout, List<Document> documents, LongPredicate isOurs);
+
     /** Like {@link #read}, and several times cheaper. */
     Map<String, Long> versions(IndexLayout layout, List<String> ids);
 
@@ -220,11 +228,18 @@ public interface SearchStore {
     /** From the aliases that somebody has given the layout since. */
     void hideTombstones(IndexLayout layout);
 
-    /** Has searches through the layout's aliases fail, until the next {@link #pointAlias}, {@link #drop} or {@link #leave}. */
+    /** Has searches through the layout's aliases fail, until {@link #openAliases}, or until the index's last layout goes. */
     void shutAliases(IndexLayout layout);
 
-    /** Its aliases go to the serving layout, as they do at {@link #leave}. */
-    void drop(IndexLayout layout);
+    /** False if they stay shut, because the stable alias is not on this layout. */
+    boolean openAliases(IndexLayout layout);
+
+    /**
+     * Its aliases go to the serving layout, as they do at {@link #leave}. One that does not fit there is kept, and fails.
+     *
+     * @return a sentence that names those, if there are any
+     */
+    Optional<String> drop(IndexLayout layout);
 
     /** Takes our tombstones and our own alias out of an index that stays. */
     void leave(IndexLayout layout);

@@ -39,7 +39,9 @@ record AliasFit(Cluster cluster, String alias, JsonNode definition) {
         FieldMeanings before = new FieldMeanings(from);
         FieldMeanings after = new FieldMeanings(to);
         for (String field : before.names()) {
-            if (namesIn(filter).anyMatch(name -> name.matcher(field).matches())
+            if (namesIn(filter)
+                            .anyMatch(name -> withWildcards(name).matcher(field).matches()
+                                    || (before.isFlatObject(field) && name.startsWith(field + ".")))
                     && !before.of(field).equals(after.of(field))) {
                 boolean mapped = after.names().contains(field);
                 return unfit(
@@ -93,10 +95,9 @@ record AliasFit(Cluster cluster, String alias, JsonNode definition) {
      * What may be a field's name in a query, wildcards included: a key below that of the query's kind, the value of a key that
      * takes one, or a word of a script or a query string.
      */
-    private static Stream<Pattern> namesIn(JsonNode query) {
+    private static Stream<String> namesIn(JsonNode query) {
         Stream<String> here = query.propertyStream().flatMap(entry -> namesAt(entry.getKey(), entry.getValue()));
-        return Stream.concat(
-                here.map(AliasFit::withWildcards), query.valueStream().flatMap(AliasFit::namesIn));
+        return Stream.concat(here, query.valueStream().flatMap(AliasFit::namesIn));
     }
 
     private static Stream<String> namesAt(String key, JsonNode value) {

@@ -51,6 +51,12 @@ final class FieldMeanings {
         return fields.keySet();
     }
 
+    /** Its keys have no mappings of their own. */
+    boolean isFlatObject(String name) {
+        return fields.containsKey(name)
+                && fields.get(name).path("type").asString("").equals("flat_object");
+    }
+
     /** A missing node if the field is not mapped. */
     JsonNode of(String name) {
         JsonNode field = fields.get(name);

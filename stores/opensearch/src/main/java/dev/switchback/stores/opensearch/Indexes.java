@@ -28,6 +28,10 @@ final class Indexes {
      */
     private static final List<String> OFF_UNLESS_PLANNED = List.of("check_pending_flush", "merge_on_flush");
 
+    // The settings that decide whether a document fits. Others name the index, or would start policies on another.
+    private static final Pattern CONTENT_SETTINGS =
+            Pattern.compile("index\\.(analysis\\.|analyze\\.|mapping\\.|similarity\\.|knn|max_ngram|max_shingle).*");
+
     private final Cluster cluster;
 
     Indexes(Cluster cluster) {
@@ -85,6 +89,17 @@ final class Indexes {
         body.set("mappings", Tombstones.mapped(mappings.deepCopy()));
         body.putObject("aliases").set(alias, hiding(Reply.JSON.createObjectNode()));
         return change("PUT", Call.path(name, ""), body.toString());
+    }
+
+    /** For an index of our own, with no replica, that is to take this one's mappings. */
+    static ObjectNode contentSettings(JsonNode index) {
+        ObjectNode settings = Reply.JSON.createObjectNode().put("index.number_of_replicas", 0);
+        index.path("settings").forEachEntry((name, value) -> {
+            if (CONTENT_SETTINGS.matcher(name).matches()) {
+                settings.set(name, value);
+            }
+        });
+        return settings;
     }
 
     private static ObjectNode withDefaults(JsonNode planned) {

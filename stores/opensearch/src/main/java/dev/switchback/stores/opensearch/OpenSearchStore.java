@@ -7,11 +7,16 @@ import dev.switchback.protocol.search.IndexPlan;
 import dev.switchback.stores.api.Doors;
 import dev.switchback.stores.api.SearchStore;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
@@ -105,6 +110,21 @@ final class OpenSearchStore implements SearchStore {
     }
 
     @Override
+    public Map<String, Set<String>> fieldsErasedBy(IndexLayout layout, List<Document> documents, LongPredicate isOurs) {
+        Map<String, Document> planned = new HashMap<>();
+        documents.stream().filter(each -> each.source() != null).forEach(each -> planned.put(each.id(), each));
+        Map<String, Set<String>> erased = cluster.onAny(node -> MultiGet.read(
+                node,
+                Indexes.ownAlias(layout),
+                List.copyOf(planned.keySet()),
+                stored -> isOurs.test(stored.version())
+                        ? Set.of()
+                        : StoredFields.outerOnesLost(stored, Objects.requireNonNull(planned.get(stored.id())))));
+        erased.values().removeIf(Set::isEmpty);
+        return erased;
+    }
+
+    @Override
     public Map<String, Long> versions(IndexLayout layout, List<String> ids) {
         return MultiGet.versions(primaries(layout), ids);
     }
@@ -165,7 +185,6 @@ final class OpenSearchStore implements SearchStore {
 
     @Override
     public boolean pointAlias(IndexLayout layout, Epoch epoch, BooleanSupplier stillServing, KeptFilter kept) {
-        shutter(layout).open();
         return aliases(layout).pointAt(layout, epoch, stillServing, kept);
     }
 
@@ -187,20 +206,30 @@ final class OpenSearchStore implements SearchStore {
     }
 
     @Override
-    public void drop(IndexLayout layout) {
-        shutter(layout).open();
-        aliases(layout).rescue(layout);
+    public boolean openAliases(IndexLayout layout) {
+        return shutter(layout).openOnto(layout);
+    }
+
+    @Override
+    public Optional<String> drop(IndexLayout layout) {
+        Optional<String> stranded = Optional.empty();
+        if (aliases(layout).rescue(layout)) {
+            stranded = aliases(layout).keepStranded(layout);
+        } else {
+            shutter(layout).open();
+        }
         indexes.drop(layout);
         creation.dropUnfinished(layout.plan().index(), layout.id()::equals);
+        return stranded;
     }
 
     @Override
     public void leave(IndexLayout layout) {
-        shutter(layout).open();
-        indexes.leave(
-                layout,
-                aliases(layout).handOver(layout),
-                () -> deleteAll(cluster, layout.concreteIndex(), Tombstones.query(), ""));
+        boolean superseded = aliases(layout).handOver(layout);
+        if (!superseded) {
+            shutter(layout).open();
+        }
+        indexes.leave(layout, superseded, () -> deleteAll(cluster, layout.concreteIndex(), Tombstones.query(), ""));
     }
 
     private AliasShutter shutter(IndexLayout layout) {

@@ -29,10 +29,6 @@ import tools.jackson.databind.node.ObjectNode;
 final class Rehearsal {
     private static final String SCRATCH = "-switchback-rehearsal-";
     private static final Duration ABANDONED_AFTER = Duration.ofMinutes(30);
-    // The settings that decide whether a document fits. Others name the old index, or would start policies on the
-    // scratch one.
-    private static final Pattern CONTENT_SETTINGS =
-            Pattern.compile("index\\.(analysis\\.|analyze\\.|mapping\\.|similarity\\.|knn|max_ngram|max_shingle).*");
 
     private final Cluster cluster;
     private final Indexes indexes;
@@ -58,13 +54,10 @@ final class Rehearsal {
             checkNames(first, adoption.name());
             adoption.check(blockers, notes);
             refuseIfBlocked();
-            ObjectNode settings = Reply.JSON.createObjectNode().put("index.number_of_replicas", 0);
-            adoption.index().path("settings").forEachEntry((name, value) -> {
-                if (CONTENT_SETTINGS.matcher(name).matches()) {
-                    settings.set(name, value);
-                }
-            });
-            tryOut(settings, adoption.index().path("mappings").asObject(), sample);
+            tryOut(
+                    Indexes.contentSettings(adoption.index()),
+                    adoption.index().path("mappings").asObject(),
+                    sample);
             Adoption.Contents contents = adoption.read(sample, planned);
             design = new IndexDesign(adoption.name(), contents.versionBase());
             unmatchedFields = contents.unmatchedFields();
@@ -92,10 +85,7 @@ final class Rehearsal {
 
     private void checkNames(boolean first, @Nullable String adopted) {
         String alias = plan.alias();
-        String shutter = new AliasShutter(cluster, indexes, plan.index()).name();
-        List<String> holders = indexes.describe(alias).propertyNames().stream()
-                .filter(holder -> !holder.equals(shutter))
-                .toList();
+        List<String> holders = new AliasShutter(cluster, indexes, plan.index()).holdersOf(alias);
         if (holders.contains(alias)) {
             blockers.add(UserAliases.aliasIsIndex(
                     alias,

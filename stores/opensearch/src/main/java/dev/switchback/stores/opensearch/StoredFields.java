@@ -31,6 +31,14 @@ final class StoredFields {
         sample.forEach(this::learn);
     }
 
+    /** For one document, and what is about to replace it. */
+    static Set<String> outerOnesLost(Document stored, Document planned) {
+        Set<String> lost = new TreeSet<>();
+        valuesOf(stored).filter(Value::present).flatMap(Value::outermost).forEach(lost::add);
+        valuesOf(planned).flatMap(Value::outermost).forEach(lost::remove);
+        return lost;
+    }
+
     private void learn(Document made) {
         sampledIds.add(made.id());
         valuesOf(made).forEach(value -> planned.addAll(value.paths()));
@@ -46,6 +54,10 @@ final class StoredFields {
                             path -> path.substring(0, Math.max(0, path.lastIndexOf('.'))))
                     .toList()
                     .reversed();
+        }
+
+        Stream<String> outermost() {
+            return paths().stream().limit(1);
         }
     }
 

@@ -106,14 +106,37 @@ record UserAliases(Cluster cluster, Indexes indexes, IndexPlan plan) {
         return handOver(leaving, this::serving);
     }
 
-    /** For one that is about to be dropped. It has the stable alias still, if the one that serves was down at the switch. */
-    void rescue(IndexLayout doomed) {
-        handOver(
+    /**
+     * For one that is about to be dropped. It has the stable alias still, if the one that serves was down at the switch.
+     * False if no layout is left to take its aliases.
+     */
+    boolean rescue(IndexLayout doomed) {
+        return handOver(
                 doomed,
                 others -> serving(others)
                         .or(() -> others.stream()
                                 .filter(other -> other.id() < doomed.id().value())
                                 .max(Comparator.comparingLong(Held::id))));
+    }
+
+    /**
+     * Keeps the aliases that could not be rescued, and says where. With no index they would be gone, and their filters too, and a write
+     * through one would make an index of its name.
+     */
+    Optional<String> keepStranded(IndexLayout doomed) {
+        JsonNode index = find(layouts(), doomed).map(Held::index).orElseGet(Reply.JSON::missingNode);
+        Map<String, JsonNode> stranded = aliasesOf(index);
+        if (stranded.isEmpty()) {
+            return Optional.empty();
+        }
+        ObjectNode aliases = Reply.JSON.createObjectNode();
+        // An alias may have only one index to write to, and still has the layout.
+        stranded.forEach((alias, definition) ->
+                aliases.set(alias, definition.asObject().deepCopy().without(Indexes.WRITABLE)));
+        String keeper = Indexes.ownAlias(doomed) + "-was-dropped";
+        new DeadEnd(cluster, indexes, keeper).give(aliases, index);
+        return Optional.of("the aliases " + String.join(", ", stranded.keySet()) + " of " + doomed.concreteIndex()
+                + " do not fit the layout that serves, and are kept on the closed index " + keeper);
     }
 
     private boolean handOver(IndexLayout leaving, Function<List<Held>, Optional<Held>> choice) {
@@ -217,8 +240,8 @@ record UserAliases(Cluster cluster, Indexes indexes, IndexPlan plan) {
     private void requireNameIsFree() {
         String alias = plan.alias();
         String orAbandon = ", and the step is tried again; or run rollback --all, and give the plan another 'alias'";
-        String holder =
-                indexes.describe(alias).propertyNames().stream().findFirst().orElse(null);
+        String holder = new AliasShutter(cluster, indexes, plan.index())
+                .holdersOf(alias).stream().findFirst().orElse(null);
         if (holder != null) {
             Blocker blocker = holder.equals(alias)
                     ? aliasIsIndex(

@@ -33,24 +33,56 @@ class AliasShutterTest extends OnAServer {
         assertThat(scanned(store, layout, 1)).containsExactly("a");
 
         pointAlias(store, layout);
+        assertThat(behind.attempt("GET", "/shop/_search", "").status()).isEqualTo(400);
+        assertThat(store.openAliases(layout)).isTrue();
         assertThat(behind.visible("shop")).containsExactly("a");
         assertThat(behind.visible("shop_quiet")).containsExactly("a");
     }
 
     @Test
-    void aSwitchToAnotherLayoutOpensThemAndSoDoesARelease() {
+    void theyOpenOntoAnotherLayoutOnceItHasThemAndAtARelease() {
         IndexLayout old = created("stall");
         IndexLayout rebuilt = layout("stall", 2);
         store.create(rebuilt, () -> true);
         pointAlias(store, old);
 
         store.shutAliases(old);
+        assertThat(store.openAliases(rebuilt)).isFalse();
         pointAlias(store, rebuilt);
+        assertThat(store.openAliases(rebuilt)).isTrue();
         assertThat(behind.indexes("stall")).containsExactly("stall-2");
 
         store.shutAliases(rebuilt);
         store.leave(rebuilt);
         assertThat(behind.indexes("stall")).containsExactly("stall-2");
+    }
+
+    @Test
+    void theyStayShutWhenAnotherLayoutIsDropped() {
+        IndexLayout serving = created("kiosk");
+        IndexLayout abandoned = layout("kiosk", 2);
+        store.create(abandoned, () -> true);
+        pointAlias(store, serving);
+        store.shutAliases(serving);
+
+        store.drop(abandoned);
+        assertThat(behind.attempt("GET", "/kiosk/_search", "").status()).isEqualTo(400);
+        store.drop(serving);
+        assertThat(behind.attempt("GET", "/kiosk/_search", "").status()).isEqualTo(404);
+    }
+
+    @Test
+    void aStableAliasThatWasLostWithItsIndexWhileShutComesBack() {
+        IndexLayout old = created("stand");
+        IndexLayout rebuilt = layout("stand", 2);
+        store.create(rebuilt, () -> true);
+        pointAlias(store, rebuilt);
+        store.shutAliases(rebuilt);
+        behind.call("DELETE", "/stand-2", "");
+
+        pointAlias(store, old);
+        assertThat(store.openAliases(old)).isTrue();
+        assertThat(behind.indexes("stand")).containsExactly("stand-1");
     }
 
     @Test

@@ -234,6 +234,45 @@ class AliasesTest extends OnAServer {
         assertThat(behind.indexes("tribe_rest")).containsExactly("tribe-2");
     }
 
+    @Test
+    void anAliasThatCannotFollowOutlastsItsLayoutAndFails() {
+        IndexLayout old = adopted("horde", "'horde':{}", "horde");
+        String settings = "{'analysis':{'analyzer':{'own':{'tokenizer':'lowercase'}}}}";
+        String mappings = "{'properties':{'team':{'type':'text','analyzer':'own'},'jobs':{'type':'nested'}}}";
+        IndexLayout rebuilt = filled(layout(building("horde", settings, mappings), 2));
+        pointAlias(store, rebuilt);
+        behind.call("PUT", "/horde-2/_alias/horde_red", "{'filter':{'match':{'team':'RED'}},'is_write_index':true}");
+        behind.call(
+                "PUT", "/horde-2/_alias/horde_busy", "{'filter':{'nested':{'path':'jobs','query':{'match_all':{}}}}}");
+        JsonNode filter = behind.call("GET", "/_alias/horde_red", "").findPath("filter");
+
+        pointAlias(store, old);
+        store.drop(rebuilt);
+        store.drop(rebuilt);
+
+        assertThat(behind.attempt("GET", "/horde-2", "").status()).isEqualTo(404);
+        for (String alias : List.of("horde_red", "horde_busy")) {
+            assertThat(behind.attempt("GET", "/" + alias + "/_search", "").text())
+                    .contains("index_closed_exception", "switchback-horde-2-was-dropped");
+        }
+        assertThat(behind.call("GET", "/switchback-horde-2-was-dropped/_alias/horde_red", "")
+                        .findPath("filter"))
+                .isEqualTo(filter);
+        assertThat(behind.visible("horde")).containsExactlyInAnyOrder("r", "b");
+    }
+
+    @Test
+    void aFilterOnAKeyOfAFlatObjectFollowsOnlyToAnother() {
+        String flat = "{'properties':{'access':{'type':'flat_object'}}}";
+        pointAlias(store, filled(layout(building("safe", "{}", flat), 1)));
+        behind.call("PUT", "/safe-1/_alias/safe_open", "{'filter':{'term':{'access.level':'open'}}}");
+        pointAlias(store, filled(layout(building("safe", "{}", flat), 2)));
+
+        String words = "{'properties':{'access':{'properties':{'level':{'type':'text'}}}}}";
+        IndexLayout rebuilt = filled(layout(building("safe", "{}", words), 3));
+        expect(refusal(() -> pointAlias(store, rebuilt)), "alias_does_not_fit", "safe_open");
+    }
+
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
             nested | 'access':{'type':'nested','properties':{'level':{'type':'keyword'}}}

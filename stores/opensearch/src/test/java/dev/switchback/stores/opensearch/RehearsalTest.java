@@ -19,6 +19,9 @@ import dev.switchback.protocol.search.IndexPlan;
 import dev.switchback.stores.api.Doors;
 import dev.switchback.stores.api.SearchStore;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import tools.jackson.databind.JsonNode;
 
@@ -134,6 +137,26 @@ class RehearsalTest extends OnAServer {
                 List.of(document("1", 1, "{'title':null,'maker':{'name':'b'},'size':{'width':1}}")),
                 NO_RECORDS);
         assertThat(found.unmatchedFields()).containsExactly("maker.rating", "rank");
+    }
+
+    @Test
+    void aFieldThatIsFirstWrittenAfterwardsIsFoundBeforeItsDocumentIsReplaced() {
+        behind.call("PUT", "/stock_v1", "{'mappings':{'dynamic':false}}");
+        IndexPlan plan = adopting("stock", "stock_v1");
+        IndexLayout layout = new IndexLayout(
+                new LayoutId(1),
+                plan,
+                store.rehearse(plan, true, List.of(), NO_RECORDS).design());
+        store.create(layout, () -> true);
+        behind.call("PUT", "/stock_v1/_doc/1", "{'title':'a','size.width':1,'old':null}");
+        behind.call("PUT", "/stock_v1/_doc/2", "{'title':'b','rank':[7]}");
+        behind.call("PUT", "/stock_v1/_doc/3?version=9&version_type=external", "{'dropped':1}");
+
+        List<SearchStore.Document> planned = Stream.of("1", "2", "3", "4")
+                .map(id -> document(id, 10, "{'title':null,'size':{'width':1}}"))
+                .toList();
+        assertThat(store.fieldsErasedBy(layout, planned, version -> version == 9))
+                .isEqualTo(Map.of("2", Set.of("rank")));
     }
 
     @Test

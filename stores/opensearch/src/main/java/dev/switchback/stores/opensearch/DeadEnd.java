@@ -1,0 +1,46 @@
+package dev.switchback.stores.opensearch;
+
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/** An empty, closed index. A search through any alias that it has fails, with an error that names it. */
+record DeadEnd(Cluster cluster, Indexes indexes, String name) {
+
+    /**
+     * Gives it those of the aliases that it lacks. It is not made for none.
+     *
+     * @param like the index that their filters were written for, as {@link Indexes#describe} gives it; or a missing node
+     */
+    void give(ObjectNode aliases, JsonNode like) {
+        JsonNode found = indexes.describe(name).path(name);
+        if (!found.isMissingNode()) {
+            ArrayNode actions = Reply.JSON.createArrayNode();
+            aliases.remove(found.path("aliases").propertyNames())
+                    .forEachEntry((alias, definition) -> Indexes.add(actions, name, alias, definition.asObject()));
+            indexes.apply(actions);
+        } else if (aliases.isEmpty()) {
+            return;
+        } else {
+            make(aliases, like);
+        }
+        if (!Indexes.isClosed(found)) {
+            indexes.close(name);
+        }
+    }
+
+    private void make(ObjectNode aliases, JsonNode like) {
+        ObjectNode body = Reply.JSON.createObjectNode().set("aliases", aliases);
+        like.optional("mappings").ifPresent(mappings -> body.set("mappings", mappings));
+        // Hidden, or it would fail a search of all the cluster's indexes too. OpenSearch soon lifts a read block, which
+        // therefore only stands in until the index is closed.
+        body.set(
+                "settings",
+                Indexes.contentSettings(like)
+                        .put("index.hidden", true)
+                        .put("index.blocks.read", true)
+                        .put("index.number_of_shards", 1));
+        cluster.send(Call.of("PUT", Call.path(name, "?timeout=5s"), body.toString()))
+                .requireAcknowledged();
+    }
+}
