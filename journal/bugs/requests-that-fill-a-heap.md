@@ -24,4 +24,4 @@ Still unbounded, by reading and not tried: how many bodies of 8 MiB operators an
 A little bookkeeping for each HTTP/2 stream, and a pass over every search's body; not measured. A viewer that tries `approve` is told of the role operator.
 
 ## What failed on the way
-The first cut-off closed only the socket. Vert.x then tells every open stream of every write that has failed, which with 9,900 of each held an event loop for two minutes on a loaded machine. The streams are now closed first. By reading, a client that resets such a connection itself can still cause that work.
+The first cut-off closed only the socket. Vert.x then tells every open stream of every write that has failed, which with 9,900 of each held an event loop for two minutes on a loaded machine. The streams are now closed first. So they are when [a client resets the connection](reset-connection-held-a-node-up.md).

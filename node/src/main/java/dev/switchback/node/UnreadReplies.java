@@ -7,6 +7,7 @@ import io.netty.handler.codec.http2.Http2ConnectionAdapter;
 import io.netty.handler.codec.http2.Http2ConnectionHandler;
 import io.netty.handler.codec.http2.Http2Stream;
 import io.vertx.core.Handler;
+import io.vertx.core.http.HttpConnection;
 import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.HttpMethod;
 import io.vertx.core.http.HttpServerRequest;
@@ -38,7 +39,7 @@ final class UnreadReplies {
         return request -> {
             if (request.version() == HttpVersion.HTTP_2) {
                 Channel channel = ((ConnectionBase) request.connection()).channel();
-                Tally tally = channel.isActive() ? tallyOf(channel) : null;
+                Tally tally = channel.isActive() ? tallyOf(request.connection(), channel) : null;
                 if (tally == null || !tally.counts()) {
                     // It had been read before its connection was closed or cut off.
                     return;
@@ -49,13 +50,18 @@ final class UnreadReplies {
         };
     }
 
-    private Tally tallyOf(Channel channel) {
+    private Tally tallyOf(HttpConnection connection, Channel channel) {
         Tally tally = tallies.get(channel);
         if (tally == null) {
             Tally opened = new Tally(channel);
             tallies.put(channel, opened);
             opened.streams.addListener(opened);
             channel.closeFuture().addListener(_ -> forget(opened));
+            connection.exceptionHandler(_ -> {
+                if (!channel.isActive()) {
+                    opened.closeStreams();
+                }
+            });
             return opened;
         }
         return tally;
@@ -123,14 +129,18 @@ final class UnreadReplies {
             stopCounting();
             channel.config().setAutoRead(false);
             channel.eventLoop().execute(() -> {
-                // The streams go first: Vert.x tells every open one of every write that fails, for minutes on end.
-                var _ = streams.close(channel.newPromise());
+                closeStreams();
                 // Below HTTP/2 and TLS, whose farewells would wait for a client that does not read.
                 ChannelHandlerContext first = channel.pipeline().firstContext();
                 if (first != null) {
                     var _ = first.close();
                 }
             });
+        }
+
+        /** Before the writes that are left fail: Vert.x tells every open stream of each, for minutes on end. */
+        void closeStreams() {
+            var _ = streams.close(channel.newPromise());
         }
 
         synchronized boolean counts() {

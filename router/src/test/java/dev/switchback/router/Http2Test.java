@@ -2,12 +2,6 @@ package dev.switchback.router;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
-import io.netty.buffer.Unpooled;
-import io.netty.handler.codec.http2.Http2CodecUtil;
-import io.netty.handler.codec.http2.Http2Flags;
-import io.netty.handler.codec.http2.Http2FrameTypes;
 import io.vertx.core.Future;
 import io.vertx.core.http.HttpClient;
 import io.vertx.core.http.HttpClientOptions;
@@ -16,7 +10,6 @@ import io.vertx.core.http.HttpVersion;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.net.Socket;
-import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -52,7 +45,7 @@ class Http2Test extends RouterFixture {
                 Socket socket = new Socket(url.getHost(), url.getPort());
                 sockets.add(socket);
                 Thread.startVirtualThread(() -> {
-                    askUntilCutOff(socket, requests(path, requestsEnd));
+                    askUntilCutOff(socket, RawHttp2.requests(path, requestsEnd, STREAMS));
                     cutOff.complete(null);
                 });
             }
@@ -97,21 +90,5 @@ class Http2Test extends RouterFixture {
         } catch (IOException reset) {
             // A node that closes with requests unread resets the connection.
         }
-    }
-
-    /** GETs with no token, and no window for their replies. */
-    private static byte[] requests(String path, boolean end) {
-        ByteBuf frames = Unpooled.buffer().writeBytes(Http2CodecUtil.connectionPrefaceBuf());
-        Http2CodecUtil.writeFrameHeader(frames, 6, Http2FrameTypes.SETTINGS, new Http2Flags(), 0);
-        frames.writeShort(Http2CodecUtil.SETTINGS_INITIAL_WINDOW_SIZE).writeInt(0);
-        // HPACK for GET, http, the authority x, and the path.
-        byte[] headers =
-                ("\u0082\u0086\u0001\u0001x\u0004" + (char) path.length() + path).getBytes(StandardCharsets.ISO_8859_1);
-        Http2Flags flags = new Http2Flags().endOfHeaders(true).endOfStream(end);
-        for (int stream = 0; stream < STREAMS; stream++) {
-            Http2CodecUtil.writeFrameHeader(frames, headers.length, Http2FrameTypes.HEADERS, flags, 2 * stream + 1);
-            frames.writeBytes(headers);
-        }
-        return ByteBufUtil.getBytes(frames);
     }
 }
