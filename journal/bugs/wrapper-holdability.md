@@ -20,4 +20,4 @@ A setter between transactions is only noted. Setting a parameter made the driver
 None measured.
 
 ## What failed on the way
-Two smaller differences from the plain driver were seen beside it, and are left: `setReadOnly(true)` refuses writes in auto-commit mode too, and `SET TRANSACTION DEFERRABLE` fails, since our statement comes first.
+Nothing. [Two smaller differences](wrapper-refused-what-the-driver-takes.md) from the plain driver were seen beside it.

@@ -24,4 +24,3 @@ With a synchronous standby, one more round trip for each wrapped read. Not measu
 Rejected on paper: a `DO` block, which needs another right that can be revoked, and a transaction id alone, whose commit does not wait.
 
 Left: with a synchronous standby the agents' role still needs the right.
-Also open, as `wrapper-read-with-xid-not-confirmed`: a reader that has a transaction id and has logged nothing, after `txid_current()` or a write to an unlogged table, does not wait.

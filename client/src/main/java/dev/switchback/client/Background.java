@@ -23,11 +23,6 @@ final class Background {
 
     private Background() {}
 
-    /** On a new thread, which inherits the caller's thread-locals. One that is used again would have an earlier caller's. */
-    static void runForCaller(Runnable work) {
-        DAEMONS.newThread(work).start();
-    }
-
     /** Whether it has ended by then, well or badly. An interrupt ends the wait, and stays set. */
     static boolean await(CompletableFuture<?> work, Duration patience) {
         try {

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The application's connection. It outlives the sessions under it, and takes its settings from one to the next. */
@@ -29,6 +30,9 @@ final class LogicalConnection extends Facade {
     private @Nullable Transaction transaction;
     /** The driver would have begun a transaction with it. One of ours holds the fence, so it waits for a statement. */
     private @Nullable Call firstSchema;
+
+    /** What the application has asked of its next transaction, and PostgreSQL takes only before our begin statement. */
+    private final List<String> firstModes = new ArrayList<>();
 
     /** Null until the application sets it, and till then the pools decide. */
     private @Nullable Boolean autoCommit;
@@ -152,8 +156,11 @@ final class LogicalConnection extends Facade {
         requireOpen();
         joinDriver();
         if (transaction == null) {
+            List<String> modes = Stream.concat(firstModes.stream(), Stream.ofNullable(isolation))
+                    .toList();
             try {
-                transaction = new Transaction(stores, placementValue, search(true, isolation));
+                transaction = new Transaction(stores, placementValue, search(new Search.Beginning(modes, autoCommit)));
+                firstModes.clear();
             } finally {
                 awaitDriver();
             }
@@ -186,6 +193,28 @@ final class LogicalConnection extends Facade {
             if (alone) {
                 rollBack();
             }
+        }
+    }
+
+    /** For a SET TRANSACTION that would fail after the begin statement. It runs in a transaction of its own, and is sent again before the next. */
+    @Nullable
+    Object executeAhead(String modes, Effects effects, Execution execution) throws SQLException {
+        Session current = configuredSession();
+        // The application might begin the next transaction through the driver.
+        if (transaction != null || current.isExposed()) {
+            return execute(null, effects, execution);
+        }
+        try (Watch unused = watch(current)) {
+            current.connection().setAutoCommit(false);
+            Object result = execution.run(current);
+            if (!isAutoCommit()) {
+                firstModes.add(modes);
+            }
+            return result;
+        } catch (SQLException failed) {
+            throw current.isLostIn(failed) ? SqlFailures.runAgain("the connection was lost", failed) : failed;
+        } finally {
+            current.rollBack();
         }
     }
 
@@ -235,14 +264,14 @@ final class LogicalConnection extends Facade {
         joinDriver();
         return transaction != null
                 ? Objects.requireNonNull(session)
-                : search(false, null).session();
+                : search(null).session();
     }
 
     /** What the application did through the driver's own objects since the last transaction has begun the next one. */
     private void joinDriver() throws SQLException {
         Session current = session;
         if (transaction == null && current != null && current.isInDriversTransaction()) {
-            Search search = new Search(stores, placementValue, settings, true, null);
+            Search search = new Search(stores, placementValue, settings, null);
             try (Watch unused = watch(current)) {
                 transaction = new Transaction(stores, placementValue, search.joinOn(current));
             }
@@ -260,14 +289,14 @@ final class LogicalConnection extends Facade {
         return autoCommit != null ? autoCommit : stores.autoCommit().getNow(null);
     }
 
-    private Search.Found search(boolean begin, @Nullable String isolation) throws SQLException {
+    private Search.Found search(Search.@Nullable Beginning beginning) throws SQLException {
         Session previous = session;
         lingering.removeIf(left -> !left.lingers());
         List<Session> own = new ArrayList<>(lingering);
         if (previous != null) {
             own.add(previous);
         }
-        Search.Found found = new Search(stores, placementValue, settings, begin, isolation).run(own);
+        Search.Found found = new Search(stores, placementValue, settings, beginning).run(own);
         Session next = found.session();
         if (lingering.remove(next)) {
             next.resume();
@@ -278,7 +307,7 @@ final class LogicalConnection extends Facade {
         }
         next.rollBack();
         leave(previous, next);
-        return search(begin, isolation);
+        return search(beginning);
     }
 
     private void leave(Session left, Session next) throws SQLException {
@@ -357,6 +386,7 @@ final class LogicalConnection extends Facade {
         }
         Transaction ending = transaction;
         transaction = null;
+        firstModes.clear();
         if (firstSchema != null) {
             settings.note(firstSchema);
             firstSchema = null;
@@ -373,6 +403,7 @@ final class LogicalConnection extends Facade {
     private void rollBack() {
         Session current = session;
         firstSchema = null;
+        firstModes.clear();
         if (transaction != null) {
             transaction.rollBack();
             transaction = null;

@@ -136,7 +136,12 @@ final class LogicalStatement extends Facade {
     private @Nullable Object executeOnce(Call call, Effects effects) throws SQLException {
         boolean succeeded = false;
         try {
-            Object result = connection.execute(isolationSetBy(call), effects, running -> run(call, on(running)));
+            String sql = sqlOf(call);
+            String deferral = SqlText.deferralSetBy(sql);
+            LogicalConnection.Execution execution = running -> run(call, on(running));
+            Object result = deferral == null
+                    ? connection.execute(SqlText.isolationSetBy(sql), effects, execution)
+                    : connection.executeAhead(deferral, effects, execution);
             succeeded = true;
             return result;
         } finally {
@@ -151,11 +156,9 @@ final class LogicalStatement extends Facade {
         }
     }
 
-    private @Nullable String isolationSetBy(Call execution) {
+    private String sqlOf(Call execution) {
         Call withSql = execution.arguments().isEmpty() ? creation : execution;
-        return !withSql.arguments().isEmpty() && withSql.arguments().get(0) instanceof String sql
-                ? SqlText.isolationSetBy(sql)
-                : null;
+        return !withSql.arguments().isEmpty() && withSql.arguments().get(0) instanceof String sql ? sql : "";
     }
 
     private @Nullable Object run(Call call, Statement target) throws SQLException {

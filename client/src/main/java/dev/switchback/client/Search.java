@@ -13,6 +13,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -31,8 +32,7 @@ final class Search {
     private final Stores stores;
     private final @Nullable String placementValue;
     private final Settings settings;
-    private final boolean begin;
-    private final @Nullable String isolation;
+    private final @Nullable Beginning beginning;
     private final Backoff backoff;
     private final Map<Server, CompletableFuture<Session>> sessions = new HashMap<>();
     private final Map<String, SQLException> refusals = new LinkedHashMap<>();
@@ -40,24 +40,26 @@ final class Search {
 
     record Found(Session session, @Nullable SqlTicket ticket) {}
 
-    /** Without {@code begin}, any server that can be reached will do. {@code isolation} is a clause of SET TRANSACTION. */
-    Search(
-            Stores stores,
-            @Nullable String placementValue,
-            Settings settings,
-            boolean begin,
-            @Nullable String isolation) {
-        this.isolation = isolation;
+    /**
+     * How a transaction is to begin.
+     *
+     * @param modes clauses of SET TRANSACTION
+     * @param autoCommit the application's, or null if it is the pools'
+     */
+    record Beginning(List<String> modes, @Nullable Boolean autoCommit) {}
+
+    /** With no {@code beginning}, any server that can be reached will do. */
+    Search(Stores stores, @Nullable String placementValue, Settings settings, @Nullable Beginning beginning) {
         this.stores = stores;
         this.placementValue = placementValue;
         this.settings = settings;
-        this.begin = begin;
+        this.beginning = beginning;
         this.backoff = new Backoff(stores.patience());
     }
 
     /** Inside a transaction that the driver has begun by itself, and so on no other server. */
     Found joinOn(Session session) throws SQLException {
-        return new Found(session, beginOn(session.connection()));
+        return new Found(session, beginOn(session.connection(), new Beginning(List.of(), false)));
     }
 
     /** One of {@code own} is used if it will do. They stay the caller's to retire. */
@@ -140,7 +142,8 @@ final class Search {
                 return own;
             }
         }
-        CompletableFuture<Session> connecting = sessions.computeIfAbsent(server, Server::connect);
+        CompletableFuture<Session> connecting =
+                sessions.computeIfAbsent(server, each -> each.connect(stores.routes(), () -> isInVain(each)));
         boolean unsure = stores.routes().latest() == null;
         while (!Background.await(connecting, unsure || pointsAwayFrom(server) ? GLANCE : Watch.INTERVAL)) {
             stores.routes().refresh();
@@ -164,7 +167,7 @@ final class Search {
                 stores.autoCommit().complete(session.poolAutoCommit());
                 session.server().meet(session);
                 settings.bringUp(session);
-                return new Found(session, begin ? beginOn(session.connection()) : null);
+                return new Found(session, beginning == null ? null : beginOn(session.connection(), beginning));
             } catch (SQLException refused) {
                 session.rollBack();
                 throw refused;
@@ -172,13 +175,15 @@ final class Search {
         }
     }
 
-    private @Nullable SqlTicket beginOn(Connection connection) throws SQLException {
+    private @Nullable SqlTicket beginOn(Connection connection, Beginning how) throws SQLException {
+        if (connection.isReadOnly() && Objects.requireNonNullElseGet(how.autoCommit(), stores.autoCommit()::join)) {
+            // The driver would begin it READ ONLY, which it does not make a statement in auto-commit mode.
+            send(connection, "BEGIN");
+        }
         connection.setAutoCommit(false);
-        if (isolation != null) {
+        if (!how.modes().isEmpty()) {
             // The begin statement is a query, and after one the level can only be set to what it already is.
-            try (PreparedStatement statement = connection.prepareStatement("SET TRANSACTION " + isolation)) {
-                statement.execute();
-            }
+            send(connection, "SET TRANSACTION " + String.join(", ", how.modes()));
         }
         String json;
         try (PreparedStatement statement = connection.prepareStatement(SqlTicket.beginStatement(stores.dataset()))) {
@@ -199,6 +204,12 @@ final class Search {
         return ticket;
     }
 
+    private static void send(Connection connection, String sql) throws SQLException {
+        try (PreparedStatement statement = connection.prepareStatement(sql)) {
+            statement.execute();
+        }
+    }
+
     private boolean isInVain(Server server) throws SQLException {
         return backoff.isOver() || pointsAwayFrom(server);
     }
@@ -216,7 +227,7 @@ final class Search {
         SQLException obstacle = obstacle();
         // A caller that needs no transaction yet can wait for a store that is merely slow to connect.
         if (obstacle != null
-                && (begin || sessions.isEmpty() || backoff.elapsed().compareTo(Watch.INTERVAL) > 0)) {
+                && (beginning != null || sessions.isEmpty() || backoff.elapsed().compareTo(Watch.INTERVAL) > 0)) {
             throw obstacle;
         }
     }

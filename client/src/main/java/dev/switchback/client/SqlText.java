@@ -25,6 +25,7 @@ final class SqlText {
     private static final Pattern SET_ISOLATION =
             Pattern.compile("(?i)\\s*+SET\\s++(?:LOCAL\\s++)?TRANSACTION\\s[^;]{0,40}?"
                     + "(ISOLATION\\s++LEVEL\\s++(?:SERIALIZABLE|REPEATABLE\\s++READ|READ\\s++(?:UN)?COMMITTED))");
+    private static final Pattern SET_MODES = Pattern.compile("set (?:local )?transaction ([a-z, ]++);?");
     private static final Pattern SET_CONFIG = Pattern.compile("(?i)set_config\"?+\\s*+\\(\\s*+'++([\\w.]++)'");
     private static final Pattern SESSION_LOCK = Pattern.compile("(?i)advisory_(?:un)?lock");
     private static final String NAME = "(?:\"[^\"]{1,63}+\"|(?<![\\p{L}\\d_$])[\\p{L}\\d_$]++)";
@@ -94,11 +95,18 @@ final class SqlText {
 
     /** The {@code ISOLATION LEVEL} clause of a leading {@code SET TRANSACTION}. */
     static @Nullable String isolationSetBy(String sql) {
-        if (!words(sql, 1).contains("set")) {
-            return null;
-        }
-        Matcher set = SET_ISOLATION.matcher(String.join(" ", words(sql, 2 * TELLING_WORDS)));
+        Matcher set = SET_ISOLATION.matcher(leadingSet(sql));
         return set.lookingAt() ? set.group(1) : null;
+    }
+
+    /** All the modes of a lone {@code SET TRANSACTION} that says whether it is {@code DEFERRABLE}. */
+    static @Nullable String deferralSetBy(String sql) {
+        Matcher set = SET_MODES.matcher(leadingSet(sql));
+        return set.matches() && set.group(1).contains("deferrable") ? set.group(1) : null;
+    }
+
+    private static String leadingSet(String sql) {
+        return words(sql, 1).contains("set") ? String.join(" ", words(sql, Integer.MAX_VALUE)) : "";
     }
 
     private static Effects ofCallsIn(String sql) {

@@ -17,18 +17,24 @@ final class Transaction {
     private static final String SERVER_RUN =
             "pg_catalog.date_part('epoch', pg_catalog.pg_postmaster_start_time())::numeric::text";
 
+    private static final String HAS_STANDBYS = "pg_catalog.current_setting('synchronous_standby_names') <> ''";
+
     // Only a warning tells that the commit's wait for a synchronous standby was cancelled.
     private static final String AND_COMMIT = ", CASE WHEN pg_catalog.current_setting('client_min_messages') = 'error'"
             + " THEN pg_catalog.set_config('client_min_messages', 'warning', true) END; COMMIT";
 
     // A reader may have seen a commit that the synchronous standbys lack, and its own does not wait for them. The
     // function that does is not called here: an earlier release has none.
-    private static final String COMMIT = IDENTIFY
-            + ", CASE WHEN pg_catalog.current_setting('synchronous_standby_names') <> ''"
-            + " AND pg_catalog.pg_current_xact_id_if_assigned() IS NULL AND NOT pg_catalog.pg_is_in_recovery()"
+    private static final String BEFORE_COMMIT = IDENTIFY
+            + ", CASE WHEN " + HAS_STANDBYS + " AND NOT pg_catalog.pg_is_in_recovery()"
             + " AND pg_catalog.to_regprocedure(?) IS NOT NULL THEN " + SERVER_RUN + " END"
             + ", pg_catalog.current_setting('synchronous_commit'), pg_catalog.current_setting('" + SqlTicket.REACHED
-            + "', true)" + AND_COMMIT;
+            + "', true)";
+
+    // An id is no proof that it has logged anything, and a commit waits only if it has. This saves a writer a second
+    // wait.
+    private static final String AND_LOG = ", CASE WHEN " + HAS_STANDBYS
+            + " AND pg_catalog.pg_current_xact_id_if_assigned() IS NOT NULL THEN %s::text END";
 
     // The undoing that it waits for may itself wait for a row that this transaction has locked.
     private static final Duration READS_WAIT = Duration.ofSeconds(1);
@@ -36,6 +42,7 @@ final class Transaction {
     // The server gives up after 2 s, but by its wall clock. If that is set back, it sleeps on, and holds the fence.
     private static final int READS_STAND_LIMIT_SECONDS = 3;
     private static final String CANCELLED = "57014";
+    private static final String NO_SUCH_FUNCTION = "42883";
 
     private final Stores stores;
     private final Session session;
@@ -250,14 +257,28 @@ final class Transaction {
     }
 
     private Committed sendCommit() throws SQLException {
-        try (PreparedStatement statement = session.connection().prepareStatement(COMMIT)) {
+        String call = SqlTicket.awaitStandbysCall(stores.dataset());
+        boolean logs = session.server().awaitsStandbys();
+        try (PreparedStatement statement = session.connection()
+                .prepareStatement(BEFORE_COMMIT + (logs ? AND_LOG.formatted(call) : "") + AND_COMMIT)) {
             statement.setFetchSize(0);
-            statement.setString(1, SqlTicket.awaitStandbysCall(stores.dataset()));
-            statement.execute();
+            statement.setString(1, call);
+            try {
+                statement.execute();
+            } catch (SQLException failed) {
+                if (logs && SqlFailures.is(failed, NO_SUCH_FUNCTION)) {
+                    session.server().noteStandbys(false);
+                    throw SqlFailures.runAgain("the store's functions have changed", failed);
+                }
+                throw failed;
+            }
             Committed committed;
             try (ResultSet row = statement.getResultSet()) {
                 row.next();
-                committed = new Committed(row.getLong(1), row.getString(2), row.getString(3), row.getString(4));
+                long id = row.getLong(1);
+                String run = row.getString(2);
+                session.server().noteStandbys(run != null);
+                committed = new Committed(id, logs && id != 0 ? null : run, row.getString(3), row.getString(4));
             }
             try {
                 ServerMessages.throwIfStandbysMayLack(statement);

@@ -5,7 +5,7 @@ import java.time.Duration;
 import java.util.concurrent.ScheduledFuture;
 import java.util.concurrent.TimeUnit;
 
-/** Cuts a session that is taking long, once fresh routes show that waiting for it is in vain. */
+/** Cuts a session, or a wait for one, that is taking long, once fresh routes show that waiting for it is in vain. */
 final class Watch implements AutoCloseable {
     static final Duration INTERVAL = Duration.ofMillis(200);
 
@@ -14,13 +14,18 @@ final class Watch implements AutoCloseable {
         boolean holds() throws SQLException;
     }
 
-    private final Session session;
+    private final Runnable cut;
     private final InVain inVain;
     private final ScheduledFuture<?> ticks;
     private boolean ended;
+    private boolean hasCut;
 
     Watch(Session session, RouteCache routes, InVain inVain) {
-        this.session = session;
+        this(session::cut, routes, inVain);
+    }
+
+    Watch(Runnable cut, RouteCache routes, InVain inVain) {
+        this.cut = cut;
         this.inVain = inVain;
         this.ticks = Background.TIMER.scheduleWithFixedDelay(
                 () -> {
@@ -36,11 +41,16 @@ final class Watch implements AutoCloseable {
         try {
             if (!ended && inVain.holds()) {
                 ended = true;
-                session.cut();
+                hasCut = true;
+                cut.run();
             }
         } catch (SQLException noVerdict) {
             // The application's own thread meets the same failure at its next transaction.
         }
+    }
+
+    synchronized boolean hasCut() {
+        return hasCut;
     }
 
     /** The session is never cut after this has returned. */

@@ -11,6 +11,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.postgresql.ds.PGSimpleDataSource;
 
 class CancelledCommitTest extends SqlFixture {
@@ -61,6 +62,37 @@ class CancelledCommitTest extends SqlFixture {
             return null;
         }));
         assertThat(main.texts("SELECT id FROM doubted")).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"SELECT txid_current()", "INSERT INTO cache VALUES (1)"})
+    void norIsItIfItsTransactionHasAnIdAndHasLoggedNothing(String also) throws Exception {
+        main.execute("CREATE UNLOGGED TABLE cache (id int)");
+        loseStandby();
+        SwitchbackDataSource wrapped = both();
+
+        // The first commit finds out about the standby, and the second knows.
+        for (int commit = 0; commit < 2; commit++) {
+            assertWaitsUntilCancelled(new FutureTask<>(() -> {
+                try (Connection connection = wrapped.getConnection();
+                        Statement statement = connection.createStatement()) {
+                    statement.execute("SET LOCAL synchronous_commit = on; " + also);
+                }
+                return null;
+            }));
+        }
+    }
+
+    @Test
+    void aWriteCanBeRunAgainOnceTheFunctionsAreAnEarlierReleasesAgain() throws Exception {
+        loseStandby();
+        try (Connection connection = both().getConnection()) {
+            insert(connection, 1);
+            main.execute("DROP FUNCTION switchbacksql_notes.await_standbys");
+            assertState("40001", () -> insert(connection, 2));
+            insert(connection, 2);
+        }
+        assertThat(main.ids()).containsExactly("1", "2");
     }
 
     @Test

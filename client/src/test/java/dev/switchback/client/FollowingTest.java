@@ -60,6 +60,7 @@ class FollowingTest extends SqlFixture {
             assertThat(FakeShard.texts(connection, "SHOW transaction_isolation"))
                     .containsExactly("repeatable read");
             connection.setReadOnly(true);
+            connection.setAutoCommit(false);
             assertState("25006", () -> insert(connection, 4));
         }
         assertThat(leave.texts("SELECT body FROM notes ORDER BY id")).containsExactly("\\x01", "\\x02", "\\x02");
@@ -187,6 +188,28 @@ class FollowingTest extends SqlFixture {
                     route(OLD, 5, 1);
                     assertThat(waiting.get()).isEqualTo(main.name);
                 }
+            }
+        }
+    }
+
+    @Test
+    void soIsOneWhosePoolIsAskedOnTheCallersThread() throws Exception {
+        cutOver();
+        try (HikariDataSource exhausted = new HikariDataSource() {}) {
+            exhausted.setDataSource(leave.source());
+            exhausted.setMaximumPoolSize(1);
+            exhausted.setConnectionTimeout(0);
+            SwitchbackDataSource source = builder()
+                    .store("main", List.of(main.source()))
+                    .store("leave", List.of(exhausted))
+                    .build();
+            try (var _ = exhausted.getConnection();
+                    Connection connection = source.getConnection()) {
+                Future<String> waiting = inBackground(() -> database(connection) + Thread.interrupted());
+                await(() -> exhausted.getHikariPoolMXBean().getThreadsAwaitingConnection() > 0);
+                main.open(null);
+                route(OLD, 5, 1);
+                assertThat(waiting.get()).isEqualTo(main.name + false);
             }
         }
     }

@@ -22,6 +22,9 @@ import javax.sql.rowset.serial.SerialBlob;
 import javax.sql.rowset.serial.SerialClob;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.postgresql.ds.PGSimpleDataSource;
 
 /** The same calls are made on the plain driver and on the wrapper, and must have the same results. */
 class LikeTheDriverTest extends SqlFixture {
@@ -65,6 +68,54 @@ class LikeTheDriverTest extends SqlFixture {
                         doing(connection -> connection.setSchema("b")),
                         query("SELECT current_schema")))
                 .endsWith("public", "done", "[b]");
+    }
+
+    @Test
+    void aTransactionCanBeDeferrable() throws SQLException {
+        Step modes = query("SELECT concat_ws('|', current_setting('transaction_isolation'),"
+                + " current_setting('transaction_read_only'), current_setting('transaction_deferrable'))");
+        Step deferrable = execute("SET TRANSACTION ISOLATION LEVEL SERIALIZABLE, READ ONLY, DEFERRABLE;");
+        Step commit = doing(Connection::commit);
+        assertThat(alike(
+                        deferrable,
+                        modes,
+                        doing(connection -> connection.setAutoCommit(false)),
+                        deferrable,
+                        modes,
+                        deferrable,
+                        doing(Connection::rollback),
+                        deferrable,
+                        commit,
+                        modes,
+                        commit,
+                        deferrable,
+                        doing(Connection::rollback),
+                        modes,
+                        commit,
+                        execute("set transaction deferrable"),
+                        execute("SET TRANSACTION ISOLATION LEVEL REPEATABLE READ"),
+                        modes))
+                .contains("[serializable|on|on]", "25001")
+                .endsWith("[repeatable read|off|on]");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"transaction, done", "always, 25006"})
+    void readOnlyBindsALoneStatementOnlyIfTheDriverIsToldSo(String mode, String outcome) throws SQLException {
+        Step[] steps = {
+            doing(connection -> connection.setReadOnly(true)),
+            execute("INSERT INTO files VALUES (1)"),
+            query("SELECT 1"),
+            execute("INSERT INTO files VALUES (2)"),
+            doing(connection -> connection.setAutoCommit(false)),
+            execute("INSERT INTO files VALUES (3)")
+        };
+        List<PGSimpleDataSource> sources = List.of(main.source(), plain.source());
+        sources.forEach(source -> source.setReadOnlyMode(mode));
+
+        assertThat(outcomes(builder().store("main", sources.subList(0, 1)).build(), steps))
+                .isEqualTo(outcomes(sources.getLast(), steps))
+                .containsExactly("done", outcome, "[1]", outcome, "done", "25006");
     }
 
     @Test

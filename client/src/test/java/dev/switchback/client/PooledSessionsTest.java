@@ -290,8 +290,8 @@ class PooledSessionsTest extends SqlFixture {
     }
 
     @Test
-    void aPoolSeesWhatItsBorrowersThreadHandsDown() throws SQLException {
-        InheritableThreadLocal<String> tenant = new InheritableThreadLocal<>();
+    void aPoolSeesItsBorrowersThreadLocals() throws SQLException {
+        ThreadLocal<String> tenant = new ThreadLocal<>();
         try (HikariDataSource byTenant = new HikariDataSource() {
             @Override
             public Connection getConnection() throws SQLException {

@@ -1,0 +1,25 @@
+# The wrapper refused `DEFERRABLE`, and lone writes on a read-only connection
+Status: fixed. Row: new. Checks: none
+
+## Who found it
+An independent tester (a model) of the clients.
+
+## How it showed
+`SET TRANSACTION DEFERRABLE` failed with 25001. After `setReadOnly(true)`, a write in auto-commit mode failed with 25006. The plain driver takes both.
+
+## Cause
+Our begin statement is a query, and PostgreSQL refuses `DEFERRABLE` after one, even if it changes nothing. A lone statement runs in a transaction of ours, which the driver began `READ ONLY`.
+
+## Fix
+A lone `SET TRANSACTION` with that word runs in a transaction that is rolled back, and its modes are sent again before the next begin statement.
+For a lone statement on a read-only connection the wrapper sends `BEGIN` itself, so the session's default decides, as it does for the driver.
+
+## Test
+`LikeTheDriverTest.aTransactionCanBeDeferrable` and `readOnlyBindsALoneStatementOnlyIfTheDriverIsToldSo`, which failed without the fix.
+`FollowingTest` showed by such a refusal that read-only follows a handoff. It now does so with auto-commit off.
+
+## Cost
+One more round trip for a lone statement on a read-only connection, and three for `DEFERRABLE`.
+
+## What failed on the way
+Left: `DEFERRABLE` is still refused after another `SET TRANSACTION` has begun the transaction, beside other SQL in one text, and once the driver has been unwrapped.
