@@ -81,6 +81,38 @@ class BypassTest {
                 .containsExactly("8", "3", "1");
     }
 
+    @ParameterizedTest
+    @CsvSource({"jobs, tasks, OLD", "tasks, jobs, NEW"})
+    void norDoesItTakeOneThatATriggerMakes(String loaded, String other, RepairSource source) throws SQLException {
+        rig.database.alter("""
+                CREATE TABLE runs (job integer);
+                CREATE FUNCTION count_try() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+                  UPDATE %1$s SET tries = tries + 1 WHERE id = TG_ARGV[0]::integer; RETURN NULL; END $$;
+                CREATE TRIGGER counted AFTER INSERT ON runs FOR EACH ROW EXECUTE FUNCTION count_try(1);
+                CREATE TRIGGER blames AFTER UPDATE ON %1$s FOR EACH ROW WHEN (NEW.tries = 100) EXECUTE FUNCTION count_try(1);
+                CREATE TRIGGER rounds AFTER UPDATE ON %1$s FOR EACH ROW WHEN (NEW.tries = 50) EXECUTE FUNCTION count_try(2);
+                GRANT ALL ON runs TO PUBLIC""".formatted(other));
+        writePastOurTriggers(loaded, 1);
+
+        List<ThrowingCallable> writes = List.of(
+                () -> rig.database.write("INSERT INTO runs VALUES (1)"),
+                () -> rig.database.write("UPDATE " + other + " SET tries = 100 WHERE id = 2"),
+                () -> rig.database.write("UPDATE " + loaded + " SET tries = 100 WHERE id = 2"),
+                () -> rig.patch("2", "{\"tries\": 100}"),
+                () -> rig.batch(
+                        rig.operation(Operation.Kind.PUT, List.of("2"), "{\"tries\": 100}"),
+                        rig.operation(Operation.Kind.PUT, List.of("3"), "{\"tries\": 1}")));
+        assertThat(writes).allSatisfy(write -> assertThatThrownBy(write).hasMessageContaining("record 1 was written"));
+        // In the middle of its own statement a record differs too, and that is no load.
+        rig.database.write("UPDATE " + other + " SET tries = 50 WHERE id = 2");
+        rig.patch("2", "{\"tries\": 49}");
+        rig.database.write("UPDATE " + other + " SET tries = tries + 1 WHERE id = 2");
+
+        rig.repair(source).database.write("INSERT INTO runs VALUES (1)");
+        assertThat(rig.database.texts("SELECT tries FROM " + loaded + " ORDER BY id"))
+                .containsExactly("8", "51");
+    }
+
     @Test
     void aWriteThatHasWaitedForTheLoadDoesNotReplaceIt() throws Exception {
         try (Connection application = rig.database.connectApplication();

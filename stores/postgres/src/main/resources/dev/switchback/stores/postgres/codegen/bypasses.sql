@@ -58,22 +58,74 @@ BEGIN
   END IF;
 END $switchback$;
 
+-- A statement within another cannot tell a load from what has yet to be mirrored. So it leaves its keys here, for the outer one.
+CREATE TABLE ${code}.unvetted (writer xid8 NOT NULL, keys ${code}.key[] NOT NULL, tables text[] NOT NULL);
+ALTER TABLE ${code}.unvetted REPLICA IDENTITY FULL;
+CREATE INDEX ON ${code}.unvetted (writer);
+
+CREATE FUNCTION ${code}.leave_unvetted(_keys ${code}.key[], _tables text[]) RETURNS void LANGUAGE plpgsql AS $switchback$
+BEGIN
+  INSERT INTO ${code}.unvetted SELECT pg_current_xact_id(), _keys, _tables FROM ${state}.fences WHERE slice = 0 AND open;
+END $switchback$;
+
+-- Volatile, since they are younger than its caller's snapshot.
+CREATE FUNCTION ${code}.take_unvetted() RETURNS SETOF ${code}.unvetted LANGUAGE plpgsql AS $switchback$
+BEGIN
+  RETURN QUERY DELETE FROM ${code}.unvetted WHERE writer = pg_current_xact_id_if_assigned() RETURNING *;
+END $switchback$;
+
+CREATE FUNCTION ${code}.vet_inner_writes(_mark text) RETURNS void LANGUAGE plpgsql STABLE AS $switchback$
+BEGIN
+  PERFORM ${code}.require_no_load_since(_mark);
+  PERFORM ${code}.require_unloaded(keys, tables) FROM ${code}.take_unvetted();
+END $switchback$;
+
+-- A routed write has no outer statement. A cursor keeps the snapshot from before it, and runs only when it is fetched from.
+CREATE FUNCTION ${code}.begin_vetting(_keys ${code}.key[], _tables text[]) RETURNS refcursor LANGUAGE plpgsql AS $switchback$
+DECLARE
+  _mark text := ${code}.bypass_now();
+  _rest refcursor;
+BEGIN
+  PERFORM ${code}.require_unloaded(_keys, _tables);
+  OPEN _rest NO SCROLL FOR SELECT ${code}.vet_inner_writes(_mark);
+  RETURN _rest;
+END $switchback$;
+
+CREATE FUNCTION ${code}.end_vetting(_rest refcursor) RETURNS void LANGUAGE plpgsql AS $switchback$
+DECLARE
+  _ignored record;
+BEGIN
+  IF _rest IS NULL THEN
+    PERFORM ${code}.require_no_load_since(NULL);
+  ELSE
+    FETCH _rest INTO _ignored;
+    CLOSE _rest;
+  END IF;
+END $switchback$;
+
 -- name: was_bypassed
 -- The scan is planned away. What stays is that the plan depends on the tables.
 (${code}.was_bypassed() AND (true OR EXISTS (${scans})))
 
 -- name: vetting
--- It fires after the trigger that mirrors. Being STABLE, it sees both layouts as they were before the statement. Those of a
--- statement within another would differ by what has yet to be mirrored.
+-- It fires after the trigger that mirrors. Being STABLE, it sees both layouts as they were before the statement.
 CREATE FUNCTION ${code}.${function}() RETURNS trigger LANGUAGE plpgsql STABLE SECURITY DEFINER ${pinned} AS $switchback$
 #variable_conflict use_column
 DECLARE
   _keys ${code}.key[];
+  _is_outer boolean;
 BEGIN
-  IF ${code}.is_bypassed() AND pg_trigger_depth() = 1 THEN
-    PERFORM ${code}.require_no_load_since((SELECT mark FROM ${code}.bypass));
+  IF ${code}.is_bypassed() THEN
+    _is_outer := pg_trigger_depth() = 1 OR concat(current_setting(${underWay}, true)) = '';
+    IF _is_outer THEN
+      PERFORM ${code}.vet_inner_writes((SELECT mark FROM ${code}.bypass));
+    END IF;
     FOR _keys IN ${batches} LOOP
-      PERFORM ${code}.require_unloaded(_keys, ${otherTables});
+      IF _is_outer THEN
+        PERFORM ${code}.require_unloaded(_keys, ${otherTables});
+      ELSE
+        PERFORM ${code}.leave_unvetted(_keys, ${otherTables});
+      END IF;
     END LOOP;
   END IF;
   RETURN NULL;
@@ -81,13 +133,12 @@ END $switchback$;
 
 -- name: before_request
   IF ${wasBypassed} THEN
-    _bypass := ${code}.bypass_now();
-    _ignored := ${code}.require_unloaded(${keys}, ${tables});
+    _bypass := ${code}.begin_vetting(${keys}, ${tables});
   END IF;
 
 -- name: after_request
   IF ${wasBypassed} THEN
-    _ignored := ${code}.require_no_load_since(_bypass);
+    _ignored := ${code}.end_vetting(_bypass::refcursor);
   END IF;
 
 -- name: before_arming
