@@ -398,6 +398,34 @@ class AmendTest {
         }
     }
 
+    /** The second release noted only the columns and the rules, as {@code sealed}. */
+    @ParameterizedTest
+    @ValueSource(ints = {2, 3})
+    void norWhereAPlanTakesEveryColumn(int format) throws SQLException {
+        try (Rig rig = new Rig(
+                "CREATE TABLE jobs (id integer PRIMARY KEY, tries integer); INSERT INTO jobs VALUES (1, 0), (2, 0)",
+                Json.MAPPER.readTree("{\"jobs\": [\"id\"]}"))) {
+            rig.adopt().migrate(Fixtures.plan(Json.MAPPER.readTree("""
+                    {"create": "CREATE TABLE tasks (id integer PRIMARY KEY, tries integer)", "tables": {"tasks": {"record_key": ["id"]}},
+                     "record": "SELECT t.* FROM tasks t WHERE t::text <> ')'"}""")));
+            String asTheSecondRelease = Names.of(Fixtures.DATASET).scope().fill("""
+                    COMMENT ON SCHEMA ${code} IS '{"format": 2}'; ALTER TABLE ${code}.agreed RENAME TO noted_facts;
+                    CREATE VIEW ${code}.sealed AS SELECT holder AS relation, kind, name FROM ${code}.noted_facts;""");
+            rig.database.alter((format == 2 ? asTheSecondRelease : AS_THE_THIRD_RELEASE) + """
+                    ALTER TABLE jobs ADD note text NOT NULL DEFAULT '', ADD CONSTRAINT few CHECK (tries < 99);
+                    ALTER TABLE tasks ADD note text NOT NULL DEFAULT ''; UPDATE tasks SET note = 'kept' WHERE id = 1""");
+
+            assertThat(formatOf(rig.refit().database)).isEqualTo(Stamp.FORMAT);
+
+            assertThat(rig.mirror().faults().toString()).contains("jobs gained the column note", "tasks gained", "few");
+            assertThat(rig.put("1", "{\"tries\": 5}").record()).isEqualTo("{\"id\":1,\"tries\":5}");
+            rig.database.write("UPDATE tasks SET tries = 6 WHERE id = 1");
+            assertThat(rig.database.texts(
+                            "SELECT concat(j.tries, t.note) FROM jobs j JOIN tasks t USING (id) WHERE id = 1"))
+                    .containsExactly("6kept");
+        }
+    }
+
     @Test
     void butItWaitsWhereAColumnWasRenamed() throws SQLException {
         try (Rig rig = replacingBoxes()) {

@@ -34,9 +34,10 @@ public record Resolver(
 
     /** {@code record} gives the record's fields where they are another layout's; otherwise this layout defines them. */
     public Mapping resolve(Layout layout, @Nullable List<Column> record) {
-        List<Doomed> unseen = UnseenColumns.in(session);
-        List<Found> found =
-                layout.tables().stream().map(spec -> find(spec, unseen)).toList();
+        UnseenColumns unseen = UnseenColumns.in(session);
+        List<Found> found = layout.tables().stream()
+                .map(spec -> find(spec, unseen.columns()))
+                .toList();
         Keys.useOwnOperators(
                 session, names, found.stream().map(each -> each.table().name()).toList());
         Found root = found.stream()
@@ -57,7 +58,7 @@ public record Resolver(
                                         + " in its record_key; a new table may leave out its partition columns if it has no rows query"
                                 : "give " + found.getFirst().table().shortName() + " a primary key on its record_key"));
         List<Found> whole = leftOut(layout, found, root);
-        String query = recordQuery(layout, whole, root);
+        String query = unseen.queryOf(layout).orElseGet(() -> recordQuery(layout, whole, root));
         List<Column> fields = new Probe(session, names, "record", query).columns();
         List<MappedTable> tables = found.stream()
                 .map(each -> map(each, record == null ? fields : record))

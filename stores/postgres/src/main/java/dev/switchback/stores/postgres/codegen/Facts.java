@@ -66,6 +66,8 @@ public record Facts(Blueprint blueprint) {
     public static void inherit(Session session, CodeSwap code) {
         if (session.hasRelation(code.oldCode() + ".agreed")) {
             session.execute(withKinds(code.names().scope()).render("codegen/facts#inherit"));
+        } else if (session.hasRelation(code.oldCode() + ".sealed")) {
+            session.execute(code.names().scope().render("codegen/facts#inherit_sealed"));
         }
     }
 

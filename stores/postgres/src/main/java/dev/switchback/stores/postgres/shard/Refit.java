@@ -4,7 +4,6 @@ import dev.switchback.protocol.ProblemException;
 import dev.switchback.protocol.spec.Amendment;
 import dev.switchback.protocol.spec.Layout;
 import dev.switchback.stores.api.LockAttempt;
-import dev.switchback.stores.postgres.catalog.Doomed;
 import dev.switchback.stores.postgres.catalog.Keys;
 import dev.switchback.stores.postgres.catalog.Table;
 import dev.switchback.stores.postgres.catalog.Table.Column;
@@ -110,11 +109,11 @@ public record Refit(
         if (!amending
                 && session.isTrue(site.names().scope().render("codegen/amend#shape_changed"))
                 && !isRespelled(session)) {
-            Optional<List<Doomed>> added = new Unamended(session, site.names(), old, next).addedColumns();
+            Optional<UnseenColumns> added = new Unamended(session, site.names(), old, next).addedColumns();
             if (added.isEmpty()) {
                 return;
             }
-            UnseenColumns.set(session, added.get());
+            added.get().set(session);
         }
         Blueprint blueprint = blueprint(session, installed);
         Changes.Found changes = amending ? covered(new Changes(session, site.names()).found(), blueprint) : null;

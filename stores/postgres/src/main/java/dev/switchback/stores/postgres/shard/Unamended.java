@@ -3,6 +3,7 @@ package dev.switchback.stores.postgres.shard;
 import dev.switchback.protocol.spec.Layout;
 import dev.switchback.stores.postgres.catalog.Doomed;
 import dev.switchback.stores.postgres.catalog.SqlText;
+import dev.switchback.stores.postgres.catalog.UnseenColumns;
 import dev.switchback.stores.postgres.codegen.Changes;
 import dev.switchback.stores.postgres.codegen.Facts;
 import dev.switchback.stores.postgres.jdbc.Session;
@@ -11,7 +12,9 @@ import dev.switchback.stores.postgres.sql.Names;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -26,24 +29,49 @@ public record Unamended(Session session, Names names, Layout old, Layout next) {
     }
 
     /** Empty if the tables have changed in a way that new functions could not leave out. */
-    Optional<List<Doomed>> addedColumns() {
-        if (!Facts.areKept(session, names) || session.isTrue(names.scope().render("shard/changes#alter_the_mapping"))) {
+    Optional<UnseenColumns> addedColumns() {
+        Changes changes = new Changes(session, names);
+        String altered = Facts.areKept(session, names) ? "alter_the_mapping" : "alter_the_sealed_mapping";
+        if (!changes.areKnown() || session.isTrue(names.scope().render("shard/changes#" + altered))) {
             return Optional.empty();
         }
-        List<Doomed> added = new Changes(session, names)
-                .found().columns().stream()
-                        .map(column -> new Doomed(column.relation(), column.now()))
-                        .toList();
-        return added.stream().anyMatch(this::couldBeRead) ? Optional.empty() : Optional.of(added);
+        List<Doomed> added = changes.found().columns().stream()
+                .map(column -> new Doomed(column.relation(), column.now()))
+                .toList();
+        if (added.stream().anyMatch(this::isNamed)) {
+            return Optional.empty();
+        }
+        return Optional.of(new UnseenColumns(
+                added,
+                Stream.of(old, next)
+                        .filter(layout -> !added.isEmpty() && takesEveryColumn(layout))
+                        .collect(Collectors.toMap(layout -> layout.id().value(), this::asUnderstood))));
     }
 
-    /** The earlier functions have a plan's SQL as it was understood before the column came. */
-    private boolean couldBeRead(Doomed column) {
+    /** The plan's SQL may be ambiguous by now. */
+    private boolean isNamed(Doomed column) {
         return Stream.of(old, next)
-                .anyMatch(layout -> TAKES_EVERY_COLUMN
-                                .matcher(Objects.toString(layout.record(), ""))
-                                .find()
-                        || SqlText.mentions(Facts.sqlOf(layout)).stream()
-                                .anyMatch(mention -> mention.name().equals(column.column())));
+                .flatMap(layout -> SqlText.mentions(Objects.toString(layout.record(), "")).stream())
+                .anyMatch(mention -> mention.name().equals(column.column()));
+    }
+
+    private static boolean takesEveryColumn(Layout layout) {
+        return TAKES_EVERY_COLUMN.matcher(Objects.toString(layout.record(), "")).find();
+    }
+
+    /** Each release's view of a layout ends with the layout's query in parentheses, and the server prints that with its columns named. */
+    private String asUnderstood(Layout layout) {
+        String view = session.texts(
+                        names.scope().render("shard/changes#view_of_layout"),
+                        layout.id().equals(old.id()) ? "old" : "new")
+                .getFirst();
+        List<MatchResult> lexemes = SqlText.statements(view).getFirst();
+        int last = lexemes.stream().map(MatchResult::group).toList().lastIndexOf(")");
+        int first = last;
+        for (int depth = 1; depth > 0; ) {
+            String lexeme = lexemes.get(--first).group();
+            depth += lexeme.equals(")") ? 1 : lexeme.equals("(") ? -1 : 0;
+        }
+        return view.substring(lexemes.get(first).end(), lexemes.get(last).start());
     }
 }

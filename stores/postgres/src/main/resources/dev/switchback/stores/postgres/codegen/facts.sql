@@ -255,6 +255,11 @@ WHERE kind NOT IN ('column', 'blind spots') AND NOT EXISTS (SELECT FROM ${code}.
   AND NOT (kind = 'setting of' AND name LIKE '%: pg\_attver');
 INSERT INTO ${code}.carried TABLE ${oldCode}.carried;
 
+-- name: inherit_sealed
+-- From functions of format 2, which know only which rules were added. A new column's NOT NULL goes with the column.
+DELETE FROM ${code}.agreed WHERE (holder, kind, name) IN (TABLE ${oldCode}.added_rules)
+  AND (kind <> 'NOT NULL on' OR (holder, name) IN (SELECT relation, name FROM ${oldCode}.sealed WHERE kind = 'column'));
+
 -- name: matters_alone
 -- The generated functions have the defaults and the order of a further table's rows in their text.
 kind IN (${ofAColumn}) OR kind = 'constraint' AND concat(was, now) LIKE '%PRIMARY KEY%' AND holder = root

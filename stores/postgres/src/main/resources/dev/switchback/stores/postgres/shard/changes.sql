@@ -59,6 +59,16 @@ SELECT EXISTS (SELECT FROM ${code}.changed_columns WHERE was IS NOT NULL)
                   OR holder = root AND (kind = 'constraint' AND concat(was, now) LIKE '%PRIMARY KEY%' OR was LIKE '%UNIQUE%' OR kind = 'NOT NULL on' AND now IS NULL
                                         AND NOT EXISTS (SELECT FROM pg_index WHERE indrelid = to_regclass(holder) AND indisprimary)))
 
+-- name: alter_the_sealed_mapping
+-- The same for functions of format 2. They note only columns and added rules, so a change that is neither cannot be told.
+SELECT EXISTS (SELECT FROM ${code}.changed_columns WHERE was IS NOT NULL)
+    OR EXISTS (SELECT FROM ${code}.added_rules JOIN pg_constraint ON (conrelid, conname, contype) = (to_regclass(relation), name, 'p'))
+    OR NOT EXISTS (SELECT FROM ${code}.changed_columns UNION ALL SELECT FROM ${code}.added_rules)
+
+-- name: view_of_layout
+-- Each store of a move has only its own layout, as the old one.
+SELECT pg_get_viewdef(coalesce(to_regclass(${codeName} || '.migration_in_progress_' || ?), to_regclass(${codeName} || '.migration_in_progress_old')))
+
 -- name: only_gained_partitions
 SELECT bool_and(kind = 'partition' AND was IS NULL) IS TRUE FROM ${code}.redefined WHERE unsettled
 
