@@ -248,12 +248,15 @@ final class Rig implements AutoCloseable {
         return order(Stage.ACTIVE, MigrationOrders.Stage.MIRRORING, next);
     }
 
-    /** What an agent does when a look says that the tables have changed. A rewrite needs {@link #readmit}. */
+    /** What an agent does when a look says that the tables have changed, with the readmit for other fields. A rewrite needs {@link #readmit} first. */
     void follow() {
         Look look = shard.look(orders).orElseThrow();
         assertThat(look.outdated()).isTrue();
         assertThat(look.facts().admitted()).as("admitted").isTrue();
         shard.apply(orders, PATIENT);
+        if (!lookUnder(orders).admitted()) {
+            readmit();
+        }
     }
 
     DatasetOrders orders() {

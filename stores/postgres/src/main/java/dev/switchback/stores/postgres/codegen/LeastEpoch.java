@@ -1,14 +1,17 @@
 package dev.switchback.stores.postgres.codegen;
 
 import dev.switchback.protocol.spec.Layout;
+import dev.switchback.protocol.spec.TableSpec;
+import dev.switchback.stores.postgres.catalog.Table;
 import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.model.Move;
 import dev.switchback.stores.postgres.sql.Names;
 import dev.switchback.stores.postgres.sql.Scope;
 import dev.switchback.stores.postgres.sql.Sql;
 import java.util.List;
+import java.util.stream.Stream;
 
-/** Fills in least_epoch.sql, which gives every record a new version after a statement that has changed them past our triggers. */
+/** Fills in least_epoch.sql and forms.sql, which give every record a new version after a statement that has changed them past our triggers. */
 public record LeastEpoch(Blueprint blueprint) {
     private static final String TEMPLATES = "codegen/least_epoch#";
 
@@ -21,7 +24,12 @@ public record LeastEpoch(Blueprint blueprint) {
 
     String functions() {
         List<String> watched = blueprint.next() == null ? blueprint.tableNames() : List.of();
-        return blueprint.scope().with("watched", Sql.textArray(watched)).render(TEMPLATES + "functions");
+        Scope base = blueprint.scope();
+        Scope scope = base.with("watched", Sql.textArray(watched))
+                .with("formOfType", base.render("codegen/forms#of_type"))
+                .with("showsOtherwise", base.render("codegen/forms#shows_otherwise"))
+                .with("formsHome", base.render("codegen/forms#home"));
+        return scope.render("codegen/forms#functions") + "\n" + scope.render(TEMPLATES + "functions");
     }
 
     /** An expression. */
@@ -39,9 +47,25 @@ public record LeastEpoch(Blueprint blueprint) {
         Move move = blueprint.move();
         Scope scope = blueprint.scope();
         return next == null
-                ? scope.render(TEMPLATES + "with_one_layout")
+                ? scope.with("fieldNames", Sql.textArray(Table.names(fields())))
+                        .with(
+                                "fieldTypes",
+                                Sql.textArray(fields().stream()
+                                        .map(Table.Column::baseType)
+                                        .toList()))
+                        .render(TEMPLATES + "with_one_layout")
                 : scope.with("layout", next.id())
                         .with("designed", move == null ? 0 : move.transplant().leastEpoch())
                         .render(TEMPLATES + "with_two_layouts");
+    }
+
+    /** The record's, and those of the elements of its further tables' arrays. */
+    private List<Table.Column> fields() {
+        return Stream.concat(
+                        blueprint.old().fields().stream(),
+                        blueprint.old().tables().stream()
+                                .filter(table -> table.source() == TableSpec.Source.ARRAY)
+                                .flatMap(table -> table.table().columns().stream()))
+                .toList();
     }
 }

@@ -1,6 +1,6 @@
--- TRUNCATE, and an ALTER TABLE that computes a column anew, change records and name none. Raising each one's version would take longer
--- than they do. So the shard asks for a fresh epoch, as after a restart, and from then on shows no version with an earlier one.
--- This is only for a dataset with one layout: a migration refuses both statements.
+-- TRUNCATE, an ALTER TABLE that computes a column anew, and the statements of forms.sql change records and name none. Raising each one's
+-- version would take longer than they do. So the shard asks for a fresh epoch, as after a restart, and from then on shows no version
+-- with an earlier one. This is only for a dataset with one layout: a migration refuses the first two.
 
 -- name: functions
 -- These are stored, but are made here so that a shard of an earlier release gets them with its next functions.
@@ -40,6 +40,11 @@ BEGIN
     ON CONFLICT (relation, name) DO UPDATE
     SET (place, altered_by, files, home, definition, lazy) = (excluded.place, excluded.altered_by, excluded.files, excluded.home, excluded.definition, excluded.lazy))
   INSERT INTO ${state}.overhauls SELECT FROM altered WHERE has_new_values LIMIT 1;
+  IF FOUND THEN
+    -- One epoch will do for a rewrite and its new types.
+    DELETE FROM ${state}.forms WHERE kind = 'field types';
+  END IF;
+  PERFORM ${code}.note_forms();
 END $switchback$;
 
 -- Several agents may call it at once, and take turns.
@@ -64,12 +69,29 @@ END $switchback$;
 CREATE FUNCTION ${code}.least_epoch_now() RETURNS bigint LANGUAGE plpgsql AS $switchback$
 DECLARE
   _epoch bigint := (SELECT epoch FROM ${state}.least_epoch
-                    WHERE NOT EXISTS (SELECT FROM ${state}.overhauls) AND NOT EXISTS (SELECT FROM ${code}.altered_columns WHERE has_new_values));
+                    WHERE NOT EXISTS (SELECT FROM ${state}.overhauls) AND NOT EXISTS (SELECT FROM ${code}.altered_columns WHERE has_new_values)
+                      AND NOT EXISTS (SELECT FROM ${code}.altered_forms WHERE changes_records));
 BEGIN
-  IF _epoch IS NULL THEN
-    RAISE SQLSTATE 'SB503' USING MESSAGE = 'a table was truncated or rewritten, and the shard waits for the controllers to readmit it';
-  END IF;
-  RETURN _epoch;
+  RETURN coalesce(_epoch, ${code}.await_epoch());
+END $switchback$;
+
+CREATE FUNCTION ${code}.await_epoch() RETURNS bigint LANGUAGE plpgsql AS $switchback$
+BEGIN
+  RAISE SQLSTATE 'SB503' USING MESSAGE = 'a table or a type was truncated, rewritten or altered, and the shard waits for the controllers to readmit it';
+END $switchback$;
+
+-- A change to a type has no statement planned again, and a partition's rows may be noticed after its plans were made. So
+-- a dataset that has either asks in each statement too.
+CREATE FUNCTION ${code}.has_forms() RETURNS boolean LANGUAGE plpgsql IMMUTABLE AS $switchback$
+BEGIN
+  RETURN EXISTS (SELECT FROM ${state}.forms WHERE id <> 0);
+END $switchback$;
+
+CREATE FUNCTION ${code}.least_epoch_of_forms() RETURNS bigint LANGUAGE plpgsql STABLE AS $switchback$
+BEGIN
+  RETURN coalesce((SELECT epoch FROM ${state}.least_epoch WHERE NOT EXISTS (SELECT FROM ${state}.overhauls) AND NOT EXISTS (
+                     SELECT FROM ${state}.forms was, LATERAL (SELECT ${formOfType} AS form OFFSET 0) now
+                     WHERE kind = 'type' AND home = ${formsHome} AND now.form <> '{}' AND ${showsOtherwise})), ${code}.await_epoch());
 END $switchback$;
 
 -- IMMUTABLE has this asked only when its caller is planned. Each such statement has that planned again, which fails until the epoch has come.
@@ -92,22 +114,27 @@ END $switchback$;
 
 -- name: shown
 -- The epoch of the version v, as clients see it. The scan is planned away. What stays is that the plan depends on the tables.
-greatest(coalesce(nullif(v.epoch, 0), ${firstEpoch}), CASE WHEN true OR EXISTS (${scans}) THEN ${code}.least_epoch() END)
+greatest(coalesce(nullif(v.epoch, 0), ${firstEpoch}), CASE WHEN true OR EXISTS (${scans}) THEN ${code}.least_epoch() END,
+         CASE WHEN ${code}.has_forms() THEN (SELECT ${code}.least_epoch_of_forms()) END)
 
 -- name: due
-EXISTS (SELECT FROM ${code}.altered_columns) OR EXISTS (SELECT FROM ${state}.overhauls, ${state}.boot WHERE admitted)
+EXISTS (SELECT FROM ${code}.altered_columns) OR EXISTS (SELECT FROM ${code}.altered_forms)
+  OR EXISTS (SELECT FROM ${state}.overhauls, ${state}.boot WHERE admitted)
 
 -- name: with_one_layout
-SELECT ${code}.note_columns();
+SELECT ${code}.note_columns(), ${code}.note_record(${fieldNames}, ${fieldTypes});
 
 -- name: with_two_layouts
 -- The new layout's epoch is as fresh as a readmit's. Both stores of a move must show the same versions, so each takes the design's.
 DO $switchback$ BEGIN
-  IF to_regproc(${oldCodeName} || '.note_columns') IS NOT NULL THEN
-    PERFORM ${oldCode}.note_columns();
+  -- By the views, since the earlier functions' text now names the new ones.
+  IF to_regclass(${oldCodeName} || '.altered_forms') IS NOT NULL THEN
+    INSERT INTO ${state}.overhauls
+    SELECT WHERE EXISTS (SELECT FROM ${oldCode}.altered_columns WHERE has_new_values) OR EXISTS (SELECT FROM ${oldCode}.altered_forms WHERE changes_records);
   END IF;
   PERFORM ${code}.raise_least_epoch(${layout});
   DELETE FROM ${state}.columns;
+  DELETE FROM ${state}.forms;
   UPDATE ${state}.least_epoch SET epoch = ${designed} WHERE epoch < ${designed};
 END $switchback$;
 

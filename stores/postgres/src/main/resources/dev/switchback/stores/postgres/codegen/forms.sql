@@ -1,0 +1,73 @@
+-- What decides how a dataset's records read, other than its rows: their fields, the labels and members of its types, and the
+-- partitions of its tables. least_epoch.sql gives new versions after a change to one.
+
+-- name: functions
+-- This is stored, but is made here so that a shard of an earlier release gets it with its next functions.
+CREATE TABLE IF NOT EXISTS ${state}.forms (
+  kind text,            -- type, table (a partitioned one), partition, field names or field types
+  id oid,               -- 0 for the last two
+  form text[] NOT NULL,
+  home oid,             -- in the rows of a restored dump it is not this table, and id means nothing
+  PRIMARY KEY (kind, id));
+
+CREATE VIEW ${code}.altered_forms AS
+  WITH RECURSIVE tree(top, id, joined_by) AS (
+    SELECT to_regclass(name)::oid, to_regclass(name)::oid, NULL::text FROM unnest(${watched}) name
+    UNION ALL SELECT top, inhrelid, i.xmin::text FROM tree JOIN pg_inherits i ON inhparent = id),
+  used(id) AS (
+    SELECT atttypid FROM tree JOIN pg_attribute ON attrelid = id AND id = top AND attnum > 0 AND atttypid >= 16384
+    UNION
+    SELECT inner_id FROM used, LATERAL (SELECT typbasetype, typelem, typrelid FROM pg_type WHERE oid = id OFFSET 0) t, LATERAL (
+      SELECT unnest(ARRAY[typbasetype, typelem] || ARRAY(SELECT atttypid FROM pg_attribute WHERE attrelid = typrelid AND attnum > 0))) i(inner_id)
+    WHERE inner_id >= 16384),
+  now(kind, id, form) AS (
+    SELECT 'type', id, ${formOfType} FROM used
+    UNION ALL SELECT 'table', id, ARRAY[top::text] FROM tree WHERE id = top AND (SELECT relkind FROM pg_class WHERE oid = id) = 'p'
+    UNION ALL SELECT 'partition', id, ARRAY[top::text, joined_by] FROM tree WHERE id <> top)
+  SELECT kind, id, now.form, (CASE
+    WHEN was.home <> ${formsHome} THEN false
+    WHEN kind = 'type' THEN ${showsOtherwise}
+    WHEN kind = 'table' THEN false
+    -- The root's records have gone with it, and need no version.
+    WHEN now.form IS NULL THEN was.form[1]::oid IS DISTINCT FROM to_regclass(${rootName})::oid
+    WHEN was.form IS NOT NULL THEN true
+    -- A partition that was made as one has had our row trigger from its first moment.
+    WHEN (SELECT t.xmin::text FROM pg_class c JOIN pg_type t ON t.oid = c.reltype WHERE c.oid = id) = now.form[2] THEN false
+    WHEN EXISTS (SELECT FROM ${state}.forms f WHERE (f.kind, f.id, f.home) = ('table', now.form[1]::oid, ${formsHome}))
+      THEN pg_relation_filenode(id) IS NULL OR pg_relation_size(id) > 0 END) IS TRUE AS changes_records
+  FROM (SELECT * FROM now WHERE form <> '{}') now FULL JOIN (SELECT * FROM ${state}.forms WHERE id <> 0) was USING (kind, id)
+  WHERE (was.form, was.home) IS DISTINCT FROM (now.form, ${formsHome});
+
+CREATE FUNCTION ${code}.note_forms() RETURNS void LANGUAGE plpgsql AS $switchback$
+BEGIN
+  WITH altered AS MATERIALIZED (TABLE ${code}.altered_forms),
+  gone AS (DELETE FROM ${state}.forms WHERE (kind, id) IN (SELECT kind, id FROM altered WHERE form IS NULL)),
+  noted AS (
+    INSERT INTO ${state}.forms SELECT kind, id, form, ${formsHome} FROM altered WHERE form IS NOT NULL ORDER BY 1, 2
+    ON CONFLICT (kind, id) DO UPDATE SET form = excluded.form, home = excluded.home)
+  INSERT INTO ${state}.overhauls SELECT FROM altered WHERE changes_records LIMIT 1;
+END $switchback$;
+
+-- Records get other fields with the functions, and not with the statement. A user's type is left out, since its name may change
+-- and a dump gives it another id. text and varchar show the same.
+CREATE FUNCTION ${code}.note_record(_names text[], _types text[]) RETURNS void LANGUAGE plpgsql AS $switchback$
+BEGIN
+  WITH now(kind, form) AS (VALUES ('field names', _names), ('field types', ARRAY(
+    SELECT CASE WHEN id = 'varchar'::regtype THEN 'text'::regtype::oid WHEN id < 16384 THEN id END::text
+    FROM unnest(_types) type, LATERAL (SELECT to_regtype(type)::oid) t(id)))),
+  noted AS (INSERT INTO ${state}.forms SELECT kind, 0, form FROM now ON CONFLICT (kind, id) DO UPDATE SET form = excluded.form)
+  INSERT INTO ${state}.overhauls SELECT FROM now JOIN ${state}.forms was USING (kind) WHERE was.form <> now.form LIMIT 1;
+END $switchback$;
+
+-- name: of_type
+-- Of the type id: each label of an enum, or a composite's members as one element. Empty for any other.
+(ARRAY(SELECT e.oid || ' ' || enumlabel::text COLLATE "default" FROM pg_enum e WHERE enumtypid = id ORDER BY enumsortorder)
+ || ARRAY(SELECT string_agg(attnum || ' ' || attname::text COLLATE "default", ',' ORDER BY attnum) FROM pg_attribute
+          WHERE attrelid = (SELECT typrelid FROM pg_type WHERE oid = id) AND attnum > 0 AND NOT attisdropped HAVING count(*) > 0))
+
+-- name: shows_otherwise
+-- An added label is in no record yet.
+CASE WHEN was.form <> now.form THEN NOT was.form <@ now.form END
+
+-- name: home
+(${stateName} || '.forms')::regclass::oid
