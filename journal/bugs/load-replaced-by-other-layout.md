@@ -6,6 +6,7 @@ It was left over from [the advised repair](repair-takes-stale-side.md).
 
 ## How it showed
 After cutover, a load ran on one layout with its triggers disabled. The next `UPDATE` of that record in the other layout, or a PUT, put the earlier values back. Nothing was saved, and verification then passed.
+After the first fix, a write that a trigger made still did so.
 
 ## Cause
 The mirror makes one layout equal to the other. After the write it cannot tell the writer's change from an earlier difference.
@@ -15,16 +16,24 @@ While a table's triggers have been touched since the last clean verdict, each wr
 the repair. A routed write compares first. For plain SQL a `STABLE` trigger does, which has the statement's own snapshot. It fires after the mirror, so it also notices a load that the
 mirror has waited for, and fails that statement with `40001`. Whether there is anything to ask is settled when the trigger is planned.
 
+The snapshot of a statement within another has the outer one's unmirrored work, which looks like a load. So such a statement leaves its keys in the table `unvetted`, and the outer one's trigger compares them.
+Where the outer statement is on some other table, nothing is unmirrored, and the inner one compares its own. A routed write has no such trigger. It opens a cursor before it writes and fetches from it afterwards,
+so the comparison runs last, in the earlier snapshot.
+
 ## Test
 `BypassTest.aLoadedRecordTakesNoWriteThroughTheOtherLayoutUntilItIsRepaired` and `aWriteThatHasWaitedForTheLoadDoesNotReplaceIt`. All three cases failed before.
+`norDoesItTakeOneThatATriggerMakes` has a trigger on another table, on the written layout and on the mirrored one, a PATCH and a batch. All five went through before.
 
 ## Cost
-One more trigger call for each statement once the copy has ended. After a load or a restored dump, one comparison for each written record until the next clean verdict. Not measured.
+One more trigger call for each statement once the copy has ended. After a load or a restored dump, one comparison for each written record until the next clean verdict, and a row written and deleted for each
+statement within another. Not measured.
 
 ## What failed on the way
 Saving the rows before each overwrite was considered: it would have buried the few that matter among all that were written, and still lost the update.
 
-Not covered: a write that a trigger makes, since its snapshot has the outer statement's unmirrored work; triggers that were off on a partition alone; and a row that is loaded
-in the moment between a statement's snapshot and its mirror, while the triggers stay off.
-
 The trigger that looks for such a load is STABLE, and so was given the guard against rewrites. Plain SQL that had waited for a rewrite then got `40001`. `RewriteTest` caught it, and the trigger now names no table itself.
+
+Not covered, by the code:
+- Triggers that were off on a partition alone.
+- A row that is loaded in the moment between a statement's snapshot and its mirror, while the triggers stay off.
+- Another record that a trigger writes when a repair, or the mirror of a postponed record at commit, sets it off. A refusal there could keep the repair from ending.

@@ -1,5 +1,5 @@
-# A swap of unique values is undone while the old table has an added column
-Status: open. Checks: `operator-upgrade-refuses-swap`
+# A swap of unique values was undone while the old table had an added column
+Status: fixed. Checks: `operator-upgrade-refuses-swap`
 
 ## Who found it
 An independent tester (a model), of the operator's tools.
@@ -9,19 +9,17 @@ After a move's cutover under 06b7e546, the old table gained a column, and the no
 was then undone with 23000. Nothing was lost.
 
 ## Cause
-The column, and not the upgrade. The check makes its first swap before it adds the column. With the same steps and no upgrade, 06b7e546 gave the same 23000 (one run, PostgreSQL 15.18).
-
 That release lands a swap by deleting the rows and storing them again. `may_replace` forbids this once the table has changed, since the added column's values would go.
-This release lands it in steps, but the old store keeps the earlier functions until `amend`: they have no note of the tables from which new ones could leave the column out.
+With the same steps and no upgrade, it gave the same 23000. This release lands a swap in steps, but the old store kept the earlier functions until `amend`.
 
 ## Fix
-None. By the code, `amend` ends it; that was not run.
+[The upgrade no longer waits](upgrade-waited-for-amend.md), since 2fcc0241.
 
 ## Test
-None.
+`AmendTest.norDoesItInAMove`. The check fails at the commit before 2fcc0241, and passes at ca330954, where the old store has format 4 (one run each, PostgreSQL 15.18).
 
 ## Cost
-Until then such a transaction fails, as it did before the upgrade.
+None of its own.
 
 ## What failed on the way
-Nothing was tried. Allowing the replacement would lose the column's values.
+The bug stayed on the open list after that fix, so its check's passes were counted as unexpected.

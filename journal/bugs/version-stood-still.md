@@ -30,4 +30,4 @@ other store, which compare it with the stored one.
 A tester of the fix found that the first `VACUUM FULL` after any `ADD COLUMN ... DEFAULT` was taken for a rewrite, and so needed the controllers. It alters the column's catalog row, as a retype
 to the same type does. Only a retype makes the default anew, which tells them apart while there is one (`theFirstRewriteAfterAColumnCameWithADefault...`).
 
-Adding, dropping or renaming a field still changes no version. Nor does detaching a further table's partition.
+Changes that need no rewrite [came later](versions-stand-still-without-rewrite.md).
