@@ -211,11 +211,9 @@ public final class PostgresDriver implements StoreDriver {
         return new NewStoreCheck(inspector(request.dataset(), request.move().store()), request);
     }
 
-    private void requireFitNewShard(DatasetOrders dataset, int link) {
-        Link ends = dataset.slicing().link(link);
-        newStoreCheck(Inspection.OfReattach.of(
-                        dataset.name(), dataset.store(), Objects.requireNonNull(dataset.migration())))
-                .ofLink(ends.from(), ends.to());
+    private NewStoreCheck newStoreCheck(DatasetOrders dataset) {
+        return newStoreCheck(
+                Inspection.OfReattach.of(dataset.name(), dataset.store(), Objects.requireNonNull(dataset.migration())));
     }
 
     @Override
@@ -278,11 +276,13 @@ public final class PostgresDriver implements StoreDriver {
                         move.shard(),
                         move.layout().id());
         Slicing own = old ? dataset.slicing().towards(null) : move.design().slicing();
+        Link ends = dataset.slicing().link(link);
         return new PostgresSide(
                 new Site(server, Names.of(dataset.name()), own, move.shard()),
                 move,
                 link,
-                later -> requireFitNewShard(later, link));
+                later -> newStoreCheck(later).ofLink(ends.from(), ends.to()),
+                later -> newStoreCheck(later).ofOrder(ends.from(), ends.to()));
     }
 
     @Override

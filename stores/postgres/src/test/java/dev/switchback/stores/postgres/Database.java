@@ -1,5 +1,6 @@
 package dev.switchback.stores.postgres;
 
+import dev.switchback.fleet.LoneDump;
 import dev.switchback.fleet.LoneServer;
 import dev.switchback.stores.postgres.sql.Names;
 import dev.switchback.stores.postgres.sql.Sql;
@@ -116,6 +117,24 @@ final class Database implements AutoCloseable {
         };
     }
 
+    /** A real dump, already restored into a database with these options of CREATE DATABASE. */
+    Backup dumpFor(String options) throws Exception {
+        try (Database copy = new Database(server, "", options)) {
+            LoneDump.copy(url(), copy.url(), LoneDump.Format.CUSTOM);
+            return firstSql -> takeOver(copy.name, firstSql);
+        }
+    }
+
+    /** Has a copy take its name. The result gives the name back to this very database, with no restart. */
+    Backup setAside() throws SQLException {
+        String aside = "aside_" + COUNT.incrementAndGet();
+        whileClosed(
+                "ALTER DATABASE %s RENAME TO %s".formatted(name, aside),
+                "CREATE DATABASE %s TEMPLATE %s OWNER %s".formatted(name, aside, server.owner()));
+        asSuperuser(server, "ALTER DATABASE " + aside + " ALLOW_CONNECTIONS true");
+        return firstSql -> takeOver(aside, firstSql);
+    }
+
     /** Puts an empty database in its place. The options are those of CREATE DATABASE. */
     void replace(String options) throws SQLException {
         String empty = "empty_" + COUNT.incrementAndGet();
@@ -156,11 +175,13 @@ final class Database implements AutoCloseable {
         }
     }
 
-    private void whileClosed(String sql) throws SQLException {
+    private void whileClosed(String... statements) throws SQLException {
         close();
         asSuperuser(server, "ALTER DATABASE " + name + " ALLOW_CONNECTIONS false");
         asSuperuser(server, "SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE datname = '" + name + "'");
-        asSuperuser(server, sql);
+        for (String sql : statements) {
+            asSuperuser(server, sql);
+        }
         asSuperuser(server, "ALTER DATABASE " + name + " ALLOW_CONNECTIONS true");
         owner = connect(server, name, server.owner(), server.ownerPassword());
         application = connectApplication();

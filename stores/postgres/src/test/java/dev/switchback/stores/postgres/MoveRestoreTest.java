@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.switchback.protocol.Json;
 import dev.switchback.protocol.data.Operation.Kind;
+import dev.switchback.protocol.orders.ShardFacts;
 import dev.switchback.protocol.spec.Placement;
 import dev.switchback.stores.api.Journal;
 import dev.switchback.stores.api.Ranges;
@@ -281,6 +282,43 @@ class MoveRestoreTest {
         rig.restore(dump);
 
         assertBoth("(1,1)", "(2,0)", "(3,0)", "(4,0)");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, true", "true, false", "false, true", "false, false"})
+    void aDatabaseThatIsPutBackInALaterOnesPlaceIsReadmitted(boolean isOld, boolean cutOver) throws SQLException {
+        rig.start().fill();
+        Database.Backup first = (isOld ? rig.old : next).setAside();
+        rig.readmit().awaitRoutes().verify();
+        Rig.served((cutOver ? rig.cutOver() : rig).send(Kind.PATCH, "1", "{\"tries\": 1}"));
+
+        rig.restore(first);
+
+        assertBoth("(1,1)", "(2,0)", "(3,0)", "(4,0)");
+    }
+
+    @Test
+    void aDatabaseFromBeforeTheMoveThatIsPutBackIsReadmitted() throws SQLException {
+        Database.Backup first = rig.old.setAside();
+        rig.readmitAlone().awaitFacts(ShardFacts::admitted).start().fill();
+        Rig.served(rig.send(Kind.PATCH, "1", "{\"tries\": 1}"));
+
+        rig.restore(first);
+
+        assertBoth("(1,1)", "(2,0)", "(3,0)", "(4,0)");
+    }
+
+    @Test
+    void whatSqlWroteInADatabaseThatWasPutBackIsKeptOrNamed() throws SQLException {
+        rig.start().fill();
+        Database.Backup first = rig.old.setAside();
+        rig.readmit().awaitRoutes();
+        Rig.served(rig.send(Kind.PATCH, "1", "{\"tries\": 1}"));
+
+        rig.restore(first.writtenAtOnce("UPDATE jobs SET tries = 7 WHERE id < 3"));
+
+        assertThat(next.texts(ROWS)).containsExactly("(1,1)", "(2,7)", "(3,0)", "(4,0)");
+        assertThat(rig.verify().faultyKeys("displaced_writes")).containsExactly("1");
     }
 
     @Test

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.switchback.protocol.Json;
+import dev.switchback.protocol.data.Operation.Kind;
 import java.sql.SQLException;
 import org.junit.jupiter.api.Test;
 
@@ -31,6 +32,16 @@ class ReplacedStoreTest {
             next.replace("");
             rig.inspectReattach();
             assertThat(rig.attachAgain().fill().faults()).isEmpty();
+        }
+    }
+
+    @Test
+    void aDumpInADatabaseThatSortsOtherwiseServesAndIsNotVerified() throws Exception {
+        try (MoveRig rig = moving()) {
+            rig.restore(rig.next.getFirst().dumpFor(OTHER_COLLATION));
+
+            Rig.served(rig.send(Kind.PUT, "c", "{}"));
+            rig.beginAmending().awaitWaiting("would not have the same order");
         }
     }
 

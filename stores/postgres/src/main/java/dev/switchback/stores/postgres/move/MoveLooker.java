@@ -4,6 +4,7 @@ import dev.switchback.protocol.Blocker;
 import dev.switchback.protocol.Json;
 import dev.switchback.protocol.orders.DatasetOrders;
 import dev.switchback.protocol.orders.MirrorFacts;
+import dev.switchback.protocol.orders.ShardOrders;
 import dev.switchback.stores.api.SideLook;
 import dev.switchback.stores.api.Standing;
 import dev.switchback.stores.api.StoreException;
@@ -17,6 +18,7 @@ import dev.switchback.stores.postgres.model.KeptAmendment;
 import dev.switchback.stores.postgres.model.Move;
 import dev.switchback.stores.postgres.model.Moving;
 import dev.switchback.stores.postgres.model.Stamp;
+import dev.switchback.stores.postgres.shard.EarlierRun;
 import dev.switchback.stores.postgres.shard.Flagged;
 import dev.switchback.stores.postgres.shard.LookStart;
 import dev.switchback.stores.postgres.shard.Looker;
@@ -62,80 +64,95 @@ record MoveLooker(Site site, Move move, int link) {
     private record Held(String boot, Optional<Moving> moving, boolean keepsDisplaced) {}
 
     Optional<SideLook> look(DatasetOrders orders, String oldFingerprint) {
-        Scope scope = site.names().scope().with("link", link);
         try (Session session = site.server().background()) {
-            LookStart start = LookStart.of(session, site.names()).orElse(null);
-            if (start == null) {
-                return Optional.empty();
-            }
-            start.zone().follow(site.server(), site.names(), session);
-            Held stored = held(session, start);
-            String boot = stored.boot();
-            Optional<Moving> moving = stored.moving();
-            if (!move.isOld()
-                    && moving.filter(held -> held.layout().equals(move.layout().id()))
-                            .isEmpty()) {
-                return Optional.empty();
-            }
-            if (moving.isEmpty() || moving.get().isOfAnEarlierMoveThan(move)) {
-                MirrorFacts nothing = MirrorFacts.untouched(move.layout().id());
-                return Optional.of(new SideLook(
-                        start.number(), boot, null, "", nothing, List.of(), 0, 0, 0, Duration.ZERO, false));
-            }
-            requireThisMove(moving.get());
-            session.execute(scope.render("move/move_ranges#update_writers"));
-            Seen seen = session.records(query(scope, start.present().facts(), stored.keepsDisplaced()), Seen.class)
-                    .getFirst();
-            Stamp stamp = Stamp.parse(seen.stamp(), site.names());
-            if (!move.isOld() && seen.standing().alone()) {
-                // Facts would have recovered controllers finish the contract.
-                stamp.requireNotAheadOf(move.amendment());
-            }
-            Fingerprint own = new Fingerprint(
-                    seen.fingerprint(),
-                    seen.lastChange() == null
-                            ? new Changes(session, site.names()).lastChange(seen.fingerprint())
-                            : Optional.of(seen.lastChange()).filter(words -> !words.isEmpty()));
-            boolean cutOver = move.isOld() && seen.standing().fences().stream().noneMatch(Standing.Fence::authority);
-            return Optional.of(new SideLook(
-                    start.number(),
-                    boot,
-                    seen.standing(),
-                    own.text(),
-                    new MirrorFacts(
-                            move.layout().id(),
-                            seen.copied(),
-                            seen.built(),
-                            false,
-                            seen.verifiedRound(),
-                            withObstacles(
-                                    session,
-                                    seen,
-                                    Flagged.faults(
-                                            seen.misfits(),
-                                            seen.differences(),
-                                            fault(
-                                                    session,
-                                                    seen,
-                                                    stamp,
-                                                    voided(
-                                                            seen.verdictFingerprint(),
-                                                            own,
-                                                            Fingerprint.parse(oldFingerprint))))),
-                            cutOver ? contractBlockers(session, moving.get()) : List.of()),
-                    seen.writers(),
-                    seen.copied() ? seen.copiedRecords() : Math.max(seen.totalRecords(), seen.copiedRecords()),
-                    seen.copiedRecords(),
-                    seen.round() == Objects.requireNonNull(orders.migration()).verifyRound()
-                            ? seen.verifiedRecords()
-                            : 0,
-                    Duration.ofMillis(seen.replicaLagMillis()),
-                    stamp.callsForRefit(
-                            move.amendment(),
-                            seen.shapeChanged()
-                                    && new Unamended(session, site.names(), orders.layout(), move.layout())
-                                            .holdsUpAnUpgradeOf(stamp))));
+            return look(session, orders, oldFingerprint);
         }
+    }
+
+    private Optional<SideLook> look(Session session, DatasetOrders orders, String oldFingerprint) {
+        Scope scope = site.names().scope().with("link", link);
+        LookStart start = LookStart.of(session, site.names()).orElse(null);
+        if (start == null) {
+            return Optional.empty();
+        }
+        start.zone().follow(site.server(), site.names(), session);
+        Held stored = held(session, start);
+        String boot = stored.boot();
+        Optional<Moving> moving = stored.moving();
+        if (!move.isOld()
+                && moving.filter(held -> held.layout().equals(move.layout().id()))
+                        .isEmpty()) {
+            return Optional.empty();
+        }
+        ShardOrders ofLink = orders.shards().get(link);
+        EarlierRun run = new EarlierRun(session, site.names(), ofLink, boot);
+        if (moving.isEmpty() || moving.get().isOfAnEarlierMoveThan(move)) {
+            if (run.endOnShard()) {
+                return look(session, orders, oldFingerprint);
+            }
+            MirrorFacts nothing = MirrorFacts.untouched(move.layout().id());
+            return Optional.of(
+                    new SideLook(start.number(), boot, null, "", nothing, List.of(), 0, 0, 0, Duration.ZERO, false));
+        }
+        requireThisMove(moving.get());
+        session.execute(scope.render("move/move_ranges#update_writers"));
+        Seen seen = session.records(query(scope, start.present().facts(), stored.keepsDisplaced()), Seen.class)
+                .getFirst();
+        // Recovered controllers may not know a contracted store's run, and a readmit would need the old store.
+        boolean contracted = !move.isOld() && seen.standing().alone();
+        if (!contracted
+                && seen.standing().valid()
+                && ofLink.epoch().isAfter(seen.standing().highestEpoch())
+                && run.endOnLink(move.isOld())) {
+            return look(session, orders, oldFingerprint);
+        }
+        Stamp stamp = Stamp.parse(seen.stamp(), site.names());
+        if (contracted) {
+            // Facts would have recovered controllers finish the contract.
+            stamp.requireNotAheadOf(move.amendment());
+        }
+        Fingerprint own = new Fingerprint(
+                seen.fingerprint(),
+                seen.lastChange() == null
+                        ? new Changes(session, site.names()).lastChange(seen.fingerprint())
+                        : Optional.of(seen.lastChange()).filter(words -> !words.isEmpty()));
+        boolean cutOver = move.isOld() && seen.standing().fences().stream().noneMatch(Standing.Fence::authority);
+        return Optional.of(new SideLook(
+                start.number(),
+                boot,
+                seen.standing(),
+                own.text(),
+                new MirrorFacts(
+                        move.layout().id(),
+                        seen.copied(),
+                        seen.built(),
+                        false,
+                        seen.verifiedRound(),
+                        withObstacles(
+                                session,
+                                seen,
+                                Flagged.faults(
+                                        seen.misfits(),
+                                        seen.differences(),
+                                        fault(
+                                                session,
+                                                seen,
+                                                stamp,
+                                                voided(
+                                                        seen.verdictFingerprint(),
+                                                        own,
+                                                        Fingerprint.parse(oldFingerprint))))),
+                        cutOver ? contractBlockers(session, moving.get()) : List.of()),
+                seen.writers(),
+                seen.copied() ? seen.copiedRecords() : Math.max(seen.totalRecords(), seen.copiedRecords()),
+                seen.copiedRecords(),
+                seen.round() == Objects.requireNonNull(orders.migration()).verifyRound() ? seen.verifiedRecords() : 0,
+                Duration.ofMillis(seen.replicaLagMillis()),
+                stamp.callsForRefit(
+                        move.amendment(),
+                        seen.shapeChanged()
+                                && new Unamended(session, site.names(), orders.layout(), move.layout())
+                                        .holdsUpAnUpgradeOf(stamp))));
     }
 
     private Optional<Blocker> fault(Session session, Seen seen, Stamp stamp, Optional<Blocker> voided) {

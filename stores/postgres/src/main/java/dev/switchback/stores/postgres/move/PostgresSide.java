@@ -33,8 +33,11 @@ import java.util.function.Consumer;
  * One end of a link, on one PostgreSQL server.
  *
  * @param newShardCheck fails unless the link's new shard may be given the move's tables
+ * @param orderCheck fails unless the link's two shards sort its keys alike
  */
-public record PostgresSide(Site site, Move move, int link, Consumer<DatasetOrders> newShardCheck) implements Side {
+public record PostgresSide(
+        Site site, Move move, int link, Consumer<DatasetOrders> newShardCheck, Consumer<DatasetOrders> orderCheck)
+        implements Side {
     /** All links of a move begin at the same moment, and on a small machine would together leave no processor for the clients. */
     private static final WorkQueue INSTALLS =
             new WorkQueue(Math.max(1, Runtime.getRuntime().availableProcessors() / 4), Duration.ofSeconds(5));
@@ -97,6 +100,9 @@ public record PostgresSide(Site site, Move move, int link, Consumer<DatasetOrder
 
     @Override
     public String armTriggers(DatasetOrders orders, LockAttempt attempt) {
+        if (!move.isOld()) {
+            orderCheck.accept(orders);
+        }
         return new MoveInstaller(site, asOrdered(orders), attempt).armTriggers(orders);
     }
 

@@ -70,6 +70,20 @@ public final class NewStoreCheck {
         }
     }
 
+    /** Before each pass of the copy or of verification, whose chunks each store reads in its own order. A dump may be in another database. */
+    public void ofOrder(int oldShard, int newShard) {
+        if (!sortedKeys().isEmpty()) {
+            Refusals refusals = new Refusals();
+            Surroundings.compareDatabases(
+                    List.of(read(request.store(), oldShard)),
+                    List.of(read(request.move().store(), newShard)),
+                    sortedKeys(),
+                    refusals,
+                    new Remarks());
+            refusals.throwIfAny();
+        }
+    }
+
     /** Not through the inspector, which would make a refusal of an outage. */
     private Surroundings read(StoreSpec store, int shard) {
         Server server = inspector.servers().apply(store, shard);
@@ -86,13 +100,16 @@ public final class NewStoreCheck {
     /** An earlier release's plan asked nothing of the settings. */
     private void compare(List<Surroundings> old, List<Surroundings> next) {
         Refusals refusals = new Refusals();
-        Transplant.Demands demands = transplant.demands();
-        Surroundings.compareDatabases(
-                old, next, demands == null ? textKeys() : demands.sortedKeys(), refusals, new Remarks());
-        if (demands != null) {
+        Surroundings.compareDatabases(old, next, sortedKeys(), refusals, new Remarks());
+        if (transplant.demands() != null) {
             Surroundings.compareSettings(old, next, refusals);
         }
         refusals.throwIfAny();
+    }
+
+    private List<String> sortedKeys() {
+        Transplant.Demands demands = transplant.demands();
+        return demands == null ? textKeys() : demands.sortedKeys();
     }
 
     private List<String> textKeys() {

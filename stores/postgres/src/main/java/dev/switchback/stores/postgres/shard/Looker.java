@@ -58,93 +58,99 @@ public record Looker(Site site) {
             List<String> disabledTriggers) {}
 
     Optional<Look> look(DatasetOrders orders) {
-        Scope scope = site.names().scope();
         try (Session session = site.server().background()) {
-            Optional<LookStart> start = LookStart.of(session, site.names());
-            if (start.isEmpty()) {
-                return Optional.empty();
-            }
-            start.get().zone().follow(site.server(), site.names(), session);
-            String look = Flagged.queries(scope, site.slicing(), site.names().state(), "true")
-                    .with("installed", scope.render("shard/shard#installed"))
-                    .with("routes", scope.render("shard/shard#routes"))
-                    .with("replicaLag", scope.render("shard/shard#replica_lag"))
-                    .with("outdated", scope.render("shard/shard#outdated"))
-                    .render("shard/shard#look");
-            Seen seen = session.records(
-                            LookStart.withStampAndTriggers(
-                                    site.names(), look, "look.installed ->> 'mirror' IS NOT NULL"),
-                            Seen.class)
-                    .getFirst();
-            Installed installed = seen.installed();
-            MigrationOrders migration = orders.migration();
-            Stamp stamp = Stamp.parse(seen.stamp(), site.names());
-            Amendment amendment = migration == null ? null : migration.amendment();
-            if (migration != null
-                    && installed.layout().equals(migration.layout().id())) {
-                // Facts would have recovered controllers finish the contract.
-                stamp.requireNotAheadOf(amendment);
-            }
-            MirrorFacts mirror = installed.mirror() == null
-                    ? null
-                    : new MirrorFacts(
-                            installed.mirror(),
-                            seen.copied(),
-                            seen.built(),
-                            seen.open(),
-                            seen.verifiedRound(),
-                            Flagged.faults(
-                                            seen.misfits(),
-                                            seen.differences(),
-                                            new Changes(session, site.names())
-                                                    .fault(
-                                                            stamp,
-                                                            amendment,
-                                                            seen.shapeChanged(),
-                                                            seen.disabledTriggers(),
-                                                            voided(session, seen)))
-                                    .stream()
-                                    .map(fault -> Bypasses.advise(session, site.names(), fault))
-                                    .map(fault -> Pins.advise(session, site.names(), fault))
-                                    .toList(),
-                            seen.open() && migration != null
-                                    ? contractBlockers(session, seen, migration.plan())
-                                    : List.of());
-            return Optional.of(new Look(
-                    start.get().number(),
-                    new ShardFacts(
-                            seen.boot(),
-                            installed.admitted(),
-                            installed.epoch(),
-                            seen.routes(),
-                            installed.layout(),
-                            mirror,
-                            // Orders that know nothing of a move must not be taken to fit this shard.
-                            installed.moving() ? new MoveFacts(false, false, List.of()) : null),
-                    mirror != null
-                            ? stamp.callsForRefit(
-                                            amendment,
-                                            seen.shapeChanged()
-                                                    && (migration == null
-                                                            || new Unamended(
-                                                                            session,
-                                                                            site.names(),
-                                                                            orders.layout(),
-                                                                            migration.layout())
-                                                                    .holdsUpAnUpgradeOf(stamp)))
-                                    || Arrivals.areDue(session, site.names())
-                                    || new Spellings(session, site.names()).callForRefit()
-                            : (seen.outdated()
-                                            || stamp.isOfEarlierRelease()
-                                            || new Spellings(session, site.names()).haveChanged())
-                                    && installed.expansion() == null
-                                    && !installed.moving(),
-                    installed.attached(),
-                    seen.copied() ? seen.copiedRecords() : Math.max(seen.totalRecords(), seen.copiedRecords()),
-                    seen.copiedRecords(),
-                    migration != null && seen.round() == migration.verifyRound() ? seen.verifiedRecords() : 0,
-                    Duration.ofMillis(seen.replicaLagMillis())));
+            return look(session, orders);
         }
+    }
+
+    private Optional<Look> look(Session session, DatasetOrders orders) {
+        Scope scope = site.names().scope();
+        Optional<LookStart> start = LookStart.of(session, site.names());
+        if (start.isEmpty()) {
+            return Optional.empty();
+        }
+        start.get().zone().follow(site.server(), site.names(), session);
+        String look = Flagged.queries(scope, site.slicing(), site.names().state(), "true")
+                .with("installed", scope.render("shard/shard#installed"))
+                .with("routes", scope.render("shard/shard#routes"))
+                .with("replicaLag", scope.render("shard/shard#replica_lag"))
+                .with("outdated", scope.render("shard/shard#outdated"))
+                .render("shard/shard#look");
+        Seen seen = session.records(
+                        LookStart.withStampAndTriggers(site.names(), look, "look.installed ->> 'mirror' IS NOT NULL"),
+                        Seen.class)
+                .getFirst();
+        Installed installed = seen.installed();
+        if (installed.admitted()
+                && new EarlierRun(session, site.names(), orders.shards().get(site.index()), seen.boot()).endOnShard()) {
+            return look(session, orders);
+        }
+        MigrationOrders migration = orders.migration();
+        Stamp stamp = Stamp.parse(seen.stamp(), site.names());
+        Amendment amendment = migration == null ? null : migration.amendment();
+        if (migration != null && installed.layout().equals(migration.layout().id())) {
+            // Facts would have recovered controllers finish the contract.
+            stamp.requireNotAheadOf(amendment);
+        }
+        MirrorFacts mirror = installed.mirror() == null
+                ? null
+                : new MirrorFacts(
+                        installed.mirror(),
+                        seen.copied(),
+                        seen.built(),
+                        seen.open(),
+                        seen.verifiedRound(),
+                        Flagged.faults(
+                                        seen.misfits(),
+                                        seen.differences(),
+                                        new Changes(session, site.names())
+                                                .fault(
+                                                        stamp,
+                                                        amendment,
+                                                        seen.shapeChanged(),
+                                                        seen.disabledTriggers(),
+                                                        voided(session, seen)))
+                                .stream()
+                                .map(fault -> Bypasses.advise(session, site.names(), fault))
+                                .map(fault -> Pins.advise(session, site.names(), fault))
+                                .toList(),
+                        seen.open() && migration != null
+                                ? contractBlockers(session, seen, migration.plan())
+                                : List.of());
+        return Optional.of(new Look(
+                start.get().number(),
+                new ShardFacts(
+                        seen.boot(),
+                        installed.admitted(),
+                        installed.epoch(),
+                        seen.routes(),
+                        installed.layout(),
+                        mirror,
+                        // Orders that know nothing of a move must not be taken to fit this shard.
+                        installed.moving() ? new MoveFacts(false, false, List.of()) : null),
+                mirror != null
+                        ? stamp.callsForRefit(
+                                        amendment,
+                                        seen.shapeChanged()
+                                                && (migration == null
+                                                        || new Unamended(
+                                                                        session,
+                                                                        site.names(),
+                                                                        orders.layout(),
+                                                                        migration.layout())
+                                                                .holdsUpAnUpgradeOf(stamp)))
+                                || Arrivals.areDue(session, site.names())
+                                || new Spellings(session, site.names()).callForRefit()
+                        : (seen.outdated()
+                                        || stamp.isOfEarlierRelease()
+                                        || new Spellings(session, site.names()).haveChanged())
+                                && installed.expansion() == null
+                                && !installed.moving(),
+                installed.attached(),
+                seen.copied() ? seen.copiedRecords() : Math.max(seen.totalRecords(), seen.copiedRecords()),
+                seen.copiedRecords(),
+                migration != null && seen.round() == migration.verifyRound() ? seen.verifiedRecords() : 0,
+                Duration.ofMillis(seen.replicaLagMillis())));
     }
 
     private Optional<Blocker> voided(Session session, Seen seen) {

@@ -20,6 +20,20 @@ BEGIN
 END $switchback$;
 SELECT ${code}.make_home('') WHERE to_regproc(${stateName} || '.is_at_home') IS NULL;
 
+-- A restore of the data alone keeps the table of boot. But it must first empty the fences, which nothing else does.
+CREATE OR REPLACE FUNCTION ${state}.leave_home() RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $switchback$
+BEGIN
+  EXECUTE format('CREATE OR REPLACE FUNCTION %I.is_at_home(token pg_catalog.text) RETURNS boolean LANGUAGE sql STABLE AS %L', TG_TABLE_SCHEMA, 'SELECT false');
+  RETURN NULL;
+END $switchback$;
+DO $switchback$ BEGIN
+  IF NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = (${stateName} || '.fences')::regclass AND tgname = 'emptied') THEN
+    REVOKE ALL ON FUNCTION ${state}.leave_home FROM PUBLIC;
+    CREATE TRIGGER emptied AFTER DELETE OR TRUNCATE ON ${state}.fences EXECUTE FUNCTION ${state}.leave_home();
+    ALTER TABLE ${state}.fences ENABLE ALWAYS TRIGGER emptied;
+  END IF;
+END $switchback$;
+
 -- From here on it is as after a crash. Several agents may call it at once, and take turns.
 CREATE FUNCTION ${code}.notice_restore() RETURNS void LANGUAGE plpgsql AS $switchback$
 DECLARE

@@ -94,6 +94,17 @@ BEGIN
   RETURN QUERY SELECT u.parts FROM ${state}.unfenced u, unnest(${code}.keys_of(u.parts)) k WHERE ${linkOfK} = _link ORDER BY u.parts LIMIT _size;
 END $switchback$;
 
+-- A database that was put back has taken SQL behind fences that only seemed valid. Its outbox names those writes, and perhaps some
+-- from before it was set aside. With no run in its note, each stands only if the new store has no later one, and is saved otherwise.
+CREATE FUNCTION ${code}.note_unsent() RETURNS void LANGUAGE plpgsql ${pinned} AS $switchback$
+#variable_conflict use_column
+BEGIN
+  INSERT INTO ${state}.unfenced (parts, epoch, counter, existed)
+  SELECT ${code}.parts_of(ROW(${keyOfK})::${code}.key), k.epoch, k.counter, true FROM ${state}.versions k
+  WHERE (${keyOfK}) IN (SELECT ${keyNames} FROM ${move}.outbox)
+  ON CONFLICT (parts) DO NOTHING;
+END $switchback$;
+
 -- The new store's records for these keys. Where it has no version, and the copy has yet to pass, it can tell nothing.
 CREATE FUNCTION ${code}.pack_rivals(_link integer, _epoch bigint, _parts text[]) RETURNS ${code}.parcel
 LANGUAGE plpgsql STABLE ${pinned} SET lock_timeout = '2s' AS $switchback$

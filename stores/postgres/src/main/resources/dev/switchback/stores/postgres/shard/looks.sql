@@ -17,6 +17,17 @@ ${zone}
 -- No run has this name, so it asks only about the place.
 NOT ${state}.is_at_home('none')
 
+-- name: end_earlier_run
+DELETE FROM ${state}.boot WHERE token = ${token} AND admitted AND (SELECT max(epoch) FROM ${state}.fences) < ${epoch} RETURNING token
+
+-- name: end_earlier_run_of_link
+DO $switchback$ BEGIN
+  DELETE FROM ${state}.boot WHERE token = ${token};
+  IF FOUND AND ${isOld} AND to_regproc(${codeName} || '.note_unsent') IS NOT NULL THEN
+    PERFORM ${code}.note_unsent();
+  END IF;
+END $switchback$
+
 -- name: with_stamp_and_triggers
 SELECT look.*, (
 ${stamp}
