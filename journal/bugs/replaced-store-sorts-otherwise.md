@@ -1,5 +1,5 @@
 # A replaced new store sorted otherwise, and verification passed a missing row
-Status: partly fixed. Checks: `operator-replaced-store-sorts-otherwise`
+Status: fixed. Checks: `operator-replaced-store-sorts-otherwise`
 
 ## Who found it
 An independent tester (a model), of the operator's tools.
@@ -30,5 +30,7 @@ An unfit store that comes back empty keeps its links closed until it is mended o
 ## What failed on the way
 At first the refusal never said "collation", the word that the check looks for; its advice now does.
 
-A dump of the new store that is restored, with our schemas, into a database of another collation is not installed, and so is not checked. A check at each readmit would
-cover it, but would also hold up the readmit that a rollback needs, after an upgrade of the collation library. That is left open, and was not reproduced.
+A dump of the new store that is restored, with our schemas, into a database of another collation is not installed, and so was at first not checked. A check at each readmit would
+hold up the readmit that a rollback needs, after an upgrade of the collation library. Only the copy and verification cut the keys into chunks, so each of their passes now begins by
+comparing how the link's two shards sort (`NewStoreCheck.ofOrder`). Such a store serves, and its verdict from before the dump stands, but it gets no other.
+`ReplacedStoreTest.aDumpInADatabaseThatSortsOtherwiseServesAndIsNotVerified` failed without that.

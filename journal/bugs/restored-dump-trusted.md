@@ -31,4 +31,9 @@ upgrade's swap. A table of its own is invisible to an older snapshot, and empty 
 The first version was never at home: in `format`, a plain `%L` after `%1$L` takes the second argument, and not the next unused one. The second
 named two runs where a restore came with a restart, which the simulator's twin stores caught.
 
-A restore of only the data, into the same tables, is not seen. Nor is a dump from before this release. The manual says to restart after those.
+A restore of only the data keeps the tables, and was at first not seen. It has to empty them, which nothing of ours does to `fences`. So a trigger there now makes `is_at_home`
+false, in the transaction that empties it. `LiveRestoreTest.aRestoreOfTheDataAloneServesNothingUntilItIsReadmitted` failed without it, for `TRUNCATE` and for `DELETE`.
+It is still missed if that trigger is disabled first, and so is a dump from before this release. The manual says to restart after those.
+
+Both stores of a move that go back at once are readmitted, and no version is used twice, but nothing says that writes were lost. No fix was built. The writes are in neither store,
+and the two disks agree as they would after a power cut. Only a third durable record of each write could tell them apart, and that would put the controllers on the data path.
