@@ -33,3 +33,6 @@ From reading, not run:
 ## What failed on the way
 A rename changes the database's row in `pg_database`, so `is_at_home` could have seen it with no agent. But so does any `GRANT` on the database, which would then
 close every dataset in it until the controllers answer. It would also miss a pooler that is pointed back. That was not built.
+
+The test of plain SQL failed once on a busy machine, with the write neither kept nor named. By reading, a courier's late clear of what the second database had sent took the first one's
+entry too, as a lower version. `clear_own` now refuses versions past a valid fence's epoch (`aVersionThatALaterDatabaseSentClearsNoEntryOfOneThatWasPutBack`, which failed without it).

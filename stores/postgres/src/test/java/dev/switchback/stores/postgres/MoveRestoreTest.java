@@ -2,7 +2,9 @@ package dev.switchback.stores.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.Json;
+import dev.switchback.protocol.Version;
 import dev.switchback.protocol.data.Operation.Kind;
 import dev.switchback.protocol.orders.ShardFacts;
 import dev.switchback.protocol.spec.Placement;
@@ -12,6 +14,7 @@ import dev.switchback.stores.postgres.sql.Names;
 import dev.switchback.stores.postgres.sql.Scope;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -319,6 +322,18 @@ class MoveRestoreTest {
 
         assertThat(next.texts(ROWS)).containsExactly("(1,1)", "(2,7)", "(3,0)", "(4,0)");
         assertThat(rig.verify().faultyKeys("displaced_writes")).containsExactly("1");
+    }
+
+    @Test
+    void aVersionThatALaterDatabaseSentClearsNoEntryOfOneThatWasPutBack() throws SQLException {
+        rig.start().fill().stopAgent();
+        rig.old.write("UPDATE jobs SET tries = 7 WHERE id = 1");
+        Epoch later =
+                rig.side(true).fences().read().orElseThrow().highestEpoch().next();
+
+        rig.side(true).outbox().clearOwn(Map.of(List.of("1"), new Version(later, 1)));
+
+        assertThat(rig.old.texts(NAMES.fill("SELECT k1 FROM ${move}.outbox"))).containsExactly("1");
     }
 
     @Test

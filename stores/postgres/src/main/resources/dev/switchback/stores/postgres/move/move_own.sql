@@ -97,6 +97,10 @@ DECLARE
   k ${code}.key;
 BEGIN
   IF ${isOld} THEN
+    -- Those came from a database that this one has been put back in the place of, and hold nothing that SQL has written here since.
+    IF (SELECT max(epoch) FROM ${code}.valid_fences WHERE link = _link) < ANY (_epochs) THEN
+      RETURN false;
+    END IF;
     RETURN ${code}.clear_entries(_link, NULL, _keys, _epochs, _counters);
   END IF;
   _ignored := concat(set_config('synchronous_commit', 'off', true), pg_advisory_xact_lock_shared(${structureLock}));
