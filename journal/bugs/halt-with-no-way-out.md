@@ -15,11 +15,16 @@ A halted dataset gets no epoch, and each way out needs one.
 Three commands may end a halt, each by first raising every intent 10,000 past all epochs seen (`Recovery.leap`):
 
 - A detach, if each old server is in its trusted run and not ahead of the state. Any lost step that took a write from it would have raised its fence.
+  After a lost cutover it is ahead, and at first nothing led on. `--old-store-lost-nothing` now does, once a look has read its epoch, and unless another link shows a contract.
 - `release`, if no shard shows a move, a slice that is cut over, or open new tables. Otherwise the layout that it keeps might not be the one in use.
 - `readdress` of the one shard that is ahead, outside a move. Looks under earlier orders then count for nothing, so a late one does not halt it again.
 
+A dataset that the backup lacks can be neither adopted nor released, since its schema may be another cluster's. The manual now says how to drop that, and the refusal points there.
+A new adoption would have begun at epoch 1 and given its ETags out again, so after a recovery an unknown dataset's epochs begin past 10,000.
+
 ## Test
-`RecoveryTest`: `aMoveIsDetachedWithoutItsNewStoreUnlessTheOldOneIsAheadOfTheBackup`, `aDatasetWithAnUnknownSplitThatIsNotCutOverCanBeReleased`
+`RecoveryTest`: `theStatementDetachesAMoveWhoseOldStoreIsAheadOfTheBackup` and `aDatasetThatTheBackupLacksIsAdoptedPastItsLostEpochs`, which failed without their fixes;
+`aMoveIsDetachedWithoutItsNewStoreUnlessTheOldOneIsAheadOfTheBackup`, `aDatasetWithAnUnknownSplitThatIsNotCutOverCanBeReleased`
 and `theEpochOfAnotherSystemIsForgottenWithItsAddress`.
 
 ## Cost

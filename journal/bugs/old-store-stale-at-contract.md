@@ -28,8 +28,8 @@ new store's last step is held up; and until the drop itself, in a table with a f
 
 ## What failed on the way
 The first fix had contract wait for the old tables' readers while both stores were still written, which served every role. An independent tester (a model) then lost the old server during
-that wait. Contract was committed, the link was still mirrored, and no command led on. That is worse than a stale read, so the wait was taken out. The same state can still be reached while
-contract waits for a transaction in the new store. It needs a way to contract without the old store, and a change of the model.
+that wait. Contract was committed, the link was still mirrored, and no command led on. That is worse than a stale read, so the wait was taken out. The same state could still be reached while
+contract waited for a transaction in the new store, which is [a bug of its own](old-server-lost-during-contract.md).
 
 These were rejected by reasoning, and not built.
 - Revoking from the owner at once: foreign keys from the old tables are checked with the owner's rights, so deletes in tables that stay would fail. The server's other links still land records, too.

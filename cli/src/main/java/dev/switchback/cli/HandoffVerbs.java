@@ -106,7 +106,7 @@ final class HandoffVerbs {
         @Option(
                 names = "--leave-old-store",
                 description =
-                        "Once contract is clearing the old store or index: give up on that, because the store is gone.")
+                        "Once contract waits only for the old store or index: give up on that, because the store is gone.")
         private boolean leaveOldStore;
 
         @Override

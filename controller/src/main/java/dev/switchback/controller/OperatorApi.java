@@ -84,6 +84,7 @@ final class OperatorApi {
             case Command.Start start
             when needsOldServers(start.plan().migration(), command) ->
                 start.plan().migration();
+            case Command.LeaveOldStore leave when needsOldServers(leave.migration(), command) -> leave.migration();
             case Command.Cutover cutover -> cutover.migration();
             case Command.Approve approve -> approve.migration();
             case Command.Contract contract -> contract.migration();

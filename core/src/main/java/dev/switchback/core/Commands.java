@@ -151,7 +151,7 @@ final class Commands {
             case Command.AddFreeze add -> Freezes.add(draft, add.window());
             case Command.LiftFreeze lift -> Freezes.lift(draft, lift.name());
             case Command.RetireRouter retire -> Roll.retire(draft, retire.router());
-            case Command.LeaveOldStore leave -> Migrations.leaveOldStore(draft, leave.migration());
+            case Command.LeaveOldStore leave -> Migrations.leaveOldStore(draft, leave.migration(), unseen);
             case Command.DefineService define -> Services.define(draft, define.service());
             case Command.RemoveService remove -> Services.remove(draft, remove.service());
         };

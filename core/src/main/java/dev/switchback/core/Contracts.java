@@ -94,13 +94,20 @@ final class Contracts {
                                         : "release " + dataset.name())));
     }
 
-    /** Ends a contract that only stranded shards keep from ending, and leaves their tables as they are. */
-    static boolean giveUpStranded(Draft draft, Dataset dataset) {
-        if (stranded(dataset).isEmpty()
-                || !dataset.shards().stream().allMatch(shard -> isStranded(dataset, shard) || isDone(dataset, shard))) {
+    /**
+     * Ends a contract that only stranded shards keep from ending, and leaves their tables as they are.
+     *
+     * @param gone the links whose old server does not answer, and on an operator's word never will
+     */
+    static boolean giveUpStranded(Draft draft, Dataset dataset, List<Integer> gone) {
+        if (!dataset.isIn(MigrationOrders.Stage.CONTRACTING)) {
             return false;
         }
-        List<String> names = dataset.namesOf(shard -> isStranded(dataset, shard));
+        Predicate<Shard> lost = shard -> isStranded(dataset, shard) || gone.contains(shard.number());
+        List<String> names = dataset.namesOf(lost);
+        if (names.isEmpty() || !dataset.shards().stream().allMatch(lost.or(shard -> isDone(dataset, shard)))) {
+            return false;
+        }
         draft.audit(
                 Draft.CONTROLLER,
                 "contract_abandoned",

@@ -55,7 +55,7 @@ final class Datasets {
                 new Outcome.InspectDataset(new Inspection.OfDataset(store, spec)), findings, found -> {
                     Slicing slicing = Objects.requireNonNull(found.slicing());
                     Epoch epoch = state.releasedEpochs()
-                            .getOrDefault(spec.name(), Epoch.NONE)
+                            .getOrDefault(spec.name(), Recovery.lastEpochOfUnknownDataset(state))
                             .next();
                     Layout layout = Layout.adopted(LayoutId.addedAt(epoch), spec);
                     List<Route> routes = Collections.nCopies(slicing.bucketsPerShard(), new Route(epoch, layout.id()));
@@ -96,7 +96,7 @@ final class Datasets {
         if (dataset.stage() == DatasetOrders.Stage.RELEASING) {
             return Commands.alreadySo(name + " is already being released", dataset.epoch());
         }
-        if (dataset.moving() || !Contracts.giveUpStranded(draft, dataset)) {
+        if (dataset.moving() || !Contracts.giveUpStranded(draft, dataset, List.of())) {
             refuseIfMigrating(dataset);
         }
         Indexes.refuseIfIndexed(draft.state(), dataset, "which needs its versions");

@@ -73,12 +73,13 @@ public final class Detaches {
         }
     }
 
-    /** Whether the command gives up the new store's copy, and so must first hear from every old server. */
+    /** Whether the command gives up one store's copy, and so must first know which old servers answer. */
     public static boolean needsOldServers(Dataset dataset, Command command) {
         boolean detached = dataset.isIn(MigrationOrders.Stage.DETACHED)
                 && !dataset.running().removing();
         return switch (command) {
             case Command.Start _ -> detached;
+            case Command.LeaveOldStore _ -> dataset.moving() && dataset.isIn(MigrationOrders.Stage.CONTRACTING);
             case Command.Rollback rollback
             when !rollback.oldStoreLostNothing() && dataset.moving() ->
                 detached
@@ -101,7 +102,7 @@ public final class Detaches {
                 : command.detach() ? Migration.Detach.Then.ABANDON : Migration.Detach.Then.CLEAR;
         Migration.Detach earlier = flagged.detach();
         if (earlier == null) {
-            Recovery.endForDetach(draft, dataset);
+            Recovery.endForDetach(draft, dataset, command.oldStoreLostNothing());
             begin(draft, dataset, flagged.withDrainFirst(!command.detach()), then);
         } else {
             Migration next = (dataset.everyShardReported() && !command.all() && !flagged.removing()

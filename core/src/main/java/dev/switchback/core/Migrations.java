@@ -176,11 +176,11 @@ final class Migrations {
         });
     }
 
-    static Outcome leaveOldStore(Draft draft, String name) {
+    static Outcome leaveOldStore(Draft draft, String name, List<Integer> unreachable) {
         Dataset moving = draft.state().migrating(name).filter(Dataset::moving).orElse(null);
-        if (moving != null && Contracts.giveUpStranded(draft, moving)) {
+        if (moving != null && Contracts.giveUpStranded(draft, moving, unreachable)) {
             return Commands.changed(
-                    name + " has ended without the shards that lost it, and store "
+                    name + " has ended without the old shards that are gone or have lost it, and store "
                             + moving.store().name() + " is left as it is",
                     draft.state().dataset(moving.name()).epoch());
         }

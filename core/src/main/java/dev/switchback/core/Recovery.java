@@ -99,6 +99,11 @@ public final class Recovery {
         return draft.state();
     }
 
+    /** The lost commands may have adopted it, and clients may hold its versions. */
+    static Epoch lastEpochOfUnknownDataset(State state) {
+        return latest(state).isPresent() ? new Epoch(STRIDE) : Epoch.NONE;
+    }
+
     static boolean awaits(State state, String dataset) {
         return state.recovering().contains(dataset);
     }
@@ -157,9 +162,10 @@ public final class Recovery {
 
     /**
      * A detach needs only the old store. A lost step that took a write away from that would have raised its fence, so it
-     * will do that each old server is in its trusted run, and holds no epoch that the state lacks.
+     * will do that each old server is in its trusted run, and holds no epoch that the state lacks. Otherwise an
+     * operator may vouch for it, once its epoch is known and unless a link shows that the move went further.
      */
-    static void endForDetach(Draft draft, Dataset dataset) {
+    static void endForDetach(Draft draft, Dataset dataset, boolean vouched) {
         Predicate<Shard> asKnown = link -> {
             Epoch alone = link.servers().oldEpoch();
             return !link.aheadOfLog()
@@ -168,10 +174,19 @@ public final class Recovery {
                             ? link.seen().facts() != null
                             : !alone.isAfter(link.intent().epoch()));
         };
-        if (awaits(draft.state(), dataset.name())
-                && dataset.isIn(Stage.MIRRORING)
-                && dataset.shards().stream().allMatch(asKnown)) {
+        Predicate<Shard> inThisMove = link -> {
+            ShardFacts facts = link.seen().facts();
+            return facts == null
+                    ? link.servers().oldEpoch() != null
+                    : stageOf(dataset, link, facts).equals(Optional.of(Found.AS_KNOWN));
+        };
+        if (!awaits(draft.state(), dataset.name()) || !dataset.isIn(Stage.MIRRORING)) {
+            return;
+        }
+        if (dataset.shards().stream().allMatch(asKnown)) {
             leap(draft, dataset, "the old store is as the controllers knew it, and goes on alone");
+        } else if (vouched && dataset.shards().stream().allMatch(inThisMove)) {
+            leap(draft, dataset, "the old store goes on alone, on an operator's word");
         }
     }
 
@@ -210,9 +225,9 @@ public final class Recovery {
     /** Ends a halt without following the stores, by raising every intent past all lost epochs. */
     private static Epoch leap(Draft draft, Dataset dataset, String why) {
         Epoch highest = dataset.shards().stream()
-                .map(shard -> shard.seen().facts())
-                .filter(Objects::nonNull)
-                .map(ShardFacts::epoch)
+                .flatMap(shard -> Stream.concat(
+                        Stream.ofNullable(shard.seen().facts()).map(ShardFacts::epoch),
+                        Stream.ofNullable(dataset.moving() ? shard.servers().oldEpoch() : null)))
                 .reduce(dataset.epoch(), Epoch::max);
         Epoch epoch = new Epoch(highest.value() + STRIDE);
         Map<Integer, Intent> intents = new TreeMap<>();

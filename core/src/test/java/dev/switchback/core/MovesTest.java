@@ -242,6 +242,30 @@ class MovesTest {
     }
 
     @Test
+    void aContractThatStillWaitsCanGoOnWithoutOldServersThatAreGone() {
+        MoveScenario move = MoveScenario.cutOver().approve(MOVE);
+        Command leave = new Command.LeaveOldStore(MOVE);
+        List<Integer> links =
+                IntStream.range(0, move.rules.orders().shards().size()).boxed().toList();
+        assertThat(whileAway(move, leave, links)).as("before contract").isInstanceOf(Outcome.Refused.class);
+        move.run(CONTRACT);
+        move.main.forEach(move::kill);
+        assertThat(whileAway(move, leave, links.subList(1, links.size()))).isInstanceOf(Outcome.Refused.class);
+
+        assertThat(whileAway(move, leave, links)).isInstanceOf(Outcome.Accepted.class);
+
+        assertThat(move.settle().status().phase()).isEqualTo(Phase.CONTRACTED);
+    }
+
+    private static Outcome whileAway(MoveScenario move, Command command, List<Integer> links) {
+        Input.Operate operate = new Input.Operate(move.rules.request(command), null);
+        return move.rules.input(
+                Detaches.needsOldServers(move.rules.state.dataset(Scenario.DATASET), command)
+                        ? new Input.OperateUnseen(operate, links)
+                        : operate);
+    }
+
+    @Test
     void anOperatorCanGiveUpOnClearingAStoreThatIsGone() {
         MoveScenario back = MoveScenario.cutOver();
         back.kill(back.leave.getFirst())

@@ -199,6 +199,37 @@ class RecoveryTest {
     }
 
     @Test
+    void theStatementDetachesAMoveWhoseOldStoreIsAheadOfTheBackup() {
+        MoveScenario move = MoveScenario.verified();
+        State beforeCutover = move.rules.state;
+        Epoch lost = move.run(MoveScenario.CUTOVER)
+                .settle()
+                .rules
+                .orders()
+                .shards()
+                .getFirst()
+                .epoch();
+        move.leave.forEach(move::kill);
+        Command statement = Next.detachWithStatement(MoveScenario.MOVE).command();
+
+        assertThat(restore(move.rules, beforeCutover).refusal(statement))
+                .as("before a look")
+                .contains("recovering");
+
+        assertThat(move.report().rules.reply(statement).epoch().value()).isGreaterThan(lost.value() + Recovery.STRIDE);
+        assertThat(move.settle().status().phase()).isEqualTo(Phase.DETACHED);
+    }
+
+    @Test
+    void aDatasetThatTheBackupLacksIsAdoptedPastItsLostEpochs() {
+        Scenario scenario = Scenario.adopted();
+
+        restore(scenario, State.EMPTY).run(Scenario.ADOPT);
+
+        assertThat(scenario.state.dataset(Scenario.DATASET).epoch().value()).isGreaterThan(Recovery.STRIDE);
+    }
+
+    @Test
     void aDatasetWithAnUnknownSplitThatIsNotCutOverCanBeReleased() {
         Scenario scenario = Scenario.adopted();
         State backup = scenario.state;

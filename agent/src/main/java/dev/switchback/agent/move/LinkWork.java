@@ -83,7 +83,20 @@ public final class LinkWork implements Workplace {
     public Sighting look(DatasetOrders orders) {
         ShardOrders own = orders.shards().get(ends.link());
         if (stage(orders) == MigrationOrders.Stage.CONTRACTING) {
-            SideLook next = ends.next().side().look(orders, "").orElse(null);
+            SideLook next;
+            try {
+                next = ends.next().side().look(orders, "").orElse(null);
+            } catch (StoreException e) {
+                if (e.kind() != StoreException.Kind.UNREACHABLE && e.kind() != StoreException.Kind.LOST) {
+                    throw e;
+                }
+                // A look that fails would be taken for the loss of the old server, which an operator may then give up.
+                Blocker away = Blocker.of(
+                        Blocker.MIRROR_UNAVAILABLE,
+                        String.valueOf(e.about(ends.next().name()).getMessage()),
+                        "bring that store back");
+                return new Sighting(own.epoch(), Optional.empty(), false, null, away);
+            }
             Standing standing = next == null ? null : next.standing();
             if (next != null && standing != null && standing.valid() && standing.alone()) {
                 return new Sighting(

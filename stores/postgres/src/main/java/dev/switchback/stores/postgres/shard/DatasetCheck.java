@@ -74,7 +74,7 @@ public record DatasetCheck(DatasetSpec dataset, StoreSpec store) {
             throw ProblemException.refused(
                     "already_adopted",
                     "the schema " + names.state() + " exists, so another cluster has this dataset",
-                    "release it there first");
+                    "release it there first; if a restore of the controllers has lost it, see docs/controller-recovery.md");
         }
         session.begin("");
         requireFitServer(session);
