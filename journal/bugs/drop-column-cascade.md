@@ -1,25 +1,33 @@
-# DROP COLUMN ... CASCADE during a migration fails the table's writes, and `status` gave two dead ends
-Status: open, but for the advice. Row: admitted entry 39. Checks: `admitted-drop-column-cascade`
+# DROP COLUMN ... CASCADE during a migration failed the table's writes
+Status: fixed, by a refusal. Row: admitted entry 39. Checks: `admitted-drop-column-cascade`
 
 ## Who found it
 The project's own documents admitted it. It was reproduced on PostgreSQL with a split.
 
 ## How it showed
-A plain `DROP COLUMN` is refused for our views. With `CASCADE` it goes through, and each write of the table fails. `status` said "run amend, or undo the change and run verify".
-`amend` refused. With the column added again, writes still failed and `status` said "run verify". Only `rollback --all` brought the writes back.
+A plain `DROP COLUMN` is refused for our views. With `CASCADE`, which some frameworks always write, it went through, and each write of the table failed. `amend` refused, and putting the column back did not help.
+Only `rollback --all` brought the writes back.
 
 ## Cause
 The mirror reads a trigger's rows by position. It names the views on purpose, so that it fails, and does not copy the wrong columns, once a `CASCADE` has taken one.
 
 ## Fix
-Where one of the views is gone, the fault now says to run `rollback --all`, and why. The writes still fail until then.
+The statement is refused. An event trigger would need a superuser, but the server has one rule that `CASCADE` does not lift: a partition's foreign key may not go without its table's.
+cascade_stop.sql makes an empty partition whose key rests on an index that goes with any of our views. Its table's key rests on another index, which goes only with one of the dataset's tables.
+So a column cannot be dropped, and a table or a schema still can. The error names the two empty tables, and their names say what to do.
+
+Where a view is gone all the same, the fault says to run `rollback --all`.
 
 ## Test
-`AlteredTablesTest.aCascadeStopsWritesRatherThanMirrorTheWrongColumns` has the advice, before and after the column is put back.
+`AlteredTablesTest.aCascadeDropsNoColumnUntilTheMigrationHasEnded`, which failed before, and passes on PostgreSQL 15 and 18. Two tests of what follows such a drop now lift the refusal first,
+and are otherwise unchanged: `oneThatGetsThroughStopsWritesRatherThanMirrorTheWrongColumns` and `RedefinitionTest.whatIsDroppedAndAddedAgainVoidsTheVerdict`.
 
 ## Cost
-One more query in a look that has found such a fault.
+A new refusal, with a clumsy message, which a plain `DROP COLUMN` now gets too. Each generation of a migration's functions has three more empty tables. Not measured.
 
 ## What failed on the way
-No more was built. Only a superuser's event trigger could refuse the statement. Letting writes through unmirrored would acknowledge them in one layout, and after cutover the new one would answer without them.
-An agent that removed the migration by itself would drop tables that applications may be using. Following the drop needs a mapping without the column, which is a new plan.
+It rests on the server's attaching a partition whose key uses another index than its table's. If a later release compares those, the refusal is lost and nothing else. A restored dump has lost it too, until its functions are next made.
+
+The first try kept the backup role from `pg_dump`, since we gave it no right to a partitioned table of ours. `BackupTest` caught that.
+
+Letting writes through unmirrored would acknowledge them in one layout. An agent that removed the migration by itself would drop tables that applications may be using. Following the drop needs a new plan.

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.switchback.protocol.Blocker;
 import dev.switchback.protocol.Json;
+import dev.switchback.stores.postgres.codegen.Pins;
+import dev.switchback.stores.postgres.sql.Names;
 import java.sql.SQLException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -72,9 +74,23 @@ class AlteredTablesTest {
     }
 
     @Test
-    void aCascadeStopsWritesRatherThanMirrorTheWrongColumns() throws SQLException {
+    void aCascadeDropsNoColumnUntilTheMigrationHasEnded() throws SQLException {
+        try (Rig rig = migrated(SPLIT)) {
+            assertThatThrownBy(() -> rig.database.alter("ALTER TABLE staff DROP name CASCADE"))
+                    .hasMessageContaining("contract or rollback --all");
+            rig.database.write("UPDATE staff SET pay = pay");
+            rig.database.alter("ALTER TABLE staff ADD extra text; ALTER TABLE staff DROP extra CASCADE");
+            rig.database.alter("BEGIN; DROP TABLE staff CASCADE; ROLLBACK");
+
+            rig.discard().database.alter("ALTER TABLE staff DROP name CASCADE");
+        }
+    }
+
+    @Test
+    void oneThatGetsThroughStopsWritesRatherThanMirrorTheWrongColumns() throws SQLException {
         try (Rig rig = migrated(SPLIT)) {
             rig.database.write("UPDATE staff SET pay = pay");
+            rig.database.alter(Pins.lettingCascadesThrough(Names.of(Fixtures.DATASET)));
             rig.database.alter("ALTER TABLE staff DROP name CASCADE");
 
             assertThatThrownBy(() -> rig.database.write("UPDATE staff SET pay = '[]'"))

@@ -28,6 +28,11 @@ public record Pins(Blueprint blueprint) {
                 : fault;
     }
 
+    /** A statement after which DROP COLUMN ... CASCADE is no longer refused. */
+    public static String lettingCascadesThrough(Names names) {
+        return names.scope().render("codegen/cascade_stop#lift");
+    }
+
     /** The statements that make the views. */
     String views() {
         if (!inUse()) {
@@ -47,7 +52,12 @@ public record Pins(Blueprint blueprint) {
                 + Sql.lines(
                         mappings.toList(),
                         mapping -> "CREATE VIEW " + viewOf(mapping) + " WITH (security_invoker) AS "
-                                + RecordForm.of(blueprint).query(mapping) + ";");
+                                + RecordForm.of(blueprint).query(mapping) + ";")
+                + blueprint
+                        .scope()
+                        .with("views", Sql.list(blueprint.tables(), this::table))
+                        .with("tables", String.join(", ", blueprint.tableNames()))
+                        .render("codegen/cascade_stop#objects");
     }
 
     /** What to name in a statement that reads or writes the table. */

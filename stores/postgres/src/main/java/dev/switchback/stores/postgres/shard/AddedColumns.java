@@ -5,6 +5,7 @@ import dev.switchback.stores.api.StoreException;
 import dev.switchback.stores.postgres.catalog.Doomed;
 import dev.switchback.stores.postgres.catalog.Shelf;
 import dev.switchback.stores.postgres.catalog.Table;
+import dev.switchback.stores.postgres.codegen.Pins;
 import dev.switchback.stores.postgres.codegen.TriggerCode;
 import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.model.Expansion;
@@ -119,8 +120,11 @@ public record AddedColumns(Site site, Installed installed, LockAttempt attempt) 
         }
         return Shelf.allows(() -> alter(
                 added,
-                "SAVEPOINT trial; ALTER TABLE %s DROP COLUMN %s CASCADE; ROLLBACK TO trial;"
-                        .formatted(added.table(), Sql.identifier(Objects.requireNonNull(added.column())))));
+                "SAVEPOINT trial; %s ALTER TABLE %s DROP COLUMN %s CASCADE; ROLLBACK TO trial;"
+                        .formatted(
+                                Pins.lettingCascadesThrough(site.names()),
+                                added.table(),
+                                Sql.identifier(Objects.requireNonNull(added.column())))));
     }
 
     private boolean holdsData(Doomed added) {

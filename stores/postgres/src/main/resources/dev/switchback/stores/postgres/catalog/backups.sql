@@ -32,7 +32,7 @@ SELECT oid, rolname FROM (${admitted}) r WHERE may_read
 -- A role that may no longer read the dataset keeps the schemas, and so reads our tables again once it may.
 SELECT format('GRANT USAGE ON SCHEMA %s TO %I; GRANT SELECT ON %s TO %2$I;', o.schema::regnamespace, r.rolname, o.oid::regclass)
 FROM (${readers} OFFSET 0) r, LATERAL (SELECT * FROM (${ourRelations}) o WHERE r.oid IS NOT NULL OFFSET 0) o
-WHERE (SELECT relkind FROM pg_class WHERE oid = o.oid) IN ('r', 'S')
+WHERE (SELECT relkind FROM pg_class WHERE oid = o.oid) IN ('r', 'p', 'S')
   AND NOT (has_table_privilege(r.oid, o.oid, 'SELECT') AND has_schema_privilege(r.oid, o.schema, 'USAGE'))
 UNION
 -- The owner of a waiting table keeps its schema, since foreign keys are checked as that role.
