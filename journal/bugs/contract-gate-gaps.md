@@ -11,18 +11,18 @@ With `reversible_for: 48h`, a write of the old layout from 20 hours before gave 
 The gate remembered a writer for an hour at most. PostgreSQL records no dependency for a function's body, so neither the gate nor the `DROP` saw the trigger.
 
 ## Fix
-A writer is remembered for the whole window. The gate reads the functions of enabled triggers on the tables that stay (`StayingTriggers`), and gives `dependents` if one has a table that goes
-after `FROM`, `JOIN`, `UPDATE` or `INTO` of a write. That holds for a move's old store too.
+A writer is remembered for the whole window. The gate finds each function that has a table that goes after `FROM`, `JOIN`, `UPDATE` or `INTO` of a write, and those that call it at any depth
+(`UnrecordedUses`). It gives `dependents` if an enabled trigger, a default, a check, a policy or a view that stays runs one of them. That holds for a move's old store too.
 
 ## Test
-`ContractGateTest`, whose first two cases fail without the fix.
+`ContractGateTest`, whose first three cases fail without the fix.
 
 ## Cost
-Two new refusals of contract. One stray write of the old layout starts the whole window again. Each look after cutover has one more query of the catalog, which was not measured.
+Two new refusals of contract. One stray write of the old layout starts the whole window again. Each look after cutover has two more queries of the catalog, and a few for each such function, which was not measured.
 
 ## What is left
-Nothing shows who only reads, or a job that has not run within the window. Nor does the gate follow a function that a trigger calls, a statement in a string, a table after a comma, or a dropped column.
-A function that no trigger runs may be dead, so it does not block.
+Nothing shows who only reads, or a job that has not run within the window. The server's counts of scans cannot tell the application's from the mirror's.
+Nor does the gate follow a statement in a string, a table after a comma, or a dropped column. A function that nothing in the catalog runs may be dead, so it does not block.
 
 ## What failed on the way
 `plan`'s search takes every word for a possible table. That suits a warning, but no flag skips a gate, and a column or a variable with a table's name would have barred contract.

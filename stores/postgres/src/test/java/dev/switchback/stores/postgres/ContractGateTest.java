@@ -65,6 +65,30 @@ class ContractGateTest {
     }
 
     @Test
+    void andWhateverElseStaysAndReachesItThroughFunctions() throws SQLException {
+        try (Rig rig = new Rig(SCHEMA + """
+                CREATE FUNCTION stock() RETURNS integer LANGUAGE plpgsql AS $$ BEGIN RETURN (SELECT count(*) FROM items); END $$;
+                CREATE FUNCTION spare() RETURNS integer RETURN stock() - 1;
+                CREATE FUNCTION stocked() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN PERFORM spare(); RETURN NULL; END $$;
+                CREATE TRIGGER stocked AFTER INSERT ON items EXECUTE FUNCTION stocked();
+                CREATE SCHEMA shop; CREATE FUNCTION shop.stock() RETURNS integer RETURN 0; GRANT USAGE ON SCHEMA shop TO PUBLIC;
+                """ + ON_SALES.formatted("/* spare() */ NEW.items := shop.stock()"), TABLES)
+                .adopt()
+                .migrate(TO_GOODS)) {
+            assertThat(rig.mirror().contractBlockers()).isEmpty();
+
+            rig.database.alter(ON_SALES.formatted("NEW.items := Spare ()") + """
+                    ; ALTER TABLE sales ALTER items SET DEFAULT stock(), ADD CONSTRAINT in_stock CHECK (items <= spare());
+                    CREATE POLICY few ON sales USING (stock() < 9); CREATE VIEW summary AS SELECT stock()""");
+
+            assertThat(rig.mirror().contractBlockers())
+                    .singleElement()
+                    .asString()
+                    .contains("sold on sales", "default value", "in_stock", "policy few", "view summary", "in stock()");
+        }
+    }
+
+    @Test
     void aSequenceThatStaysNeverReachesTheIdsOfAMovesNewStore() throws SQLException {
         try (MoveRig rig = new MoveRig(SCHEMA, TABLES).start().fill().cutOver().contract()) {
             Database next = rig.next.getFirst();

@@ -88,8 +88,8 @@ public record Doomed(String table, @Nullable String column) {
     }
 
     /** For the gate alone: once contract is committed, a guess from a function's text must not hold it up. */
-    public static Optional<Blocker> triggersUsing(Session session, List<Doomed> doomed) {
-        return StayingTriggers.inTheWay(session, wholeTables(doomed));
+    public static Optional<Blocker> usesInFunctions(Session session, List<Doomed> doomed) {
+        return new UnrecordedUses(session, wholeTables(doomed)).inTheWay();
     }
 
     /** The objects that stand in the way of dropping these, as one blocker. */

@@ -184,7 +184,7 @@ public record Looker(Site site) {
     /** {@code strays} is a condition that finds rows which belong to no record. */
     public static List<Blocker> inTheWayOfDropping(Session session, Names names, List<Doomed> doomed, String strays) {
         List<Blocker> blockers = new ArrayList<>(Doomed.inTheWay(session, names, doomed));
-        Doomed.triggersUsing(session, doomed).ifPresent(blockers::add);
+        Doomed.usesInFunctions(session, doomed).ifPresent(blockers::add);
         // In a transaction for its lock timeout: a look that gave up would leave its server process waiting.
         if (!strays.equals("false") && session.begin("").isTrue("SELECT " + strays)) {
             blockers.add(Blocker.of(

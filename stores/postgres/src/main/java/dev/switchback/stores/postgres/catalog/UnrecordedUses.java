@@ -1,0 +1,89 @@
+package dev.switchback.stores.postgres.catalog;
+
+import dev.switchback.protocol.Blocker;
+import dev.switchback.stores.postgres.jdbc.Session;
+import dev.switchback.stores.postgres.sql.Scope;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** The triggers, defaults, checks, policies and views that would fail once contract had dropped a table that their functions use. */
+record UnrecordedUses(Session session, List<String> dropped) {
+    private static final String NAME = "(?:(?:\"[^\"]++\")++|[\\p{L}_][\\p{L}\\p{N}_$]*+)";
+
+    /** No flag skips the gate, so a name counts only where SQL wants a table, and not as a column or a variable. */
+    private static final Pattern TABLE = Pattern.compile(
+            "(?i)\\b(?:(?<!DISTINCT )FROM|JOIN|UPDATE|(?:INSERT|MERGE) INTO) (?:ONLY )?(?<name>%1$s(?:\\.%1$s)?+)"
+                    .formatted(NAME));
+
+    /** It {@code calls} the function that was asked about if the server has recorded that. */
+    private record Routine(
+            long id, String schema, String name, boolean visible, String label, String body, boolean calls) {
+        boolean isCalledIn(String text) {
+            return SqlText.mentions(text).stream()
+                    .anyMatch(each -> each.called()
+                            && each.name().equals(name)
+                            && (each.schema() == null ? visible : schema.equals(each.schema())));
+        }
+    }
+
+    Optional<Blocker> inTheWay() {
+        if (dropped.isEmpty()) {
+            return Optional.empty();
+        }
+        String uses = candidates(session.texts(sql("short_names"), (Object) going()), 0).stream()
+                .flatMap(this::usesThrough)
+                .collect(Collectors.joining("; "));
+        return uses.isEmpty()
+                ? Optional.empty()
+                : Optional.of(Blocker.of(
+                        "dependents",
+                        "contract would drop what these use: " + uses,
+                        "take the table out of the function, or drop what runs it, before contract"));
+    }
+
+    private Stream<String> usesThrough(Routine routine) {
+        List<String> tables = session.texts(sql("meant"), going(), tablesIn(routine.body()));
+        if (tables.isEmpty()) {
+            return Stream.empty();
+        }
+        Set<String> reaching = new HashSet<>();
+        addWithCallers(routine, reaching);
+        return session.texts(sql("runners"), reaching.toArray(String[]::new), going()).stream()
+                .map(runner -> runner + " uses " + String.join(", ", tables) + " in " + routine.label());
+    }
+
+    private void addWithCallers(Routine routine, Set<String> ids) {
+        if (ids.add(Long.toString(routine.id()))) {
+            candidates(List.of(routine.name()), routine.id()).stream()
+                    .filter(caller -> caller.calls() || routine.isCalledIn(caller.body()))
+                    .forEach(caller -> addWithCallers(caller, ids));
+        }
+    }
+
+    private List<Routine> candidates(List<String> words, long called) {
+        return session.records(sql("candidates"), Routine.class, words.toArray(String[]::new), called);
+    }
+
+    private String[] going() {
+        return dropped.toArray(String[]::new);
+    }
+
+    private static String sql(String name) {
+        return new Scope().render("catalog/unrecorded_uses#" + name);
+    }
+
+    private static String[] tablesIn(String body) {
+        return SqlText.statements(body).stream()
+                .map(lexemes -> SqlText.joined(lexemes.stream()
+                        .filter(each -> !each.group().endsWith("'"))
+                        .toList()))
+                .flatMap(statement -> TABLE.matcher(statement).results())
+                .map(table -> table.group("name"))
+                .toArray(String[]::new);
+    }
+}

@@ -1,0 +1,34 @@
+-- PostgreSQL does not record what a function's body uses, so no DROP stops at these.
+
+-- name: candidates
+-- The user's functions that have one of these words somewhere in their text, or that are recorded as calling the function with this id.
+WITH given AS (SELECT ?::text[] AS words, ?::bigint::oid AS called)
+SELECT p.oid::bigint AS id, nspname AS schema, proname AS name, pg_function_is_visible(p.oid) AS visible, p.oid::regprocedure::text AS label, prosrc AS body, calls
+FROM given, (SELECT p.*, nspname FROM pg_proc p JOIN pg_namespace n ON n.oid = pronamespace WHERE p.oid >= 16384 AND nspname !~ '^switchback[a-z]*_' OFFSET 0) p,
+     LATERAL (SELECT p.oid IN (SELECT objid FROM pg_depend WHERE (classid, refclassid, refobjid) = ('pg_proc'::regclass, 'pg_proc'::regclass, called))) d(calls)
+WHERE calls OR EXISTS (SELECT FROM unnest(words) word WHERE strpos(lower(prosrc), lower(word)) > 0)
+ORDER BY label
+
+-- name: short_names
+SELECT relname FROM unnest(?::text[]) name JOIN pg_class c ON c.oid = to_regclass(name)
+
+-- name: runners
+-- What runs one of these functions, and belongs to none of these tables, nor to us.
+SELECT DISTINCT label FROM pg_depend d, LATERAL (
+  SELECT format('the trigger %I on %s', tgname, tgrelid::regclass), tgrelid FROM pg_trigger
+  WHERE (tableoid, oid) = (classid, objid) AND NOT tgisinternal AND tgenabled IN ('O', 'A') AND tgparentid = 0 AND tgname NOT LIKE '%switchback\_%'
+  UNION ALL
+  SELECT 'the ' || CASE classid WHEN 'pg_rewrite'::regclass THEN pg_describe_object('pg_class'::regclass, relation, 0) ELSE pg_describe_object(classid, objid, 0) END, relation
+  FROM coalesce((SELECT adrelid FROM pg_attrdef WHERE (tableoid, oid) = (classid, objid)), (SELECT conrelid FROM pg_constraint WHERE (tableoid, oid) = (classid, objid)),
+                (SELECT polrelid FROM pg_policy WHERE (tableoid, oid) = (classid, objid)), (SELECT ev_class FROM pg_rewrite WHERE (tableoid, oid) = (classid, objid))) relation
+  ) runner(label, relation) JOIN pg_class c ON c.oid = relation JOIN pg_namespace n ON n.oid = c.relnamespace
+WHERE refclassid = 'pg_proc'::regclass AND refobjid = ANY (?::text[]::oid[]) AND nspname !~ '^switchback[a-z]*_'
+  AND coalesce(pg_partition_root(relation), relation) <> ALL (ARRAY(SELECT to_regclass(name) FROM unnest(?::text[]) name WHERE to_regclass(name) IS NOT NULL))
+ORDER BY 1
+
+-- name: meant
+-- Those of these tables that one of the names means. A name without a schema is taken to mean a table that we find by it.
+SELECT going FROM unnest(?::text[]) going JOIN pg_class c ON c.oid = to_regclass(going) JOIN pg_namespace n ON n.oid = c.relnamespace
+WHERE EXISTS (SELECT FROM unnest(?::text[]) name, parse_ident(name, false) parts
+              WHERE parts = ARRAY[nspname, relname]::text[] OR parts = ARRAY[relname]::text[] AND pg_table_is_visible(c.oid))
+ORDER BY 1
