@@ -67,5 +67,7 @@ An independent tester (a model) found two faults in the fix, and both are mended
   one side is now also mirrored at once, and its note stays, so a clash with the rest of the statement is still refused. That mirrors such records twice. `WholeStatementTest` has it.
   The other layout is still stale inside the statement after a write to shared columns or by a foreign key's action, for a half-written record, where the other layout's triggers
   would write in answer, and in a trigger that the mirror itself sets off.
+  Mirroring the first two ahead was considered again, and not built. A cascade's rows reach our statement trigger only after the user's row triggers, which is where they are read. And a write to shared
+  columns has no side: mirroring it forward would overwrite new rows that the statement has written and not yet noted, with no clash to refuse it. That would trade a stale read for a lost write.
 - `write-subscription-stops-at-deferred-trigger`: from PostgreSQL 16 on, a subscription's worker may not defer a trigger, and stopped at its first note. It now queues none
   and postpones nothing. Only that check shows it; the project has no test of its own for it.

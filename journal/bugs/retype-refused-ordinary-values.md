@@ -24,4 +24,5 @@ The round trip compares text, and the new type gives `3.00` back. Contract made 
 Until contract the two layouts may spell one version of a record differently. A `json` value loses its key order and duplicate keys at contract, as by `ALTER TABLE`.
 
 ## What failed on the way
-A drafted `normalize` would have outlived the migration, and named columns that may later go. A `REVOKE` in a function that `create` calls is still missed, and a changed `COMMENT` is still overridden.
+A drafted `normalize` would have outlived the migration, and named columns that may later go. A changed `COMMENT` is still overridden.
+A `REVOKE` in a function that `create` calls was missed at first. The bodies of called functions, at any depth, are now read as a `DO` block is, and a case of replacement/refusals.yaml failed without that.

@@ -42,4 +42,4 @@ It now compares such a column as `text[]`.
 
 Writing the functions for 400 columns on a loaded machine outlasted the 3 s for which a step's transaction may be silent. The agent now sends a statement between the larger parts.
 
-An array of a domain was still checked in UTC (`RoutedValuesTest.soDoesThatOfADomainInAnArray`). Our types now have an array of the type under it. Still checked in UTC: a domain inside a composite. An `hstore` inside a composite still cannot be written.
+An array of a domain was still checked in UTC (`RoutedValuesTest.soDoesThatOfADomainInAnArray`). Our types now have an array of the type under it. Still checked in UTC: a domain inside a composite. The server checks it while it reads the composite, and reading in the user's zone would change what a time with no offset means. It needs a twin of each such composite, which was not built. An `hstore` inside a composite still cannot be written.

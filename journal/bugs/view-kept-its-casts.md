@@ -13,12 +13,13 @@ The server keeps no source of a view or a policy. What it prints has the casts t
 ## Fix
 `KeptCasts` looks in that text for a cast around a retyped column, to a type that the server would cast the old type to unasked, and not the new one. For a type like `citext`, which falls back to the old
 type's operators, any operator beside the column counts. `plan` refuses, and contract's gate asks again.
+At first it went by the column's name, and missed a view over a view that renames it. It now follows each view's column that is made from it and has its type.
 
 ## Test
-Three cases of replacement/refusals.yaml, and `ReplacementTest.aViewsCastsStandInTheWayOnlyIfTheyWouldChangeItsAnswers`. All failed before.
+Four cases of replacement/refusals.yaml, and `ReplacementTest.aViewsCastsStandInTheWayOnlyIfTheyWouldChangeItsAnswers`. All failed before.
 
 ## Cost
 A new refusal, which also meets such a cast that the view's author wrote.
 
 ## What failed on the way
-It goes by the column's name, so a view over a view that renames the column is missed. Refusing every view, as PostgreSQL does, would have stopped most widenings of a key.
+A name that a subquery gives, or a view's column of another type such as a sum, is not followed. Refusing every view, as PostgreSQL does, would have stopped most widenings of a key.

@@ -74,6 +74,11 @@ refusals:
     create: CREATE TABLE orders (LIKE orders INCLUDING ALL); DO $$ BEGIN REVOKE DELETE ON orders FROM application; END $$
   - says: the rights on public.orders
     create: CREATE TABLE orders (LIKE orders INCLUDING ALL); DO $$ BEGIN EXECUTE format('REVOKE DELETE ON %I FROM application', 'ord' || 'ers'); END $$
+  - says: the rights on public.orders
+    setup: >-
+      CREATE PROCEDURE protect(t regclass) LANGUAGE plpgsql AS $$ BEGIN EXECUTE format('REVOKE DELETE ON %s FROM application', t); END $$;
+      CREATE FUNCTION finish() RETURNS void LANGUAGE plpgsql AS $$ BEGIN CALL protect('orders'); END $$
+    create: CREATE TABLE orders (LIKE orders INCLUDING ALL); SELECT finish()
   - says: the row-level security of public.orders
     setup: ALTER TABLE orders ENABLE ROW LEVEL SECURITY
     create: CREATE TABLE orders (LIKE orders INCLUDING ALL); ALTER TABLE orders DISABLE ROW LEVEL SECURITY
@@ -82,6 +87,11 @@ refusals:
     alter: ALTER TABLE orders ALTER total TYPE numeric(12, 2)
   - says: the view public.above casts total to bigint
     setup: CREATE VIEW v AS SELECT total FROM orders; CREATE VIEW above AS SELECT greatest(total, count(*) OVER ()) FROM v
+    alter: ALTER TABLE orders ALTER total TYPE numeric(12, 2)
+  - says: the view public.above casts owed to bigint
+    setup: >-
+      CREATE VIEW v(due) AS SELECT total FROM orders; CREATE VIEW w AS SELECT coalesce(due, 0) AS owed FROM v;
+      CREATE VIEW above AS SELECT greatest(owed, count(*) OVER ()) FROM w
     alter: ALTER TABLE orders ALTER total TYPE numeric(12, 2)
   - says: the policy mine on public.orders casts code to text
     setup: CREATE EXTENSION citext; CREATE POLICY mine ON orders USING (code = 'Kim')

@@ -238,7 +238,9 @@ class ReplacementTest {
     void aViewsCastsStandInTheWayOnlyIfTheyWouldChangeItsAnswers() throws SQLException {
         try (Rig rig = plain("""
                 ALTER TABLE orders ALTER code TYPE varchar(8);
-                CREATE VIEW v AS SELECT id + 0.5 AS half, total::text FROM orders WHERE code = '1'""")) {
+                CREATE VIEW v AS SELECT id + 0.5 AS half, total::text FROM orders WHERE code = '1';
+                CREATE VIEW named AS SELECT total AS due, customer AS who FROM orders;
+                CREATE VIEW above AS SELECT due, greatest(who, count(*) OVER ()) FROM named""")) {
             rig.adopt()
                     .migrate(
                             rig.draft(

@@ -7,7 +7,9 @@ import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.model.Replacement;
 import dev.switchback.stores.postgres.sql.Scope;
 import dev.switchback.stores.postgres.sql.Sql;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.regex.Pattern;
 
 /** A table that takes an old one's name also takes its rights, row security, owner and identities. So a plan may not give it others. */
@@ -15,6 +17,7 @@ record OverwrittenTraits(Session session, String create) {
     private static final Pattern CHANGES_RIGHTS = Pattern.compile("(?i)\\b(GRANT|REVOKE)\\b");
     private static final Pattern LOOSENS_ROW_SECURITY =
             Pattern.compile("(?i)\\b(DISABLE|NO\\s+FORCE)\\s+ROW\\s+LEVEL\\b");
+    private static final String RUN_CODE = "DO|CALL|SELECT";
     private static final Pattern ALL_TABLES = Pattern.compile("(?i)\\bALL\\s+TABLES\\b");
 
     /** {@code test} is a query that tells whether the new table has its own. */
@@ -34,11 +37,11 @@ record OverwrittenTraits(Session session, String create) {
                 throw refusal(trait.what() + " of " + replacement.table());
             }
         }
-        if (says(LOOSENS_ROW_SECURITY, "ALTER|DO", replacement)
+        if (says(LOOSENS_ROW_SECURITY, "ALTER|" + RUN_CODE, replacement)
                 && Table.require(session, replacement.table()).rowSecurity()) {
             throw refusal("the row-level security of " + replacement.table());
         }
-        if (says(CHANGES_RIGHTS, "DO", replacement) || changesRights(replacement)) {
+        if (says(CHANGES_RIGHTS, RUN_CODE, replacement) || changesRights(replacement)) {
             throw refusal("the rights on " + replacement.table());
         }
     }
@@ -49,11 +52,26 @@ record OverwrittenTraits(Session session, String create) {
         return SqlText.statements(create).stream()
                 .filter(lexemes -> lexemes.getFirst().group().matches("(?i)" + verbs))
                 .map(SqlText::joined)
+                .map(statement ->
+                        statement.matches("(?is)ALTER\\b.*") ? statement : withCalled(statement, new HashSet<>()))
                 .filter(words.asPredicate())
                 .anyMatch(statement -> SqlText.computesStatements(statement)
                         || ALL_TABLES.matcher(statement).find()
                         || SqlText.mentions(statement.replace('\'', ' ')).stream()
                                 .anyMatch(each -> each.name().equals(name)));
+    }
+
+    /** The text, followed by the body of each of the user's functions that it may call, at any depth. */
+    private String withCalled(String text, Set<String> seen) {
+        Object called = SqlText.mentions(text).stream()
+                .filter(SqlText.Mention::called)
+                .map(SqlText.Mention::name)
+                .filter(seen::add)
+                .toArray(String[]::new);
+        return text + "\n"
+                + Sql.lines(
+                        session.texts(new Scope().render("shard/replace#bodies"), called),
+                        body -> withCalled(Sql.join(";\n", SqlText.statements(body), SqlText::joined) + ";", seen));
     }
 
     /** A REVOKE on a table that was just made leaves no trace, so the plan's are tried again on top of the old table's rights. */

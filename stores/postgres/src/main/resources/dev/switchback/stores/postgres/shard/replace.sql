@@ -288,10 +288,12 @@ SELECT format('%I from %s to %s', name, was, becomes) FROM namesake WHERE was <>
 -- name: harmful_casts
 -- Each view or policy that may read a retyped column, with each type to which the server would cast the old one unasked. Such a cast
 -- does no harm if it would also cast the new one, unless that is a type like citext, which has its own operators.
+-- The aliases are all the views' columns of the old type, under which it may go on to further views.
 ${pair},
+views AS (${reach} TABLE reach),
 reader(label, definition, attnum) AS (
   SELECT DISTINCT 'view ' || (pg_identify_object('pg_class'::regclass, id, 0)).identity, pg_get_viewdef(id), c.attnum
-  FROM pair, namesake c, (${reach} TABLE reach) views
+  FROM pair, namesake c, views
   WHERE old_type <> new_type AND (depth > 1 OR EXISTS (
     SELECT FROM pg_rewrite r JOIN pg_depend d ON (d.classid, d.objid) = (r.tableoid, r.oid)
     WHERE r.ev_class = id AND (d.refclassid, d.refobjid, d.refobjsubid) = ('pg_class'::regclass, old_id, c.attnum)))
@@ -300,13 +302,17 @@ reader(label, definition, attnum) AS (
          concat_ws(' ', pg_get_expr(polqual, polrelid), pg_get_expr(polwithcheck, polrelid)), c.attnum
   FROM pair, namesake c, pg_policy WHERE polrelid = old_id AND old_type <> new_type),
 unasked AS (SELECT castsource AS source, casttarget AS target FROM pg_cast WHERE castcontext = 'i')
-SELECT label, definition, name AS column, format_type(target, -1) AS type, target = base.was AND (base.becomes, target) IN (TABLE unasked) AS back
+SELECT label, definition, name AS column, format_type(target, -1) AS type, target = base.was AND (base.becomes, target) IN (TABLE unasked) AS back,
+       ARRAY(SELECT attname::text FROM views JOIN pg_attribute ON attrelid = id AND atttypid = old_type WHERE depth > 0) AS aliases
 FROM reader JOIN namesake USING (attnum),
      LATERAL (SELECT (SELECT coalesce(nullif(typbasetype, 0), oid) FROM pg_type WHERE oid = old_type),
                      (SELECT coalesce(nullif(typbasetype, 0), oid) FROM pg_type WHERE oid = new_type)) base(was, becomes),
      LATERAL (SELECT base.was UNION SELECT target FROM unasked WHERE source = base.was) targets(target)
 WHERE base.was <> base.becomes AND target <> base.becomes AND NOT (base.becomes < 16384 AND (base.becomes, target) IN (TABLE unasked))
 ORDER BY 1, 3, 4
+
+-- name: bodies
+SELECT prosrc FROM pg_proc WHERE oid >= 16384 AND proname = ANY (?::text[]::name[])
 
 -- name: narrower_referrers
 -- Columns of tables that stay, which could not hold every value of the key that they refer to.
