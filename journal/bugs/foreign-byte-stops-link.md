@@ -1,5 +1,5 @@
 # One byte that is not UTF-8 stopped a whole link
-Status: fixed. Row: H6. Checks: `user-move-foreign-byte`
+Status: fixed but for keys. Row: H6. Checks: `user-move-foreign-byte` `links-foreign-byte-in-key`
 
 ## Who found it
 An independent tester (a model), acting as a user with an old `SQL_ASCII` database.
@@ -14,7 +14,9 @@ The driver speaks UTF-8, and the server checks each text that it sends. A parcel
 Both stores have the same encoding. Where that is not UTF8, a parcel's keys, records and steps now travel as their bytes, in base64, and so does `plan`'s sample.
 The value moves as it is, in both directions. For an index, such a document is a misfit of its own.
 
-A routed read of that record still fails, since JSON cannot hold it. By reading, such a byte in a *key* can still stop the copy where that key ends a range, though no writes.
+A routed read of that record still fails, since JSON cannot hold it. 
+Still open: such a byte in a text *key* stops the copy, with `invalid byte sequence` and `rollback --all` as the way on (`links-foreign-byte-in-key`). A key's slice is the hash of its UTF-8, and
+the bounds of ranges travel as text. Escaping such keys where they become text was dropped on paper: a list's pages are merged by those same texts, so an error would become a wrong order.
 
 ## Test
 `StrayRecordsTest.bytesThatAreNoUnicodeMoveAsTheyAre`, for `SQL_ASCII` and `WIN1252`, and `aDocumentWithSuchBytesIsAMisfit`.

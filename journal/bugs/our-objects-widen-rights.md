@@ -23,7 +23,8 @@ An independent tester (a model) of rights and guards. The tests below found the 
 - The waiting table's schema admits only the tables' owners and the backup roles. Following each revocation instead would have left a window.
 - A move and `amend` revoke what the default privileges gave, before they give the old store's grants.
 
-A move that an earlier release designed keeps the rights that its new store was given.
+A move that an earlier release designed keeps the rights that its new store was given. That stays: the catalog does not say whether a grant came from a default or from
+the operator, and an application that is already cut over may work by it. Revoking it at an upgrade would fail that application's statements.
 
 ## Test
 `NoWiderRightsTest`, six of whose seven cases failed before the fix (that of row security in a move came after it), and a case of `BackupTest` for the owner's dump.

@@ -9,6 +9,8 @@ Only the first was reproduced: a move's new store behind PgBouncer, with a `stat
 "canceling statement due to statement timeout; remove the cause, and the step is tried again; or run rollback --all".
 The others are an event trigger that forbids `CREATE` and `ALTER`, and a shard that is restored during contract to before the migration.
 
+With an event trigger in both stores of a move that refuses every DDL statement, `rollback` and then a detach both ended, and writes went on. Only the removal of our objects needs DDL.
+
 ## Cause
 `CREATE INDEX CONCURRENTLY` cannot run in a transaction, and a pooler lends a session only for one. So the agent cannot lift the role's limit.
 

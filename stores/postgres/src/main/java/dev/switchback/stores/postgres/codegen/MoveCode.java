@@ -125,7 +125,8 @@ public record MoveCode(Blueprint blueprint, Move move, LayoutCode layouts) {
                 + "\n" + scope.render("move/move_transactions#functions")
                 + "\n" + scope.render("move/move_steps#functions")
                 + "\n" + scope.render("move/move_landing#functions")
-                + "\n" + scope.render("move/move_held_back#functions");
+                + "\n" + scope.render("move/move_held_back#functions")
+                + "\n" + scope.with("everyRow", layouts.everyRow()).render("move/move_partitions#functions");
     }
 
     private String ownParcels() {

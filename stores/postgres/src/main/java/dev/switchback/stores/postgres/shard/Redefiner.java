@@ -14,6 +14,7 @@ import dev.switchback.stores.postgres.model.Redefinition;
 import dev.switchback.stores.postgres.shard.Site.LockMode;
 import dev.switchback.stores.postgres.sql.Names;
 import dev.switchback.stores.postgres.sql.Scope;
+import dev.switchback.stores.postgres.sql.Sql;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
@@ -208,9 +209,9 @@ public record Redefiner(Names names, List<Redefinition> wanted) {
                         .collect(Collectors.toSet()));
     }
 
-    private static void make(Session session, Redefinition each) {
+    private void make(Session session, Redefinition each) {
         try {
-            session.execute("SAVEPOINT redefining;" + each.make() + "\nRELEASE redefining");
+            session.execute("SAVEPOINT redefining;" + statementOf(each) + "\nRELEASE redefining");
         } catch (StoreException e) {
             if (e.getCause() instanceof SQLException cause
                     && (NOT_YET_COMMITTED.equals(cause.getSQLState())
@@ -222,6 +223,18 @@ public record Redefiner(Names names, List<Redefinition> wanted) {
                 throw e;
             }
         }
+    }
+
+    private String statementOf(Redefinition each) {
+        String make = Objects.toString(each.make());
+        return each.isNew() && each.key().kind().equals("partition")
+                ? "DO "
+                        + Sql.literal(names.scope()
+                                .with("table", Sql.literal(each.key().holder()))
+                                .with("statement", Sql.literal(make))
+                                .render("shard/make_partition"))
+                        + ";"
+                : make;
     }
 
     /** The rights that it has where it was first made are carried after it. */

@@ -29,10 +29,14 @@ BEGIN
   ON CONFLICT (${keyNames}) DO UPDATE SET epoch = excluded.epoch, counter = excluded.counter;
 END $switchback$;
 
--- The tables with a trigger of the user's that stays in the old store, and so fires for a landing.
-CREATE FUNCTION ${code}.triggered_tables() RETURNS SETOF oid LANGUAGE sql STABLE AS $switchback$
-  SELECT DISTINCT tgrelid FROM pg_trigger WHERE ${isOld} AND tgrelid = ANY (${tables}) AND NOT tgisinternal AND tgname NOT LIKE 'switchback\_%'
+-- Those with a trigger of the user's that only this store has, and that so fires for a landing.
+CREATE FUNCTION ${code}.triggered_among(_relations oid[]) RETURNS SETOF oid LANGUAGE sql STABLE AS $switchback$
+  SELECT DISTINCT tgrelid FROM pg_trigger WHERE tgrelid = ANY (_relations) AND NOT tgisinternal AND tgname !~ '^(0_)?switchback_'
                        AND strpos(pg_get_triggerdef(oid), ${landing}) = 0
+$switchback$;
+
+CREATE FUNCTION ${code}.triggered_tables() RETURNS SETOF oid LANGUAGE sql STABLE AS $switchback$
+  SELECT * FROM ${code}.triggered_among(${tables}::oid[]) WHERE ${isOld}
 $switchback$;
 
 -- Whether deleting records and storing them again loses no column and fires no trigger. Whether it sets off an action, put finds out.
