@@ -15,7 +15,7 @@ Both stores have the same encoding. Where that is not UTF8, a parcel's keys, rec
 The value moves as it is, in both directions. For an index, such a document is a misfit of its own.
 
 A routed read of that record still fails, since JSON cannot hold it. 
-Still open: such a byte in a text *key* stops the copy, with `invalid byte sequence` and `rollback --all` as the way on (`links-foreign-byte-in-key`). A key's slice is the hash of its UTF-8, and
+Still open: such a byte in a text *key* stops the copy, with `invalid byte sequence` and `rollback --all` as the way on. `plan` may fail with those words first (`links-foreign-byte-in-key`). A key's slice is the hash of its UTF-8, and
 the bounds of ranges travel as text. Escaping such keys where they become text was dropped on paper: a list's pages are merged by those same texts, so an error would become a wrong order.
 
 ## Test

@@ -1,5 +1,5 @@
 # A trigger that writes another record missed it after a reshard, or failed during a canary
-Status: partly fixed. Row: none, found in this round. Checks: `core-reshard-trigger-misses-record` `core-canary-stops-cross-record-trigger` `core-canary-passes-trigger-rule`
+Status: partly fixed. Row: none, found in this round. Checks: `core-reshard-trigger-misses-record` `core-canary-stops-cross-record-trigger` `core-canary-passes-trigger-rule` `core-canary-passes-counting-trigger`
 
 ## Who found it
 An independent tester (a model) of the core.
@@ -36,3 +36,4 @@ A new refusal. It also meets a trigger that stays on its shard by some other col
 The first form counted the trigger's own table whenever it had a `WHEN` condition, and so named triggers that read nothing.
 
 The first refusal of a canary did not stop the tester's own trigger, whose `id <> NEW.id` counted as finding rows by the placement column. A field in such a comparison no longer counts.
+That let a trigger pass whose only field was in `NEW.state <> 'waiting'`, as a third tester found. Judging each statement covers it.

@@ -347,6 +347,12 @@ refusals:
     setup: *counting
     new_shards: 2
     says: it would miss the records that land on other shards
+  a trigger that goes by its depth, under the action of a key between records:
+    setup: |
+      ALTER TABLE things ADD boss integer REFERENCES things ON DELETE CASCADE;
+      CREATE FUNCTION once() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN ASSERT pg_trigger_depth() = 1; RETURN NULL; END $$;
+      CREATE TRIGGER once AFTER DELETE ON parts FOR EACH ROW EXECUTE FUNCTION once();
+    says: once on public.parts reads pg_trigger_depth()
   a key between records of a partitioned table:
     dataset: {things: [id]}
     schema: CREATE TABLE things (id integer PRIMARY KEY, parent integer REFERENCES things) PARTITION BY LIST (id);

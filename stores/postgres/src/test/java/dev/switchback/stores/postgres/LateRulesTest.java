@@ -64,6 +64,22 @@ class LateRulesTest {
     }
 
     @Test
+    void aCheckSeesAGeneratedColumnAndBindsOnlyIfItIsEnforced() throws SQLException {
+        rig = new MoveRig("""
+                DO $$ DECLARE has_both boolean := current_setting('server_version_num')::integer >= 180000; BEGIN
+                  EXECUTE format('CREATE TABLE pay (id integer PRIMARY KEY, gross integer, net integer GENERATED ALWAYS AS (gross - 10) %s)',
+                                 CASE WHEN has_both THEN 'VIRTUAL' ELSE 'STORED' END);
+                  EXECUTE concat('ALTER TABLE pay ADD CONSTRAINT paid CHECK (net >= 0) NOT VALID',
+                                 CASE WHEN has_both THEN ', ADD CHECK (gross < 50) NOT ENFORCED' END);
+                END $$""", Json.MAPPER.readTree("{\"pay\": [\"id\"]}"));
+        next = rig.start().fill().cutOver().next.getFirst();
+        rig.beginContract().awaitFacts(facts -> facts.move().alone());
+
+        assertThatThrownBy(() -> next.write("INSERT INTO pay VALUES (2, 1)")).hasMessageContaining("paid");
+        next.write("INSERT INTO pay VALUES (3, 99)");
+    }
+
+    @Test
     void aWrongWriteThatCommitsWhileContractWaitsIsUndone() throws SQLException {
         cutOver(1);
         try (Connection writer = next.connectApplication()) {

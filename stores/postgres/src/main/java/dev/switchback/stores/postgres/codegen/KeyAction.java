@@ -1,6 +1,7 @@
 package dev.switchback.stores.postgres.codegen;
 
 import dev.switchback.stores.postgres.catalog.MappedTable;
+import dev.switchback.stores.postgres.model.LateRule;
 import dev.switchback.stores.postgres.model.Move;
 import dev.switchback.stores.postgres.sql.Scope;
 import dev.switchback.stores.postgres.sql.Sql;
@@ -17,6 +18,9 @@ import org.jspecify.annotations.Nullable;
  * @param key its statement in the move's design, as the server printed it
  */
 record KeyAction(int number, MappedTable parent, MatchResult key) {
+    /** Far less than a server's usual stack takes. */
+    private static final int DEEPEST = 16;
+
     private static final String NAME = "(?:\"[^\"]*+\")++|[^\\s\".,()]++";
     private static final String NAMES = "(?:" + NAME + "|[.]|, )+";
     private static final String ACTION = "CASCADE|SET NULL|SET DEFAULT";
@@ -31,9 +35,9 @@ record KeyAction(int number, MappedTable parent, MatchResult key) {
         Move move = blueprint.move();
         List<KeyAction> all = new ArrayList<>();
         if (move != null && !move.isOld()) {
-            STATEMENT
-                    .matcher(move.transplant().atContract())
-                    .results()
+            LateRule.of(move.transplant()).stream()
+                    .filter(LateRule::isEnforced)
+                    .flatMap(rule -> STATEMENT.matcher(rule.statement()).results())
                     .filter(key -> key.group("update") != null || key.group("delete") != null)
                     .forEach(key -> blueprint.tables().stream()
                             .filter(table -> table.name().equals(key.group("parent"))
@@ -54,6 +58,8 @@ record KeyAction(int number, MappedTable parent, MatchResult key) {
                 .with("newValues", Sql.list(names("referenced"), name -> "NEW." + name));
         String onDelete = key.group("delete");
         return scope.with("function", call())
+                .with("number", number)
+                .with("deepest", DEEPEST)
                 .with("holder", Sql.literal(key.group("child")))
                 .with("keyName", "(parse_ident(" + Sql.literal(key.group("name")) + "))[1]")
                 .with(

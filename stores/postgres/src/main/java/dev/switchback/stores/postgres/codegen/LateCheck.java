@@ -1,6 +1,7 @@
 package dev.switchback.stores.postgres.codegen;
 
 import dev.switchback.stores.postgres.catalog.MappedTable;
+import dev.switchback.stores.postgres.catalog.Table;
 import dev.switchback.stores.postgres.model.LateRule;
 import dev.switchback.stores.postgres.model.Move;
 import dev.switchback.stores.postgres.sql.Scope;
@@ -17,8 +18,9 @@ record LateCheck(int number, MappedTable table, LateRule rule) {
         if (move != null && !move.isOld()) {
             for (LateRule rule : LateRule.of(move.transplant())) {
                 blueprint.tables().stream()
-                        .filter(table ->
-                                rule.condition().isPresent() && table.name().equals(rule.table()))
+                        .filter(table -> rule.isEnforced()
+                                && rule.condition().isPresent()
+                                && table.name().equals(rule.table()))
                         .forEach(table -> all.add(new LateCheck(all.size(), table, rule)));
             }
         }
@@ -34,6 +36,13 @@ record LateCheck(int number, MappedTable table, LateRule rule) {
                 .with("holder", Sql.literal(rule.table()))
                 .with("ruleName", "(parse_ident(" + Sql.literal(rule.name()) + "))[1]")
                 .with("alias", Sql.identifier(table.table().shortName()))
+                .with(
+                        "row",
+                        base.with("table", table.name())
+                                .render("move/move_rules#"
+                                        + (table.table().columns().stream().anyMatch(Table.Column::generated)
+                                                ? "stored_row"
+                                                : "given_row")))
                 .with("condition", rule.condition().orElseThrow())
                 .render("move/move_rules#check");
     }

@@ -61,6 +61,7 @@ public record MoveCode(Blueprint blueprint, Move move, LayoutCode layouts) {
                 .with("told", keys.names().setting("told"))
                 .with("acting", keys.names().setting("acting"))
                 .with("storingEntry", new Trust(keys.names()).storingEntry())
+                .with("queued", keys.names().setting("queued"))
                 .with("rekeyed", keys.names().setting("rekeyed"))
                 .with("isOld", move.isOld())
                 .with("sequences", Sql.textArray(sequences))
@@ -98,6 +99,7 @@ public record MoveCode(Blueprint blueprint, Move move, LayoutCode layouts) {
                 outbox(),
                 ownParcels(),
                 new FreedValues(blueprint).functions(scope()),
+                scope().render("move/move_actions#queue"),
                 Sql.lines(KeyAction.of(blueprint), action -> action.function(scope())),
                 Sql.lines(LateCheck.of(blueprint), check -> check.function(scope())),
                 ranges(),

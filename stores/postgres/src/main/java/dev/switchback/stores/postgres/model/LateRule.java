@@ -1,5 +1,6 @@
 package dev.switchback.stores.postgres.model;
 
+import dev.switchback.stores.postgres.catalog.SqlText;
 import java.util.List;
 import java.util.Optional;
 import java.util.regex.MatchResult;
@@ -30,6 +31,11 @@ public record LateRule(String table, String name, String definition, String stat
 
     private static LateRule of(MatchResult found) {
         return new LateRule(found.group(1), found.group(2), found.group(3), found.group());
+    }
+
+    /** One that is NOT ENFORCED neither checks nor acts. */
+    public boolean isEnforced() {
+        return !SqlText.keywordsOnly(definition).contains(" NOT ENFORCED");
     }
 
     /** Empty for a foreign key. */

@@ -81,6 +81,15 @@ record Crossings(Remarks remarks) {
         }
     }
 
+    static ProblemException triggerByDepth(Attachment trigger, Attachment key) {
+        return ProblemException.refused(
+                "unsupported_table",
+                "the " + trigger.label()
+                        + " reads pg_trigger_depth(), which from cutover until contract is higher for the rows that the "
+                        + key.label() + " changes",
+                "guard it by a setting or by its row's values instead, or drop that key's action for the move");
+    }
+
     /** What stays and depends on the moving tables, or names them. */
     void incoming(Session session, Definitions definitions, List<Table> moved, List<Definition> carried) {
         String[] names = moved.stream()

@@ -13,6 +13,7 @@ import dev.switchback.stores.postgres.model.Cargo;
 import dev.switchback.stores.postgres.sql.Remarks;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -27,6 +28,8 @@ final class Packer {
     /** A field that leaves rows out finds none, as in {@code WHERE room = NEW.room AND id <> NEW.id}. */
     private static final Pattern EXCLUSION = Pattern.compile(
             "(?i)(<>|!=|is\\s+distinct\\s+from)\\s*(new|old)\\.(\\w+|\"[^\"]+\")|\\b(new|old)\\.(\\w+|\"[^\"]+\")\\s*(?=<>|!=|is\\s+distinct)");
+
+    private static final Pattern AFTER_A_CHANGE = Pattern.compile(" AFTER (INSERT OR )?(DELETE|UPDATE) ");
 
     private static final String LEFT = "not_carried";
 
@@ -77,6 +80,7 @@ final class Packer {
                 .sorted(Comparator.comparing(Attachment::kind))
                 .forEach(this::place);
         attachments.stream().filter(each -> each.partOf() != null).forEach(this::placeBeforeItsWhole);
+        atContract.stream().filter(Attachment::cascades).forEach(this::requireNoTriggerByDepth);
         // A foreign key needs only its tables and their keys.
         Stream.of(beforeCopy, afterCopy, atContract)
                 .flatMap(List::stream)
@@ -168,10 +172,7 @@ final class Packer {
     /** One that uses its own row's fields, and never its placement, reaches other records even in statements that it makes up. */
     private void placeTrigger(Attachment trigger) {
         beforeCopy.add(trigger);
-        // Its own table is among its needs if it has a condition, which reads only the row.
-        List<Definition> functions = definitions.of(trigger.needs()).stream()
-                .filter(each -> !each.holdsRows())
-                .toList();
+        List<Definition> functions = functionsOf(trigger);
         Set<Definition> reached = definitions.closure(functions);
         if (reached.stream().anyMatch(Definition::holdsRows)) {
             TriggerReach reach = new TriggerReach(
@@ -187,6 +188,35 @@ final class Packer {
                             || functions.stream().anyMatch(reach::leavesItsPlacement),
                     splitsShards);
         }
+    }
+
+    /** Until contract a trigger of ours runs the key's action, and so the AFTER triggers of the rows that it writes fire one level deeper. */
+    private void requireNoTriggerByDepth(Attachment key) {
+        Set<String> written = new HashSet<>(Set.of(key.table()));
+        for (int round = 1; round < moved.size(); round++) {
+            beforeCopy.stream()
+                    .filter(each -> each.cascades() && written.contains(each.parent()))
+                    .forEach(each -> written.add(each.table()));
+        }
+        for (Attachment trigger : beforeCopy) {
+            if (trigger.kind() == Attachment.Kind.TRIGGER
+                    && written.contains(trigger.table())
+                    && AFTER_A_CHANGE
+                            .matcher(SqlText.keywordsOnly(trigger.sql()))
+                            .find()
+                    && definitions.closure(functionsOf(trigger)).stream()
+                            .flatMap(function -> SqlText.mentions(Objects.toString(function.body(), "")).stream())
+                            .anyMatch(mention -> mention.name().equals("pg_trigger_depth"))) {
+                throw Crossings.triggerByDepth(trigger, key);
+            }
+        }
+    }
+
+    /** Its own table is among its needs if it has a condition, which reads only the row. */
+    private List<Definition> functionsOf(Attachment trigger) {
+        return definitions.of(trigger.needs()).stream()
+                .filter(each -> !each.holdsRows())
+                .toList();
     }
 
     private void placeIndex(Attachment index) {

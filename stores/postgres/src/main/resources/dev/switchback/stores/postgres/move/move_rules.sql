@@ -22,9 +22,16 @@ BEGIN
      OR EXISTS (SELECT FROM ${code}.carried c WHERE (c.holder, c.kind, c.name) = (${holder}, 'constraint', ${ruleName})) THEN
     RETURN NULL;
   END IF;
-  IF EXISTS (SELECT FROM (SELECT NEW.*, TG_RELID AS tableoid) ${alias} WHERE ${condition} IS FALSE) THEN
+  IF EXISTS (SELECT FROM (${row}) ${alias} WHERE ${condition} IS FALSE) THEN
     RAISE check_violation USING SCHEMA = TG_TABLE_SCHEMA, TABLE = TG_TABLE_NAME, CONSTRAINT = ${ruleName},
       MESSAGE = format('new row for relation "%s" violates check constraint "%s"', TG_TABLE_NAME, ${ruleName});
   END IF;
   RETURN NULL;
 END $switchback$;
+
+-- name: given_row
+SELECT NEW.*, TG_RELID AS tableoid
+
+-- name: stored_row
+-- A virtual column is null in NEW. A row that has been written again since is checked in its turn.
+SELECT t.*, t.tableoid FROM ${table} t WHERE t.ctid = NEW.ctid AND t.tableoid = TG_RELID
