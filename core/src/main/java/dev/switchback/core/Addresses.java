@@ -79,30 +79,35 @@ public final class Addresses {
 
     /** The orders, with what an agent will need for {@link #recall}. */
     public static Orders orders(State state) {
-        return Views.orders(state).with(Recovery.pastOf(state, READDRESS));
+        return Views.orders(state).with(Recovery.pastOf(state, Set.of(READDRESS)));
     }
 
-    /** The commands that a recovery has lost, by the word of an agent that has kept running. */
+    /** The URLs of which this agent, which has kept running through a recovery, knows later than the state does. */
     public static List<Command.Readdress> forgotten(State state, HeldAddresses held) {
         return all(state)
-                .filter(shard -> !shard.url().equals(held.urls().getOrDefault(shard.name(), shard.url()))
+                .filter(shard -> held.urls().containsKey(shard.name())
                         && Recovery.isOutdatedBy(held.past(), state, shard.name(), Set.of(READDRESS))
-                        && Recovery.isOutdatedBy(
-                                held.past(), state, shard.store().name(), Set.of("define_store")))
+                        && held.past()
+                                .changedAfter(
+                                        shard.name(),
+                                        state.audit().lastAt(shard.store().name(), Set.of("define_store"))))
                 .map(shard -> new Command.Readdress(
                         shard.name(), Objects.requireNonNull(held.urls().get(shard.name()))))
                 .toList();
     }
 
+    /** Each entry is dated as the lost command was, so the latest word wins in whatever order the agents speak. */
     static void recall(Draft draft, HeldAddresses held) {
         for (Command.Readdress lost : forgotten(draft.state(), held)) {
-            draft.emit(new Event.Readdressed(find(draft.state(), lost.shard()).storeWith(lost.url())));
-            draft.audit(
-                    Draft.CONTROLLER,
+            Named shard = find(draft.state(), lost.shard());
+            if (!shard.url().equals(lost.url())) {
+                draft.emit(new Event.Readdressed(shard.storeWith(lost.url())));
+            }
+            draft.auditAsOf(
+                    Objects.requireNonNull(held.past().changedAt().get(lost.shard())),
                     READDRESS,
                     lost.shard(),
-                    Epoch.NONE,
-                    lost.shard() + " is now at " + lost.url() + ", as an agent had it before the recovery");
+                    lost.shard() + " is at " + lost.url() + ", as an agent had it before the recovery");
         }
     }
 

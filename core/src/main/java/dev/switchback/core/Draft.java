@@ -77,11 +77,16 @@ final class Draft {
     }
 
     void audit(String actor, String action, String subject, Epoch epoch, String detail) {
-        emit(new Event.Audited(entry(actor, action, subject, epoch, detail), false));
+        emit(new Event.Audited(entry(now, actor, action, subject, epoch, detail), false));
+    }
+
+    /** For what the controllers learn was so at an earlier time. */
+    void auditAsOf(Instant at, String action, String subject, String detail) {
+        emit(new Event.Audited(entry(at, CONTROLLER, action, subject, Epoch.NONE, detail), false));
     }
 
     void auditRoutine(String actor, String action, String subject, Epoch epoch, String detail) {
-        emit(new Event.Audited(entry(actor, action, subject, epoch, detail), true));
+        emit(new Event.Audited(entry(now, actor, action, subject, epoch, detail), true));
     }
 
     Decision finish(Outcome outcome) {
@@ -99,8 +104,8 @@ final class Draft {
         return new Decision(List.copyOf(events), outcome);
     }
 
-    private History.Entry entry(String actor, String action, String subject, Epoch epoch, String detail) {
+    private History.Entry entry(Instant at, String actor, String action, String subject, Epoch epoch, String detail) {
         String kept = detail.length() > DETAIL_CHARS ? detail.substring(0, DETAIL_CHARS) + "…" : detail;
-        return new History.Entry(state.audit().count() + 1, now, actor, action, subject, epoch, kept);
+        return new History.Entry(state.audit().count() + 1, at, actor, action, subject, epoch, kept);
     }
 }

@@ -50,24 +50,19 @@ public final class Recovery {
         return state.audit().latest(SUBJECT, ACTIONS);
     }
 
-    /** What a node needs in order to tell later controllers which subjects had been through this. */
-    static Past pastOf(State state, String action) {
-        return new Past(
-                state.at(),
-                state.audit().changes().stream()
-                        .filter(entry -> entry.action().equals(action))
-                        .map(History.Entry::subject)
-                        .distinct()
-                        .toList());
+    /** What a node needs in order to tell later controllers when each subject last went through one of these. */
+    static Past pastOf(State state, Set<String> actions) {
+        Map<String, Instant> changedAt = new TreeMap<>();
+        state.audit().changes().stream()
+                .filter(entry -> actions.contains(entry.action()))
+                .forEach(entry -> changedAt.put(entry.subject(), entry.at()));
+        return new Past(changedAt, latest(state).map(History.Entry::at).orElse(null));
     }
 
-    /** Whether the last of these that the subject has been through came with a recovery, from before the node's time. */
+    /** Whether a recovery has lost a change of the subject that the node has seen, and that is later than all of these. */
     static boolean isOutdatedBy(Past past, State state, String subject, Set<String> actions) {
-        return latest(state)
-                .filter(recovery -> state.audit().latest(subject, actions).stream()
-                        .allMatch(last ->
-                                last.number() < recovery.number() && last.at().isBefore(past.at())))
-                .isPresent();
+        return latest(state).isPresent()
+                && past.changedAfter(subject, state.audit().lastAt(subject, actions));
     }
 
     /** The state with which the controllers start again. */

@@ -3,7 +3,6 @@ package dev.switchback.core;
 import dev.switchback.core.state.Event;
 import dev.switchback.core.state.Policy;
 import dev.switchback.core.state.State;
-import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.access.Token;
 import dev.switchback.protocol.routing.HeldTokens;
 import dev.switchback.protocol.routing.RoutingTable;
@@ -20,6 +19,8 @@ import java.util.function.BinaryOperator;
 public final class RevivedTokens {
     private static final Set<String> GIVING_A_SECRET = Set.of("add_token", "rotate_token");
     private static final String REVOKED = "revoke_token";
+    private static final String SECRET_ENDED = "secret_ended";
+    private static final Set<String> CHANGES = Set.of("add_token", "rotate_token", REVOKED, SECRET_ENDED);
     private static final Comparator<Token.Secret> BY_END =
             Comparator.comparing(secret -> Objects.requireNonNullElse(secret.until(), Instant.MAX));
 
@@ -27,7 +28,7 @@ public final class RevivedTokens {
 
     /** The routing table, with what a router will need for this. */
     public static RoutingTable routing(State state) {
-        return Views.routing(state).with(Recovery.pastOf(state, REVOKED));
+        return Views.routing(state).with(Recovery.pastOf(state, CHANGES));
     }
 
     public static boolean exist(State state, HeldTokens held) {
@@ -44,11 +45,10 @@ public final class RevivedTokens {
         for (Token revived : new TreeMap<>(policy.tokens()).values()) {
             Token now = corrected.get(revived.name());
             if (!revived.equals(now)) {
-                draft.audit(
-                        Draft.CONTROLLER,
-                        now == null ? REVOKED : "secret_ended",
+                draft.auditAsOf(
+                        Objects.requireNonNull(held.past().changedAt().get(revived.name())),
+                        now == null ? REVOKED : SECRET_ENDED,
                         revived.name(),
-                        Epoch.NONE,
                         "a router had seen a secret of token " + revived.name() + " end before the recovery");
             }
         }
@@ -72,7 +72,7 @@ public final class RevivedTokens {
                 .findAny()
                 .orElse(null);
         if (later == null) {
-            return held.past().changed().contains(token.name()) ? List.of() : token.secrets();
+            return List.of();
         }
         return token.secrets().stream()
                 .flatMap(secret -> later.secrets().stream()

@@ -47,15 +47,15 @@ public final class Roll {
         Optional<History.Entry> recovery = Recovery.latest(state);
         // It may have joined again after what the state has from before a recovery.
         long since = recovery.map(History.Entry::number).orElse(0L);
-        if (state.routers().containsKey(router)
-                || wasTakenOff(state, router, since)
-                || wasTakenOff(state, placeBesideNamesake(router, url), since)) {
+        if (wasTakenOff(state, router, since) || wasTakenOff(state, placeBesideNamesake(router, url), since)) {
             return Absence.RETIRED;
         }
         if (recovery.isPresent()) {
             return Absence.FORGOTTEN;
         }
-        return state.audit().changes().size() >= AuditLog.CHANGES_KEPT ? Absence.RETIRED : Absence.STRANGER;
+        return state.routers().containsKey(router) || state.audit().changes().size() >= AuditLog.CHANGES_KEPT
+                ? Absence.RETIRED
+                : Absence.STRANGER;
     }
 
     private static boolean wasTakenOff(State state, String place, long sinceEntry) {

@@ -18,6 +18,7 @@ import dev.switchback.protocol.orders.Orders;
 import dev.switchback.protocol.orders.ShardReport;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 /** The controllers go back to an earlier state, and the stores do not. */
@@ -53,8 +54,9 @@ class RecoveryTest {
                 scenario.pass(Duration.ofHours(1)).run(new Command.Readdress("main-1", "postgresql://known/db")).state;
         Orders latest = Addresses.orders(
                 scenario.pass(Duration.ofHours(1)).run(new Command.Readdress("main-0", "postgresql://lost/db")).state);
+        assertThat(HeldAddresses.before(latest, stale)).isEmpty();
         assertThat(Addresses.forgotten(
-                        scenario.state, HeldAddresses.before(latest, stale).orElseThrow()))
+                        scenario.state, new HeldAddresses(stale.past(), Map.of("main-1", "postgresql://early/db"))))
                 .isEmpty();
 
         Orders restored = Addresses.orders(restore(scenario, backup).state);
@@ -78,6 +80,15 @@ class RecoveryTest {
 
         scenario.join("back").run(new Command.RetireRouter("back"));
         assertThat(Roll.absenceOf(scenario.state, "back", "http://back")).isEqualTo(Roll.Absence.RETIRED);
+    }
+
+    @Test
+    void aRouterThatHasMovedSinceTheBackupJoinsAgain() {
+        Scenario scenario = Scenario.adopted().join("moved");
+
+        restore(scenario, scenario.state);
+
+        assertThat(Roll.absenceOf(scenario.state, "moved", "http://elsewhere")).isEqualTo(Roll.Absence.FORGOTTEN);
     }
 
     @Test

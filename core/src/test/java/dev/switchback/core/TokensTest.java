@@ -14,7 +14,6 @@ import dev.switchback.protocol.access.Token;
 import dev.switchback.protocol.operator.Command;
 import dev.switchback.protocol.operator.CommandRequest;
 import dev.switchback.protocol.routing.HeldTokens;
-import dev.switchback.protocol.routing.RoutingTable;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -69,8 +68,24 @@ class TokensTest {
     }
 
     private static HeldTokens held(Scenario world) {
-        RoutingTable table = RevivedTokens.routing(world.state);
-        return new HeldTokens(table.past(), table.tokens());
+        return HeldTokens.NONE.with(RevivedTokens.routing(world.state));
+    }
+
+    @Test
+    void anOlderBackupThatIsTriedFirstNeitherRevivesATokenNorEndsOne() {
+        Scenario world = new Scenario().run(add("shop", Role.APPLICATION));
+        State older = world.state;
+        State latest = world.pass(HOUR).run(rotate("second", Duration.ZERO)).run(add("leaked", Role.APPLICATION)).state;
+        HeldTokens router = held(world.pass(HOUR).run(new Command.RevokeToken("leaked")));
+
+        for (State backup : List.of(older, latest)) {
+            world.state = Recovery.begin(backup, "ann", "restore", "", world.pass(HOUR).now);
+            world.input(new Input.EndRevivedTokens(
+                    router.toTellBefore(RevivedTokens.routing(world.state)).orElseThrow()));
+            router = router.with(RevivedTokens.routing(world.state));
+        }
+
+        assertThat(accepted(world)).containsExactly("second");
     }
 
     @Test

@@ -23,6 +23,7 @@ import java.util.Optional;
 final class Routes {
     private volatile RoutingTable table = new RoutingTable(0, Map.of(), Map.of(), Map.of());
     private volatile Keyring keyring = new Keyring(List.of());
+    private HeldTokens tokens = HeldTokens.NONE;
     private volatile boolean aheadOfControllers;
 
     long revision() {
@@ -76,17 +77,18 @@ final class Routes {
                 .orElseGet(layout::toString);
     }
 
+    synchronized Optional<HeldTokens> tokensToTellBefore(RoutingTable offered) {
+        return tokens.toTellBefore(offered).filter(_ -> offered.revision() > table.revision());
+    }
+
     /**
      * Takes a later revision whole. Forgetting a learned route costs one more rejection, whereas keeping it could carry
      * it over into another dataset that was adopted under the same name.
      */
-    Optional<HeldTokens> tokensToTellBefore(RoutingTable offered) {
-        return HeldTokens.before(offered, table);
-    }
-
     synchronized void offer(RoutingTable offered) {
         if (offered.revision() > table.revision()) {
             keyring = new Keyring(offered.tokens());
+            tokens = tokens.with(offered);
             table = offered;
             aheadOfControllers = false;
         }

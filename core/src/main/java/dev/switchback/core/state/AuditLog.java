@@ -1,6 +1,7 @@
 package dev.switchback.core.state;
 
 import dev.switchback.protocol.operator.History;
+import java.time.Instant;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -37,6 +38,11 @@ public record AuditLog(long count, List<History.Entry> changes, List<History.Ent
         return changes.reversed().stream()
                 .filter(entry -> entry.subject().equals(subject) && actions.contains(entry.action()))
                 .findFirst();
+    }
+
+    /** When one of these changes was last made to the subject, or the earliest time if the log has none. */
+    public Instant lastAt(String subject, Set<String> actions) {
+        return latest(subject, actions).map(History.Entry::at).orElse(Instant.MIN);
     }
 
     /** The entries about one subject, or all of them. */

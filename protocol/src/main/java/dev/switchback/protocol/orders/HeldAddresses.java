@@ -8,22 +8,23 @@ import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /**
- * The URLs that an agent holds of the shards that have been readdressed. Recovered controllers may have forgotten that, so it posts
- * this before it obeys orders with another URL for one. The reply is the current {@link Orders}.
+ * The URLs that an agent holds of the shards that have been readdressed. It posts this before it obeys its first orders since a recovery
+ * of the controllers, also if they have the same URLs: an agent that knows less may speak later. The reply is the current {@link Orders}.
  */
 public record HeldAddresses(Past past, Map<String, String> urls) {
     public static final String PATH = "/v1/agents/addresses";
 
-    /** Present if the offered orders are later, and lead elsewhere. */
+    /** Present if the offered orders come after a recovery that the held ones do not. */
     public static Optional<HeldAddresses> before(Orders offered, Orders held) {
-        if (held.past() == null || held.past().changed().isEmpty() || offered.revision() <= held.revision()) {
+        if (held.past() == null
+                || held.past().changedAt().isEmpty()
+                || offered.revision() <= held.revision()
+                || !Past.isRecoveryBetween(held.past(), offered.past())) {
             return Optional.empty();
         }
         Map<String, String> urls = urlsOf(held);
-        urls.keySet().retainAll(held.past().changed());
-        return urlsOf(offered).entrySet().containsAll(urls.entrySet())
-                ? Optional.empty()
-                : Optional.of(new HeldAddresses(held.past(), urls));
+        urls.keySet().retainAll(held.past().changedAt().keySet());
+        return Optional.of(new HeldAddresses(held.past(), urls));
     }
 
     private static Map<String, String> urlsOf(Orders orders) {

@@ -2,31 +2,42 @@ package dev.switchback.protocol.routing;
 
 import dev.switchback.protocol.Past;
 import dev.switchback.protocol.access.Token;
+import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
-import java.util.stream.Collectors;
+import java.util.TreeMap;
 
 /**
- * All the tokens that there were at a time, as a router holds them. Recovered controllers may have forgotten a
- * revocation, so it posts this before it takes up a secret that it lacks. The reply is the current {@link RoutingTable}.
+ * The latest that a router has seen of each token, in any table. Recovered controllers may have forgotten a revocation, so it
+ * posts this before it takes up their first table. The reply is the current {@link RoutingTable}.
  */
 public record HeldTokens(Past past, List<Token> tokens) {
     public static final String PATH = "/v1/routers/tokens";
+    public static final HeldTokens NONE = new HeldTokens(new Past(Map.of(), null), List.of());
 
-    /** Present if the offered table is later, and has a secret that the held one lacks, or ends otherwise. */
-    public static Optional<HeldTokens> before(RoutingTable offered, RoutingTable held) {
-        if (held.past() == null || offered.revision() <= held.revision()) {
-            return Optional.empty();
+    /** A table from an old backup takes nothing away, since a better backup may be restored next. */
+    public HeldTokens with(RoutingTable table) {
+        Past offered = table.past();
+        if (offered == null) {
+            return this;
         }
-        return secretsOf(held).containsAll(secretsOf(offered))
-                ? Optional.empty()
-                : Optional.of(new HeldTokens(held.past(), held.tokens()));
+        Map<String, Instant> changedAt = new TreeMap<>(past.changedAt());
+        Map<String, Token> latest = new TreeMap<>();
+        tokens.forEach(token -> latest.put(token.name(), token));
+        Map<String, Token> inTable = new TreeMap<>();
+        table.tokens().forEach(token -> inTable.put(token.name(), token));
+        offered.changedAt().forEach((name, at) -> {
+            if (at.isAfter(changedAt.getOrDefault(name, Instant.MIN))) {
+                changedAt.put(name, at);
+                latest.compute(name, (same, earlier) -> inTable.get(name));
+            }
+        });
+        return new HeldTokens(new Past(changedAt, offered.recovered()), List.copyOf(latest.values()));
     }
 
-    private static Set<Token.Secret> secretsOf(RoutingTable table) {
-        return table.tokens().stream()
-                .flatMap(token -> token.secrets().stream())
-                .collect(Collectors.toSet());
+    public Optional<HeldTokens> toTellBefore(RoutingTable offered) {
+        return Optional.of(this)
+                .filter(held -> !past.changedAt().isEmpty() && Past.isRecoveryBetween(past, offered.past()));
     }
 }
