@@ -22,4 +22,8 @@ The operator makes such a change in both stores, or runs `amend` between its two
 
 ## What failed on the way
 Comparing the order of the result misses a label that is added again right after the renamed one. Carrying the rename unasked was rejected: a dump, or a
-wraparound of OIDs, between an `ADD VALUE ... BEFORE` and its `amend` looks the same. That case is now refused too, and its amendment would hold a wrong rename for an earlier disk.
+wraparound of OIDs, between an `ADD VALUE ... BEFORE` and its `amend` looks the same. That case is refused too, until both stores have the change.
+
+Its amendment then held a wrong rename: on an earlier disk, a row that was `wild` became `sad` (`norIsAnAddedOneTakenForARenamedOneAfterADump`). A dump makes all values in one
+transaction, so the renames are now left out if more values than were agreed have one `xmin`. A true rename whose label is added again, and then dumped before its `amend`, cannot
+be told from that, so an earlier disk gets only the addition.

@@ -173,6 +173,22 @@ class RedefinitionTest {
     }
 
     @Test
+    void norIsAnAddedOneTakenForARenamedOneAfterADump() throws Exception {
+        try (MoveRig rig = moving()) {
+            Rig.served(rig.send(Operation.Kind.PATCH, "1", "{\"mood\": \"wild\"}"));
+            Database.Backup before = rig.backUp(rig.old);
+            for (Database store : List.of(rig.old, rig.next.getFirst())) {
+                store.alter("ALTER TYPE mood ADD VALUE 'sad' BEFORE 'wild'");
+            }
+
+            rig.restore(rig.old.dumpFor("")).amend().restore(before);
+
+            assertThat(rig.old.texts("SELECT mood FROM boxes WHERE id = 1")).containsExactly("wild");
+            assertThat(rig.verify().faults()).isEmpty();
+        }
+    }
+
+    @Test
     void aDiskThatStillHasADroppedPartitionSetsItAside() throws SQLException {
         try (MoveRig rig = new MoveRig("""
                 CREATE TABLE logs (id integer PRIMARY KEY) PARTITION BY RANGE (id);

@@ -38,8 +38,9 @@ CREATE TABLE ${code}.carried (holder text, kind text, name text, amendment integ
 
 -- name: definitions
 -- An enum's statement goes by labels, and so would take a label that was renamed and then added again for one that has stayed.
--- The oldest values tell. Their renames come first, for a disk from before both.
-SELECT holder, kind, name, root, was, now, coalesce(renames, '') || make AS make, unmake, unsettled, renames IS NOT NULL AS added_and_renamed
+-- The oldest values tell. Their renames come first, for a disk from before both. But a dump makes all values anew, in one transaction
+-- and in their order, and then none is older than one that was added before it.
+SELECT holder, kind, name, root, was, now, coalesce(CASE WHEN NOT dumped THEN renames END, '') || make AS make, unmake, unsettled, renames IS NOT NULL AS added_and_renamed
 FROM ${code}.changed_definitions,
 LATERAL (SELECT CASE WHEN kind = 'type' AND was LIKE '{%' THEN was::text[] END, CASE WHEN kind = 'type' AND now LIKE '{%' THEN now::text[] END) labels(earlier, later),
 LATERAL (SELECT 'DO ' || quote_literal(
@@ -48,7 +49,9 @@ LATERAL (SELECT 'DO ' || quote_literal(
          FROM (SELECT enumlabel, row_number() OVER (ORDER BY enumsortorder) AS place
                FROM (SELECT * FROM pg_enum WHERE enumtypid = CASE WHEN cardinality(later) > cardinality(earlier) THEN to_regtype(holder) END
                      ORDER BY oid LIMIT cardinality(earlier)) oldest) placed
-         WHERE enumlabel <> earlier[place]) enum(renames)
+         WHERE enumlabel <> earlier[place]) enum(renames),
+LATERAL (SELECT earlier <@ later AND count(DISTINCT xmin::text) = 1
+         FROM (SELECT xmin FROM pg_enum WHERE enumtypid = CASE WHEN renames IS NOT NULL THEN to_regtype(holder) END ORDER BY oid LIMIT cardinality(earlier) + 1) oldest) made(dumped)
 ORDER BY holder, kind, name
 
 -- name: alter_the_mapping
