@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.switchback.protocol.Json;
 import java.sql.SQLException;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import tools.jackson.databind.node.ObjectNode;
@@ -18,7 +19,7 @@ class BlockFitTest {
             (id bigserial PRIMARY KEY); CREATE DOMAIN short AS bigint CHECK (VALUE < 1000000) | short | the domain short | ALTER DOMAIN short DROP CONSTRAINT short_check
             (id bigserial PRIMARY KEY, n int DEFAULT 1, CONSTRAINT both_ CHECK (n > 0 AND id < 1000000)) | bigint | the check both_ | ALTER TABLE things DROP CONSTRAINT both_
             (id bigserial PRIMARY KEY, most int DEFAULT 99, CONSTRAINT below CHECK (id < most)); INSERT INTO things DEFAULT VALUES | bigint | the check below | ALTER TABLE things DROP CONSTRAINT below, ADD CHECK (id <> most)
-            (id bigserial PRIMARY KEY) PARTITION BY LIST (id); CREATE TABLE few PARTITION OF things FOR VALUES IN (1, 2, 3) | bigint | the partitioning of public.things | CREATE TABLE rest PARTITION OF things DEFAULT
+            (id bigserial PRIMARY KEY) PARTITION BY LIST (id); CREATE TABLE few PARTITION OF things FOR VALUES IN (1, 2, 3) | bigint | the partitions of public.things | CREATE TABLE rest PARTITION OF things DEFAULT
             """)
     void aRuleThatWouldRejectThemIsRefusedUntilItIsMended(String things, String type, String named, String mending)
             throws SQLException {
@@ -33,6 +34,24 @@ class BlockFitTest {
             Database next = rig.next.getFirst();
             next.alter("WITH made AS (INSERT INTO things DEFAULT VALUES RETURNING id) INSERT INTO parts TABLE made");
             assertThat(next.texts("TABLE parts")).hasSize(1);
+        }
+    }
+
+    @Test
+    void eachParentsRangesMustHaveRoom() throws SQLException {
+        ObjectNode spec = (ObjectNode) Json.MAPPER.readTree("{\"dataset\": {\"things\": [\"id\", \"year\"]}}");
+        spec.put("schema", """
+                CREATE TABLE things (id bigserial, year integer, PRIMARY KEY (id, year)) PARTITION BY RANGE (year);
+                CREATE TABLE early PARTITION OF things FOR VALUES FROM (0) TO (1) PARTITION BY RANGE (id);
+                CREATE TABLE late PARTITION OF things FOR VALUES FROM (1) TO (2) PARTITION BY RANGE (id);
+                CREATE TABLE open PARTITION OF early FOR VALUES FROM (0) TO (MAXVALUE);
+                CREATE TABLE bounded PARTITION OF late FOR VALUES FROM (0) TO (9000);
+                INSERT INTO things (year) SELECT i / 2000 FROM generate_series(1, 2000) i;""");
+        try (PlanningRig rig = new PlanningRig(spec)) {
+            assertThatThrownBy(rig::plan).hasMessageContaining("no room");
+
+            rig.old.getFirst().alter("CREATE TABLE rest PARTITION OF late DEFAULT");
+            rig.expand();
         }
     }
 }

@@ -97,6 +97,8 @@ WHERE holds IS NOT NULL ORDER BY 1
 -- The rules that read such a column, each with the other columns that it may read. A domain's checks are made by the cast.
 ${holders}
 SELECT DISTINCT format(rule.label, named.identity) AS label, named.identity AS table, quote_ident(attname) AS column, rule.type, rule.condition,
+       rule.reads IS NULL AS partitions,
+       ARRAY(SELECT relid::text FROM pg_partition_tree(relation) WHERE isleaf AND has_table_privilege(relid, 'SELECT') ORDER BY 1) AS leaves,
        ARRAY(SELECT quote_ident(o.attname) FROM pg_attribute o
              WHERE o.attrelid = relation AND o.attnum > 0 AND o.attnum <> place AND NOT o.attisdropped AND (o.attnum = ANY (rule.reads)) IS NOT FALSE) AS others
 FROM holder JOIN pg_attribute a ON (attrelid, attnum) = (relation, place) JOIN pg_type t ON t.oid = atttypid,
@@ -106,9 +108,9 @@ FROM holder JOIN pg_attribute a ON (attrelid, attnum) = (relation, place) JOIN p
   UNION ALL
   SELECT 'the domain ' || replace(format_type(atttypid, NULL), '%', '%%'), format_type(atttypid, NULL), 'true', '{}' WHERE t.typtype = 'd'
   UNION ALL
-  SELECT 'the partitioning of %s', format_type(atttypid, atttypmod), string_agg(coalesce(pg_get_partition_constraintdef(relid), 'true'), ' OR ') FILTER (WHERE isleaf), NULL
+  SELECT '%s', format_type(atttypid, atttypmod), string_agg(coalesce(pg_get_partition_constraintdef(relid), 'true'), ' OR ') FILTER (WHERE isleaf), NULL
   FROM pg_partition_tree(relation) LEFT JOIN pg_partitioned_table ON partrelid = relid
-  HAVING bool_or(partstrat = 'l' OR partexprs IS NOT NULL) AND bool_or(isleaf)) rule(label, type, condition, reads)
+  HAVING bool_or(partstrat = 'l' OR partexprs IS NOT NULL OR level > 1) AND bool_or(isleaf)) rule(label, type, condition, reads)
 WHERE ${holds} IS NOT NULL ORDER BY 1
 
 -- name: comes_to_reject
@@ -118,8 +120,11 @@ SELECT EXISTS (SELECT FROM (${rows}) others
                  AND (SELECT (${condition}) IS FALSE FROM (SELECT ${value}::${type} AS ${column}, others.*) tried)),
        ${value}::${type}
 
+-- name: some_rows
+(SELECT ${others} FROM ${part} LIMIT ${most})
+
 -- name: other_columns
-(SELECT ${others} FROM ${table} LIMIT 1000) UNION ALL SELECT ${others} FROM (SELECT) one LEFT JOIN ${table} ON false
+${samples} UNION ALL SELECT ${others} FROM (SELECT) one LEFT JOIN ${table} ON false
 
 -- name: without_a_partition
 -- The tables with a level of ranges of such a column, none of which has the value.
