@@ -33,4 +33,9 @@ The model's long row `restore-twice` failed at first: a second restore, to a dis
 model's way of sparing an only copy, which no real disk does, and the later disk now brings its own data.
 
 The writes are kept, but not given back. A readmit would do that, but a cut-off new store may have committed writes after the detach, and the model's
-mutant `readmits-detached` shows one of them being read. A restore after `start` has been accepted is still not covered: the new store is emptied at once.
+mutant `readmits-detached` shows one of them being read. It would also have to
+take a detach back, on links of which some have since served alone, and still lose what was written after it. No such step was built.
+
+A restore after `start` has attached the move again was later run on a fleet, to a disk from during the detach and to one from before it. Once the new copy was whole, every insert, update
+and delete came back. With the copy paused at its start, an acknowledged 100 read 0, and `status` said nothing of it. `start` had emptied the only other copy, so that is the same
+as a restore during a move's first copy.

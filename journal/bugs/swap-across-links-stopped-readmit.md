@@ -19,7 +19,7 @@ all as one unit, under every reconciling link's lock. To the other link that is 
 `MoveRestoreTest.aUniqueValueThatRecordsOfTwoLinksHaveSwappedIsTakenBack`, which timed out without the fix.
 
 ## Cost
-None outside a readmit that would otherwise wait. As for any swap, the rows are deleted and inserted again, so it still waits where a trigger stays or another table points at them.
+None outside a readmit that would otherwise wait. As for any swap, the rows are deleted and inserted again, or else [parked](restore-across-a-swap.md).
 
 ## What failed on the way
 Nothing.

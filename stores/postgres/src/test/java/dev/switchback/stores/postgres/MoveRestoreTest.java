@@ -98,6 +98,47 @@ class MoveRestoreTest {
         assertThat(rig.verify().faults()).isEmpty();
     }
 
+    @Test
+    void aSwapIsTakenBackThoughATableThatStaysRefersToItsRecords() throws SQLException {
+        rig.close();
+        rig = new MoveRig("""
+                CREATE TABLE jobs (id integer PRIMARY KEY, tries integer UNIQUE, rank integer NOT NULL UNIQUE CHECK (rank > 0), "Mail" text NOT NULL CHECK ("Mail" ~ '@'));
+                CREATE UNIQUE INDEX ON jobs (lower("Mail"));
+                INSERT INTO jobs SELECT i, i, i, 'job' || i || '@example' FROM generate_series(1, 4) i;
+                CREATE TABLE runs (job integer REFERENCES jobs ON DELETE CASCADE); INSERT INTO runs SELECT id FROM jobs""", Json.MAPPER.readTree("{\"jobs\": [\"id\"]}"));
+        rig.start().fill();
+        Database.Backup backup = rig.backUp(rig.old);
+        rig.old.write("""
+                UPDATE jobs SET tries = -tries, rank = rank + 10, "Mail" = '@' || id WHERE id < 4;
+                UPDATE jobs SET tries = id % 3 + 1, rank = id % 3 + 1, "Mail" = 'job' || 4 - id || '@example' WHERE id < 4""");
+        List<String> swapped = rig.newRows(List.of("jobs"));
+
+        rig.restore(backup);
+
+        assertThat(rig.old.rowsOf(List.of("jobs"))).containsExactlyInAnyOrderElementsOf(swapped);
+        assertThat(rig.old.texts("TABLE runs")).hasSize(4);
+        assertThat(rig.verify().faults()).isEmpty();
+    }
+
+    @Test
+    void aSwapWaitsWhileATriggerThatStaysWouldSeeASpareValue() throws SQLException {
+        rig.old.alter("""
+                UPDATE jobs SET tries = id; ALTER TABLE jobs ADD UNIQUE (tries); CREATE TABLE audit (tries integer);
+                CREATE FUNCTION note() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN INSERT INTO public.audit VALUES (NEW.tries); RETURN NULL; END';
+                CREATE TRIGGER note AFTER UPDATE ON jobs FOR EACH ROW EXECUTE FUNCTION note()""");
+        rig.start().fill();
+        Database.Backup backup = rig.backUp(rig.old);
+        rig.old.write("UPDATE jobs SET tries = -tries WHERE id < 3; UPDATE jobs SET tries = 3 + tries WHERE id < 3");
+        List<String> swapped = rig.newRows(List.of("jobs"));
+
+        backup.restore();
+        rig.readmit().awaitWaiting("cannot take back");
+        rig.old.alter("ALTER TABLE jobs DISABLE TRIGGER note");
+
+        assertThat(rig.awaitRoutes().old.rowsOf(List.of("jobs"))).containsExactlyInAnyOrderElementsOf(swapped);
+        assertThat(rig.old.texts("TABLE audit")).isEmpty();
+    }
+
     @ParameterizedTest
     @CsvSource({
         "BEFORE_START, ADDED_TO_OLD, false",

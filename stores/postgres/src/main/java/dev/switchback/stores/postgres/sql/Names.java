@@ -76,6 +76,7 @@ public record Names(String dataset, String state, String code) {
                 .with("holdLock", HOLD_LOCKS + ", " + lock)
                 .with("underWay", Sql.literal("switchback.under_way_" + lock))
                 .with("lastNote", Sql.literal("switchback.last_note_" + lock))
+                .with("parking", Sql.literal("switchback.parking_" + lock))
                 .with("updated", Sql.literal("switchback.updated_" + lock))
                 .with("oldOnlyGiven", Sql.literal("switchback.old_only_given_" + lock));
     }

@@ -110,7 +110,7 @@ ${requireWritten}
 
 -- name: update_changed
     _reached := true;
-    IF ${triesOrders} AND cardinality(_changed${n}) > 1 AND ${code}.has_unique_rules(${tableName}) THEN
+    IF cardinality(_changed${n}) > 1 AND (${triesOrders} OR current_setting(${parking}, true) = 'on') IS TRUE AND ${code}.has_unique_rules(${tableName}) THEN
       _reached := ${code}.update_in_some_order(${tableName}, ${tableText}, ${sameRowText}, ${assignmentTexts}, _changed${n}, _columns${n}, ${identityText});
     ELSIF _columns${n}[1] IS NULL THEN
 ${ofAllColumns}

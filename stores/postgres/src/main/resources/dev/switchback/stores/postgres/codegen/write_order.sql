@@ -30,7 +30,7 @@ BEGIN
 END $switchback$;
 
 -- A unique rule is checked row by row, so a row must give a value up before another takes it. Going up and down the rows by turns
--- finds such an order for a shift in two passes. A swap has none.
+-- finds such an order for a shift in two passes. A swap has none, unless a readmit has its rows parked first (move_held_back.sql).
 CREATE FUNCTION ${code}.update_in_some_order(_name text, _table text, _same_row text, _assignments text[], _rows anyarray, _columns varbit[], _identity text)
 RETURNS boolean LANGUAGE plpgsql AS $switchback$
 DECLARE
@@ -46,6 +46,9 @@ BEGIN
   EXCEPTION WHEN unique_violation OR exclusion_violation THEN
     NULL;
   END;
+  IF current_setting(${parking}, true) = 'on' THEN
+    PERFORM ${code}.park(_name, _table, _same_row, _assignments, _rows, _columns);
+  END IF;
   EXECUTE format('SELECT array_agg(g.n ORDER BY %s) FROM (SELECT unnest($1) AS wanted, generate_subscripts($1, 1) AS n) g, LATERAL (SELECT (g.wanted).*) r',
                  _identity) INTO _left USING _rows;
   WHILE _left <> '{}' LOOP

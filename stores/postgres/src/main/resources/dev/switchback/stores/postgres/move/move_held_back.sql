@@ -5,6 +5,58 @@
 CREATE TABLE ${code}.held_back (${keyDefinition}, link integer NOT NULL, readmit bigint NOT NULL, epoch bigint NOT NULL, counter bigint NOT NULL, record text,
                                 clash boolean NOT NULL, PRIMARY KEY (${keyNames}));
 
+-- Has rows give up their unique values for spare ones, as their writer must have done in between. It takes only columns that are to
+-- change anyway, and that no foreign key refers to. 16 is UPDATE: no trigger may take a spare value for a real one.
+CREATE FUNCTION ${code}.park(_name text, _table text, _same_row text, _assignments text[], _rows anyarray, _columns varbit[]) RETURNS void
+LANGUAGE plpgsql AS $switchback$
+DECLARE
+  _members oid[] := to_regclass(_name)::oid || ARRAY(SELECT relid::oid FROM pg_partition_tree(to_regclass(_name)));
+  _cell record;
+  _spare text;
+BEGIN
+  IF _members && ARRAY(SELECT ${code}.triggered_tables()) AND EXISTS (
+       SELECT FROM pg_trigger WHERE tgrelid = ANY (_members) AND NOT tgisinternal AND NOT starts_with(tgname, 'switchback_') AND tgtype & 16 > 0 AND tgenabled <> 'D') THEN
+    RETURN;
+  END IF;
+  FOR _cell IN
+    WITH ruled AS MATERIALIZED (
+      SELECT attname FROM pg_index JOIN pg_attribute ON attrelid = indrelid
+      WHERE indrelid = ANY (_members) AND (indisunique OR indisexclusion)
+        AND (attnum = ANY (indkey) OR attnum IN (SELECT refobjsubid FROM pg_depend WHERE classid = 'pg_class'::regclass AND objid = indexrelid))
+      EXCEPT SELECT unnest(${code}.column_names(confrelid, confkey)) FROM pg_constraint WHERE contype = 'f' AND confrelid = ANY (_members))
+    SELECT attname, nth FROM ruled, unnest(_assignments) WITH ORDINALITY a(assignment, n), generate_subscripts(_columns, 1) nth
+    WHERE (parse_ident(assignment, false))[1] = attname AND get_bit(_columns[nth], n::integer - 1) = 1
+  LOOP
+    FOREACH _spare IN ARRAY ARRAY['NULL', '(SELECT max(%1$I) + 1 FROM %2$s)', '(SELECT min(%1$I) - 1 FROM %2$s)', '(SELECT max(%1$I) + interval ''1 hour'' FROM %2$s)',
+                                  'overlay(t.%1$I PLACING left(md5(random()::text), 3) FROM 1)', 'gen_random_uuid()'] LOOP
+      BEGIN
+        EXECUTE format('UPDATE %2$s t SET %1$I = ' || _spare || ' FROM unnest($1) r WHERE %3$s AND t.%1$I::text IS DISTINCT FROM r.%1$I::text',
+                       _cell.attname, _table, _same_row) USING _rows[_cell.nth:_cell.nth];
+        EXIT;
+      -- The value does not suit the column's type, or its rules.
+      EXCEPTION WHEN data_exception OR integrity_constraint_violation OR syntax_error_or_access_rule_violation THEN
+        NULL;
+      END;
+    END LOOP;
+  END LOOP;
+END $switchback$;
+
+-- Whether it has stored the items as one. Where they clash it deletes their rows first, or else parks them.
+CREATE FUNCTION ${code}.store_as_one(_link integer, _items ${code}.item[], _clash boolean) RETURNS boolean LANGUAGE plpgsql AS $switchback$
+DECLARE
+  _stored boolean := NOT EXISTS (SELECT FROM ${code}.try_items(_link, _items, false, NULL));
+BEGIN
+  IF _clash AND NOT _stored AND ${code}.may_replace() THEN
+    _stored := NOT EXISTS (SELECT FROM ${code}.try_items(_link, _items, true, NULL));
+  END IF;
+  IF _clash AND NOT _stored THEN
+    PERFORM set_config(${parking}, 'on', true);
+    _stored := NOT EXISTS (SELECT FROM ${code}.try_items(_link, _items, false, NULL));
+    PERFORM set_config(${parking}, '', true);
+  END IF;
+  RETURN _stored;
+END $switchback$;
+
 -- Whether it has stored them all, or all that clash. To the other links that is a parcel of theirs which lands late.
 CREATE FUNCTION ${code}.store_held_back(_link integer, _all boolean) RETURNS boolean LANGUAGE plpgsql AS $switchback$
 #variable_conflict use_column
@@ -12,11 +64,8 @@ DECLARE
   _items ${code}.item[] := ARRAY(SELECT ROW(ROW(${keyNames}), epoch, counter, record::${code}.record, 1, false)::${code}.item
                                  FROM ${code}.held_back WHERE clash OR _all);
 BEGIN
-  IF EXISTS (SELECT FROM ${code}.try_items(_link, _items, false, NULL)) THEN
-    IF (CASE WHEN EXISTS (SELECT FROM ${code}.held_back WHERE clash) AND ${code}.may_replace()
-             THEN EXISTS (SELECT FROM ${code}.try_items(_link, _items, true, NULL)) ELSE true END) THEN
-      RETURN false;
-    END IF;
+  IF NOT ${code}.store_as_one(_link, _items, EXISTS (SELECT FROM ${code}.held_back WHERE clash)) THEN
+    RETURN false;
   END IF;
   PERFORM ${code}.note_changed(link, array_agg(ROW(${keyNames})::${code}.key)) FROM ${code}.held_back WHERE link <> _link AND (clash OR _all) GROUP BY link;
   DELETE FROM ${code}.held_back WHERE clash OR _all;
