@@ -27,6 +27,8 @@ A new adoption would have begun at epoch 1 and given its ETags out again, so aft
 `aMoveIsDetachedWithoutItsNewStoreUnlessTheOldOneIsAheadOfTheBackup`, `aDatasetWithAnUnknownSplitThatIsNotCutOverCanBeReleased`
 and `theEpochOfAnotherSystemIsForgottenWithItsAddress`.
 
+Both were also run on a fleet whose controllers were restored to before a cutover and an adoption.
+
 ## Cost
 If the log really was behind, and the shard is then given the address of a standby that lacks the lost steps, the evidence is gone with them.
 

@@ -19,7 +19,8 @@ A look during contract asks the new store first, so its loss looked like the old
 store may be needed to give the new one back its writes.
 
 ## Test
-`MovesTest.aContractThatStillWaitsCanGoOnWithoutOldServersThatAreGone`, which failed without the fix.
+`MovesTest.aContractThatStillWaitsCanGoOnWithoutOldServersThatAreGone`, which failed without the fix. On a fleet, with contract held by a wrapped transaction in the new store, the command
+was refused with both servers up and with both down, and with only the old one down the new store then served alone. The refusal while the new one is down has no test of its own.
 
 ## Cost
 A write that was in flight stands without the old store's word, as it does for a server that came back empty.

@@ -33,6 +33,7 @@ named two runs where a restore came with a restart, which the simulator's twin s
 
 A restore of only the data keeps the tables, and was at first not seen. It has to empty them, which nothing of ours does to `fences`. So a trigger there now makes `is_at_home`
 false, in the transaction that empties it. `LiveRestoreTest.aRestoreOfTheDataAloneServesNothingUntilItIsReadmitted` failed without it, for `TRUNCATE` and for `DELETE`.
+On a fleet, a move's old store that was given a `pg_dump --data-only` got the later write back.
 It is still missed if that trigger is disabled first, and so is a dump from before this release. The manual says to restart after those.
 
 Both stores of a move that go back at once are readmitted, and no version is used twice, but nothing says that writes were lost. No fix was built. The writes are in neither store,
