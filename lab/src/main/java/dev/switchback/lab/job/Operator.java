@@ -18,17 +18,30 @@ import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Stream;
 
-/** Gives real commands to one local fleet, in this JVM, and keeps a record of them for the checker. */
+/** Gives real commands to one local fleet, by default in this JVM, and keeps a record of them for the checker. */
 public final class Operator {
     public static final int REFUSED = 3;
 
     private static final Duration TIMEOUT = Duration.ofSeconds(30);
 
+    /** The {@code switchback} command. It gives the exit code. */
+    public interface Program {
+        Program THIS_BUILD = (line, output) -> Main.run(line, output, output);
+
+        int run(String[] line, PrintWriter output);
+    }
+
     private final Path fleetFolder;
     private final ApiClient controllers;
     private final List<OperatorCall> calls = new CopyOnWriteArrayList<>();
+    private volatile Program program;
 
     public Operator(Path fleetFolder) {
+        this(fleetFolder, Program.THIS_BUILD);
+    }
+
+    public Operator(Path fleetFolder, Program program) {
+        this.program = program;
         this.fleetFolder = fleetFolder;
         FleetInfo fleet = Fleet.info(fleetFolder);
         controllers = clientOf(fleet);
@@ -47,6 +60,11 @@ public final class Operator {
                 .orElse(Long.MAX_VALUE);
     }
 
+    /** For the commands from now on. */
+    public void use(Program other) {
+        program = other;
+    }
+
     /** Runs the command, whatever comes of it. */
     public OperatorCall attempt(String... arguments) {
         StringWriter output = new StringWriter();
@@ -54,7 +72,7 @@ public final class Operator {
         String[] line = Stream.concat(Stream.of(arguments), Stream.of("--dir", fleetFolder.toString()))
                 .toArray(String[]::new);
         long sent = System.nanoTime();
-        int exitCode = Main.run(line, writer, writer);
+        int exitCode = program.run(line, writer);
         long done = System.nanoTime();
         long epoch = exitCode == 0 ? epochAfter(arguments) : 0;
         OperatorCall call = new OperatorCall(

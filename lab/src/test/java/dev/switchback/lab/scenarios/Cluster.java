@@ -47,7 +47,12 @@ final class Cluster implements AutoCloseable {
     private SearchRelay searchRelay;
 
     Cluster(FleetSpec spec) {
-        rig = Rig.up(spec, new Employees(1, 0), false);
+        this(Rig.up(spec, new Employees(1, 0), false));
+    }
+
+    /** Takes over a rig whose fleet is running. */
+    Cluster(Rig rig) {
+        this.rig = rig;
         fleet = rig.fleet();
         dropTables();
     }
@@ -140,13 +145,19 @@ final class Cluster implements AutoCloseable {
             ProcessHandle process = process(name);
             process.descendants().forEach(ProcessHandle::destroyForcibly);
             process.destroyForcibly();
-            // By its id: an `up` that is under way may put a successor under the name between two looks.
-            Scenario.await(name + " has ended", () -> !pidOf(name).equals(Optional.of(process.pid())));
+            awaitEnd(name, process);
         }
     }
 
     void killAll() {
         kill(fleet.processes().stream().map(FleetProcess::name).toArray(String[]::new));
+    }
+
+    /** SIGTERM, as for a planned restart. */
+    void stop(String node) {
+        ProcessHandle process = process(node);
+        process.destroy();
+        awaitEnd(node, process);
     }
 
     /** A snapshot of a running server's disk. It gives the step that kills the server and puts that disk back. */
@@ -170,14 +181,22 @@ final class Cluster implements AutoCloseable {
 
     /** Kills a node, and runs its command line again as edited. The fleet counts it as down. */
     AutoCloseable runInstead(String node, Consumer<ProcessBuilder> edit) throws IOException {
-        String words = Files.readString(Path.of("/proc/" + process(node).pid() + "/cmdline"));
-        ProcessBuilder command = new ProcessBuilder(words.split("\0"))
+        ProcessBuilder command = new ProcessBuilder(commandLine(node))
                 .redirectErrorStream(true)
                 .redirectOutput(folder().resolve("logs/" + node + "-edited.log").toFile());
         edit.accept(command);
         kill(node);
         Process edited = command.start();
         return () -> edited.destroyForcibly().waitFor();
+    }
+
+    String[] commandLine(String node) {
+        try {
+            return Files.readString(Path.of("/proc/" + process(node).pid() + "/cmdline"))
+                    .split("\0");
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     void restartWhatIsDown() {
@@ -258,6 +277,11 @@ final class Cluster implements AutoCloseable {
                 .findFirst()
                 .orElse(own)
                 .toString();
+    }
+
+    /** By its id: an {@code up} that is under way may put a successor under the name between two looks. */
+    private void awaitEnd(String name, ProcessHandle process) {
+        Scenario.await(name + " has ended", () -> !pidOf(name).equals(Optional.of(process.pid())));
     }
 
     private ProcessHandle process(String name) {

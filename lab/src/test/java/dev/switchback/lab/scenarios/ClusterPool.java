@@ -28,7 +28,11 @@ final class ClusterPool implements BeforeEachCallback, AfterEachCallback {
     public void beforeEach(ExtensionContext context) {
         Scenario scenario = scenario(context);
         Cluster spare = isUsual(context) ? idle(context).poll() : null;
-        scenario.cluster = Objects.requireNonNullElseGet(spare, () -> new Cluster(scenario.fleetSpec()));
+        scenario.cluster = Objects.requireNonNullElseGet(
+                spare,
+                () -> scenario.beginsAsLastRelease()
+                        ? LastRelease.up(scenario.fleetSpec())
+                        : new Cluster(scenario.fleetSpec()));
     }
 
     @Override
@@ -57,7 +61,7 @@ final class ClusterPool implements BeforeEachCallback, AfterEachCallback {
     }
 
     private static boolean isUsual(ExtensionContext context) {
-        return idle(context) != null;
+        return idle(context) != null && !scenario(context).beginsAsLastRelease();
     }
 
     private static Scenario scenario(ExtensionContext context) {

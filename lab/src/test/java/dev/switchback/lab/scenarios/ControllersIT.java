@@ -80,7 +80,7 @@ class ControllersIT extends OperationsScenario {
         run("cutover");
         Epoch lost = status().epoch();
 
-        restore(backup);
+        restoreControllers(backup);
         expectCutoverKept(lost);
         assertThat(refused("contract", "--yes").codes()).contains("not_approved");
         load.checkpoint(Layouts.BOTH);
@@ -88,7 +88,7 @@ class ControllersIT extends OperationsScenario {
         if (!move) {
             finish();
             lost = status().epoch();
-            restore(backup);
+            restoreControllers(backup);
             assertThat(awaitRestAt(Phase.CONTRACTED).epoch()).isGreaterThan(lost);
             refused("rollback");
         }
@@ -106,11 +106,11 @@ class ControllersIT extends OperationsScenario {
         records.put(ANN, employee(history(1))).expect(201);
         operator.run("controllers", "backup", late);
 
-        restore(early);
+        restoreControllers(early);
         awaitTrouble("log_behind", "main-0");
         assertThat(blockersOf(Operator.REFUSED, "release", DATASET).codes()).contains("log_behind");
 
-        restore(late);
+        restoreControllers(late);
         awaitRestAt(Phase.WINDOW);
         putUntilAcknowledged(ANN, 2);
         expectPayInBothStores(ANN, "2");
@@ -136,24 +136,13 @@ class ControllersIT extends OperationsScenario {
                 () -> Cluster.output(List.of("cat", log.toString())).matches("(?s).*(never heard of|was retired).*"));
         records.put(ANN, employee(history(1))).expect(201);
 
-        restore(backup);
+        restoreControllers(backup);
         await(
                 "the token is revoked again",
                 () -> operator.run("history", migration).output().contains("revoke_token"));
         assertThat(operator.run("tokens").output()).doesNotContain(migration);
         assertThat(revoked.get(ANN).status()).isEqualTo(401);
         putUntilAcknowledged(ANN, 2);
-    }
-
-    private void restore(String backup) {
-        cluster.kill(CONTROLLERS);
-        for (String controller : CONTROLLERS) {
-            String data = cluster.disk(controller);
-            operator.expect(Operator.REFUSED, "controllers", "restore", backup, "--data", data);
-            Cluster.output(List.of("rm", "-r", data));
-            operator.run("controllers", "restore", backup, "--data", data);
-        }
-        cluster.restartWhatIsDown();
     }
 
     private void expectCutoverKept(Epoch lost) {

@@ -54,10 +54,7 @@ class RollingRestartIT {
                     .toList();
             assertThat(nodes).hasSizeGreaterThan(1);
             for (FleetProcess node : nodes) {
-                ProcessHandle.of(node.pid()).orElseThrow().destroy();
-                Scenario.await(
-                        node.name() + " has ended",
-                        () -> !Fleet.info(scenario.cluster.folder()).processes().contains(node));
+                scenario.cluster.stop(node.name());
                 scenario.letWritesThrough();
                 scenario.cluster.restartWhatIsDown();
                 scenario.letWritesThrough();

@@ -43,7 +43,8 @@ abstract class Scenario {
 
     @BeforeEach
     final void takeTheConsole() {
-        operator = new Operator(cluster.folder());
+        operator =
+                new Operator(cluster.folder(), beginsAsLastRelease() ? LastRelease::run : Operator.Program.THIS_BUILD);
     }
 
     @AfterEach
@@ -57,6 +58,11 @@ abstract class Scenario {
 
     FleetSpec fleetSpec() {
         return Cluster.USUAL;
+    }
+
+    /** Whether the cluster and the operator's command begin as {@link LastRelease}. */
+    boolean beginsAsLastRelease() {
+        return false;
     }
 
     static void await(String what, BooleanSupplier condition) {
@@ -179,6 +185,18 @@ abstract class Scenario {
         return awaitStatus(
                 "status names session " + session.pid(),
                 status -> status.waiting().stream().anyMatch(named.asPredicate()));
+    }
+
+    /** They lose their disks, and all come back from that backup. */
+    final void restoreControllers(String backup) {
+        cluster.kill(CONTROLLERS);
+        for (String controller : CONTROLLERS) {
+            String data = cluster.disk(controller);
+            operator.expect(Operator.REFUSED, "controllers", "restore", backup, "--data", data);
+            Cluster.output(List.of("rm", "-r", data));
+            operator.run("controllers", "restore", backup, "--data", data);
+        }
+        cluster.restartWhatIsDown();
     }
 
     final void verifyAndApprove() {

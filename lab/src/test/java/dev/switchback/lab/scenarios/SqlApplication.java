@@ -21,7 +21,7 @@ final class SqlApplication implements AutoCloseable {
         for (int i = 0; i < CONNECTIONS; i++) {
             int first = i;
             connections.add(Scenario.inBackground(() -> {
-                try (SqlSession session = new SqlSession(shards, first % Cluster.SHARDS)) {
+                try (SqlSession session = new SqlSession(shards, first % shards.count())) {
                     for (long number = first; !stopped; number += CONNECTIONS) {
                         attempt(session, statement.apply(number));
                     }

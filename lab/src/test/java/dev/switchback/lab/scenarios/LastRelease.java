@@ -1,0 +1,101 @@
+package dev.switchback.lab.scenarios;
+
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import dev.switchback.fleet.FleetSpec;
+import dev.switchback.lab.data.Employees;
+import dev.switchback.lab.job.Rig;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** The programs of the release that operators upgrade from, built from the project's history. */
+final class LastRelease {
+    static final String COMMIT = "06b7e546";
+
+    private static final Path JARS = Path.of("target", "release-" + COMMIT).toAbsolutePath();
+
+    /** In a folder outside the checkout, so that no tool takes its sources for ours. */
+    private static final String BUILD = """
+            set -euo pipefail
+            commit=$1 jars=$2 sources=$(mktemp -d)
+            export JAVA_HOME=$3
+            trap 'rm -rf "$sources"' EXIT
+            git -C .. archive "$commit" | tar -x -C "$sources"
+            mvn -B -q -f "$sources/pom.xml" -Dmaven.test.skip=true -pl cli -am package
+            IFS=: read -ra libraries <<<"$(<"$sources/cli/target/classpath")"
+            mkdir -p "$jars.partial"
+            cp "$sources/cli/target/switchback-cli.jar" "${libraries[@]}" "$jars.partial"
+            mv "$jars.partial" "$jars"
+            """;
+
+    private LastRelease() {}
+
+    /** Skips the caller's tests in a clone that lacks the commit. */
+    static synchronized void build() throws IOException, InterruptedException {
+        if (Files.isDirectory(JARS)) {
+            return;
+        }
+        Process look = new ProcessBuilder("sh", "-c", "git cat-file -e " + COMMIT + "^{commit} 2>/dev/null").start();
+        assumeTrue(look.waitFor() == 0, "NOT TESTED: the upgrade from " + COMMIT + ", which this clone lacks");
+        Cluster.output(List.of("bash", "-c", BUILD, "build", COMMIT, JARS.toString(), System.getProperty("java.home")));
+    }
+
+    static Cluster up(FleetSpec spec) {
+        Rig rig = Rig.withoutFleet(new Employees(1, 0), false);
+        List<String> sizes = new ArrayList<>(
+                List.of("--shards=" + spec.shards(), "--routers=" + spec.routers(), "--agents=" + spec.agents()));
+        spec.extraStores().forEach((store, shards) -> sizes.add("--store=" + store + "=" + shards));
+        if (spec.search()) {
+            sizes.add("--search");
+        }
+        try {
+            up(rig.fleetFolder(), sizes);
+            return new Cluster(rig);
+        } catch (RuntimeException | AssertionError failed) {
+            rig.close();
+            throw failed;
+        }
+    }
+
+    static void restartWhatIsDown(Cluster cluster) {
+        up(cluster.folder(), List.of());
+    }
+
+    static boolean runs(Cluster cluster, String node) {
+        return Stream.of(cluster.commandLine(node)).anyMatch(word -> word.contains(JARS.toString()));
+    }
+
+    /** Its {@code switchback} command. */
+    static int run(String[] line, PrintWriter output) {
+        try {
+            Process process = new ProcessBuilder(command(Stream.of(line)))
+                    .redirectErrorStream(true)
+                    .start();
+            process.inputReader().transferTo(output);
+            return process.onExit().join().exitValue();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private static void up(Path folder, List<String> sizes) {
+        Cluster.output(command(Stream.concat(Stream.of("up", "--dir=" + folder), sizes.stream())));
+    }
+
+    private static List<String> command(Stream<String> arguments) {
+        Stream<String> java = Stream.of(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "-XX:TieredStopAtLevel=1",
+                "-XX:+UseSerialGC",
+                "-cp",
+                JARS + "/*",
+                "dev.switchback.cli.Main");
+        return Stream.concat(java, arguments).toList();
+    }
+}
