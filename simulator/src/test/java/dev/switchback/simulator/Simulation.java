@@ -175,7 +175,9 @@ final class Simulation {
     private boolean eventually(String what, BooleanSupplier attempt) {
         long deadline = run.nanosAfter(TO_RECOVER);
         while (!attempt.getAsBoolean()) {
-            if (run.scheduler.nanos() > deadline) {
+            if (run.scheduler.nanos() > deadline && operator.mendWhatARestoredStoreRejects()) {
+                deadline = run.nanosAfter(TO_RECOVER);
+            } else if (run.scheduler.nanos() > deadline) {
                 Optional<String> limit = knownLimit();
                 Violation.unless(limit.isPresent(), "progress", "still waiting for " + what + ": " + operator.status());
                 run.reached.add("held for " + limit.orElseThrow());
@@ -191,14 +193,8 @@ final class Simulation {
         if (operator.isAskedForALaterDisk()) {
             return Optional.of("a later disk");
         }
-        if (!operator.isAskedToLie()) {
-            return Optional.empty();
-        }
-        if (world.hasCommittedADetach()) {
-            return Optional.of("an old disk after a detach");
-        }
-        return Optional.of("a record that an old disk rejects")
-                .filter(_ -> String.valueOf(operator.status().waiting()).contains("cannot take back"));
+        return Optional.of("an old disk after a detach")
+                .filter(_ -> operator.isAskedToLie() && world.hasCommittedADetach());
     }
 
     private void require(String what, BooleanSupplier condition) {

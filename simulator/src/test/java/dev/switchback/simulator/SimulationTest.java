@@ -17,7 +17,8 @@ class SimulationTest {
     /** The first of them must take the rare branches by themselves, but for one that has a seed of its own. */
     private static final int COVERING_SET = 200;
 
-    private static final int OLD_STORE_RESTORED_WHILE_SUSPENDED = 292;
+    private static final String RAREST = "old store restored during a suspension";
+    private static final int SEED_OF_THE_RAREST = 292;
 
     private static final int SEQUENCES = 60;
     private static final List<String> IN_A_SEQUENCE = List.of(
@@ -60,7 +61,7 @@ class SimulationTest {
             "beginSuspension",
             "resume",
             "refused suspended",
-            "old store restored during a suspension",
+            RAREST,
             "new store restored during a suspension",
             "log detach",
             "log detached",
@@ -80,8 +81,10 @@ class SimulationTest {
         Set<String> reached = new TreeSet<>();
         for (long seed = 1; seed <= QUICK_SET; seed++) {
             Set<String> taken = passing(Simulation.of(seed, new MemoryStores())).reached();
-            if (seed <= COVERING_SET || seed == OLD_STORE_RESTORED_WHILE_SUSPENDED) {
+            if (seed <= COVERING_SET) {
                 reached.addAll(taken);
+            } else if (seed == SEED_OF_THE_RAREST && taken.contains(RAREST)) {
+                reached.add(RAREST);
             }
         }
 

@@ -23,6 +23,9 @@ final class Disk {
 
     NavigableMap<Integer, String> rows = new TreeMap<>();
 
+    /** The old table has lost its check. */
+    boolean widened;
+
     boolean installed;
     Epoch epoch = Epoch.NONE;
     long layout;

@@ -124,7 +124,7 @@ record MemoryAuthority(MemoryServer server) implements Authority {
         Disk disk = server.disk;
         String value = valueOf(write);
         boolean misfitsRefused = disk.split != null && (disk.open || isCutOver(Items.id(write.key())));
-        if (!Items.fits(disk.table, value) || (misfitsRefused && !Items.fits(Items.NEW, value))) {
+        if (!server.holds(value) || (misfitsRefused && !Items.fits(Items.NEW, value))) {
             throw new StoreException(StoreException.Kind.REJECTED, "invalid_record", "it breaks a check", null);
         }
     }

@@ -69,7 +69,8 @@ record MemoryOutbox(MemorySide side) implements Outbox {
                 .toList();
         new MemoryJournal(side).noteChanged(due.stream().map(Cargo.Item::key).toList());
         Set<Long> badUnits = due.stream()
-                .filter(item -> side.isOld() && (wasRefused(item) || !Items.fits(Items.OLD, item.value())))
+                .filter(item ->
+                        side.isOld() && (wasRefused(item) || !side.server().holds(item.value())))
                 .map(cargo::unitOf)
                 .collect(Collectors.toSet());
         Map<Boolean, List<Cargo.Item>> rejected =
@@ -93,7 +94,7 @@ record MemoryOutbox(MemorySide side) implements Outbox {
         }
         Cargo.Item item = cargo.items().getFirst();
         return isNews(item)
-                && Items.fits(side.isOld() ? Items.OLD : Items.NEW, item.value())
+                && side.server().holds(item.value())
                 && (side.isOld()
                         ? !wasRefused(item) && !side.link().marks.isEmpty()
                         : !side.disk().misfits.containsKey(item.key()));

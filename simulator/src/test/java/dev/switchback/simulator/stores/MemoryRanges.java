@@ -159,7 +159,7 @@ record MemoryRanges(MemorySide side) implements Ranges {
     public void takeBack(Parcel fromMirror) {
         Cargo.of(fromMirror).items().stream()
                 .filter(item -> item.version().equals(side.disk().versionOf(item.key())))
-                .filter(item -> Items.fits(side.disk().table, item.value()))
+                .filter(item -> side.server().holds(item.value()))
                 .forEach(item -> storeIfServed(item.key(), item.value()));
     }
 

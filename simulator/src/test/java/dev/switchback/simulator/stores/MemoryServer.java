@@ -65,6 +65,16 @@ final class MemoryServer implements Server {
     public void addColumn(String name) {}
 
     @Override
+    public void widen() {
+        disk.widened = true;
+    }
+
+    /** Whether its own table can hold the value. */
+    boolean holds(String value) {
+        return (disk.widened && disk.table.equals(Items.OLD)) || Items.fits(disk.table, value);
+    }
+
+    @Override
     public Version versionOf(int key) {
         return disk.versionOf(key);
     }
@@ -80,7 +90,7 @@ final class MemoryServer implements Server {
     @Override
     public Transaction transact(String table, int key, String value) {
         Epoch epoch = disk.installed && table.equals(disk.table) ? servingEpoch(key) : null;
-        if (epoch == null || !Items.fits(table, value)) {
+        if (epoch == null || !holds(value)) {
             throw failed("the transaction was refused");
         }
         SqlTicket ticket = null;

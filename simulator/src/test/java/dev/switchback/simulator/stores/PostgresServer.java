@@ -118,6 +118,11 @@ final class PostgresServer implements Server {
     }
 
     @Override
+    public void widen() {
+        run("ALTER TABLE %s DROP CONSTRAINT IF EXISTS %<s_v_check".formatted(Items.OLD));
+    }
+
+    @Override
     public Version versionOf(int key) {
         List<String> found = exists(STATE + ".versions")
                 ? run("SELECT epoch || '.' || counter FROM " + STATE + ".versions WHERE k1 = ?", key)

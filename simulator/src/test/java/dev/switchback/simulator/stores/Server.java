@@ -29,6 +29,9 @@ public interface Server {
     /** To the old table. It stays null in every row. */
     void addColumn(String name);
 
+    /** Drops the old table's check, so that it holds {@link Items#ONLY_NEW} values too. */
+    void widen();
+
     Version versionOf(int key);
 
     /** Of {@link Items#OLD} or {@link Items#NEW}; none if the table is not there. */

@@ -70,7 +70,7 @@ public final class Twins implements Stores {
                         .toList();
                 yield (Runnable) () -> both.forEach(Runnable::run);
             }
-            case "addColumn" -> throw new AssertionError("twins follow no amendment; use --stores postgres");
+            case "addColumn", "widen" -> throw new AssertionError("twins follow no amendment; use --stores postgres");
             default -> both(ours, model, method, arguments);
         });
     }
