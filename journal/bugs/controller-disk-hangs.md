@@ -16,7 +16,7 @@ Ratis applies nothing past its own flush, but its heartbeats need no disk. So th
 caught up, so tokens and watches go through the log and fail there, and watchers move on. It does not exit, and goes on when the disk does.
 
 ## Test
-`DiskWatchTest`, for the rule. What a controller does about it is shown only by the two checks, which hang a real process's disk.
+`DiskWatchTest`, for the rule. `ControllerMachinesIT` hangs a real follower's disk, and waits for `/readyz` to fail. Only the checks try its tokens, and a leader's hung disk.
 
 ## Cost
 A disk that stalls for over 5 s costs an election. A revoked token may work there for those 5 s.

@@ -18,7 +18,7 @@ reading on by the monotonic clock, and gives the latest time that a majority hav
 A controller has greeted the others before it can lead.
 
 ## Test
-`MajorityClockTest`, for the rule. That the leader decides by it is shown only by the two checks, which shift a real process's clock.
+`MajorityClockTest`, for the rule. `ControllerMachinesIT.theLeadersClockAloneDoesNotEndTheWindow` shifts a real leader's clock, and fails if the leader decides by its own.
 
 ## Cost
 None measured; there is no new call. The time may lag by a greeting's latency.

@@ -14,7 +14,7 @@ A recovery trusts the stores over the state, but asks the stores that the state 
 Orders carry the log's time and the shards that have been readdressed. Before an agent obeys orders with another URL for one of those, it tells the controllers what it holds. If their URL came with a recovery, and is older than the agent's, they take the agent's. The manual also asks for a backup after `readdress`. Left: if no agent has kept running, nobody knows. An agent that has restarted can serve the former primary until one that has not reaches the controllers.
 
 ## Test
-`RecoveryTest.anAgentTellsOfAReaddressThatWasLostAndOfNoOther`, which cannot be built without the fix. The agent's part is shown by the check alone.
+`RecoveryTest.anAgentTellsOfAReaddressThatWasLostAndOfNoOther`, which cannot be built without the fix. `FailoverIT.controllersThatAreRestoredToBeforeAReaddressDoNotGoBackToTheFormerPrimary` fails without the agent's part.
 
 ## Cost
 One more call from each agent when a shard is readdressed a second time. No stored format changed.

@@ -14,7 +14,7 @@ A commit is given up after 3 s, but the watch for a hung disk allowed 5 s, and b
 `DiskWatch.hasHeldUp` times each entry from when it is seen until it is flushed, and a leader steps down once one has waited as long as a commit may.
 
 ## Test
-`DiskWatchTest.aDiskThatIsOnlySlowHoldsUpTheEntryThatCameDuringItsLastFlush` tests the new method. That the leader uses it is shown by the check alone.
+`DiskWatchTest.aDiskThatIsOnlySlowHoldsUpTheEntryThatCameDuringItsLastFlush` tests the new method. `ControllerMachinesIT` gives a real leader syncs of 4 s, and fails if the leader does not use it.
 
 ## Cost
 A stall of 3 s costs an election, where it took 5 s.

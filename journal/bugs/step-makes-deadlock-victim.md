@@ -26,4 +26,4 @@ Only `NOWAIT` rules them all out, and with that a second table that is always in
 ## What failed on the way
 A first draft counted every waiter in the database. By reasoning, a server with many slow waits would then never give the step its second table, so it was not kept.
 The first fix still counted holders in any mode. An independent tester (a model) kept `adopt` from ending with 30 readers that queued for an unrelated lock (`steps-starved-by-queue-elsewhere`).
-Only a holder whose mode is in the step's way counts now. That has the script as its only test.
+Only a holder whose mode is in the step's way counts now. `DeadlockVictimTest.aWaitingReaderDoesNotCutShortAStepThatStopsOnlyWriters` fails without that.

@@ -17,7 +17,7 @@ Wherever the notes go without a comparison with another store, each record first
 detach, and as a move ends. Nothing routed is served before that, so no client has seen the version in between. The counter moves too, so an index is sent the record.
 
 ## Test
-`VersionsTest.plainSqlOnARestoredDiskTakesNoLostWritesVersion`. It covers the ordinary admission; the other two have no test of their own.
+`VersionsTest.plainSqlOnARestoredDiskTakesNoLostWritesVersion`. It covers the ordinary admission. `norDoesItWhereAMoveIsDetachedInPlaceOfTheReadmit` covers a detach, and fails without the restamp there. A move's end calls the same function, and has no test of its own.
 
 ## Cost
 Admission updates one row for each record that plain SQL wrote since the restart, most of them [before it holds writers up](readmit-restamps-under-lock.md).

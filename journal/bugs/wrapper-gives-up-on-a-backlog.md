@@ -14,7 +14,7 @@ The agent gave the same 503 for a store that is down and for one that is working
 If the other store or the index has taken something while a settle waited, and is not failing, the agent answers 503 `backlog`. The router passes that on, and the wrapper asks again, for up to 10 minutes. Earlier clients see a 503 as before.
 
 ## Test
-`SettlingTest.aBacklogIsWaitedForBeyondTheTimeForRetries` failed without it. The agent's and the router's parts are shown by the check alone, for a move; nothing has run the index's.
+`SettlingTest.aBacklogIsWaitedForBeyondTheTimeForRetries` failed without it. So did `LinkConfirmerTest` and `IndexConfirmerTest` for the agent, and `MoveTest.aBacklogIsNamedSoThatTheWrapperAsksAgain` for the router.
 
 ## Cost
 A wrapped call can wait that long behind another's backlog.

@@ -1,7 +1,7 @@
 /* Preloaded into a process, this makes it a machine of its own, with no need for root.
  *
- *   LAB_DIALS   a file of two 64-bit numbers, which may change at any time: the seconds that its clock is ahead,
- *               and whether its disk is full
+ *   LAB_DIALS   a file of three 64-bit numbers, which may change at any time: the seconds that its clock is ahead,
+ *               whether its disk is full, and the milliseconds that a sync takes
  *   LAB_RELAYS  the loopback address at which this process's relays listen
  *   LAB_PORTS   the ports of 127.0.0.1 that it reaches through them, as ",7400,7401,". Those of 127.0.0.2 lead
  *               to the address after LAB_RELAYS.
@@ -25,7 +25,7 @@
 /* A copy-on-write file system needs room even to overwrite. */
 enum { HAS_ROOM, NO_FILE_GROWS, NO_WRITE_FITS };
 
-static const struct dials { int64_t seconds_ahead, disk; } at_rest;
+static const struct dials { int64_t seconds_ahead, disk, sync_millis; } at_rest;
 static const volatile struct dials *dials = &at_rest;
 static struct in_addr relays;
 static const char *ports = "";
@@ -113,4 +113,18 @@ ssize_t writev(int file, const struct iovec *parts, int count) {
 
 ssize_t pwritev(int file, const struct iovec *parts, int count, off_t offset) {
   return is_refused(file, offset, total(parts, count)) ? -1 : REAL(pwritev)(file, parts, count, offset);
+}
+
+static void await_the_disk(void) {
+  for (int64_t waited = 0; waited < dials->sync_millis; waited += 20) usleep(20000);
+}
+
+int fsync(int file) {
+  await_the_disk();
+  return REAL(fsync)(file);
+}
+
+int fdatasync(int file) {
+  await_the_disk();
+  return REAL(fdatasync)(file);
 }

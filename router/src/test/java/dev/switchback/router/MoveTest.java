@@ -122,6 +122,17 @@ class MoveTest extends RouterFixture {
     }
 
     @Test
+    void aBacklogIsNamedSoThatTheWrapperAsksAgain() throws IOException {
+        start(limits(SHORT.multipliedBy(5), LONG.dividedBy(2), LONG, LONG));
+        agent.willAnswer(Stream.generate(() -> DataReply.failed(503, SettleRequest.BACKLOG, "still at work"))
+                .limit(1000)
+                .toArray());
+        spareAgent.close();
+
+        assertProblem(send("POST", SETTLE, TICKET), 503, SettleRequest.BACKLOG);
+    }
+
+    @Test
     void theRoutesThatAClientGetsIncludeWhatTheStoresHaveShown() throws IOException {
         start(patient());
         startMove();

@@ -148,10 +148,10 @@ record Blows(Machines machines, Addresses addresses, Random random) {
     }
 
     private Blow fillDisk(Machine victim) {
-        Machine.Disk disk = random.nextBoolean() ? Machine.Disk.NO_FILE_GROWS : Machine.Disk.NO_WRITE_FITS;
+        Dials.Disk disk = random.nextBoolean() ? Dials.Disk.NO_FILE_GROWS : Dials.Disk.NO_WRITE_FITS;
         victim.setDisk(disk);
         return new Blow(disk.name(), () -> {
-            victim.setDisk(Machine.Disk.HAS_ROOM);
+            victim.setDisk(Dials.Disk.HAS_ROOM);
             // OpenSearch gives up on a shard after five failures, until its operator restarts it.
             if (victim.role.equals(Machines.OPENSEARCH)) {
                 victim.kill();

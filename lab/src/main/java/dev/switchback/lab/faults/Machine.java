@@ -2,17 +2,12 @@ package dev.switchback.lab.faults;
 
 import dev.switchback.fleet.Members;
 import dev.switchback.fleet.Standby;
+import dev.switchback.lab.faults.Dials.Disk;
 import dev.switchback.lab.load.Waiting;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.Socket;
-import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
-import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.Semaphore;
@@ -22,19 +17,6 @@ import org.jspecify.annotations.Nullable;
 final class Machine {
     private static final Duration PATIENCE = Duration.ofMinutes(1);
     private static final Duration BETWEEN_LAUNCHES = Duration.ofSeconds(1);
-
-    /** With the numbers that machine.c knows them by. */
-    enum Disk {
-        HAS_ROOM(0),
-        NO_FILE_GROWS(1),
-        NO_WRITE_FITS(2);
-
-        private final long dial;
-
-        Disk(long dial) {
-            this.dial = dial;
-        }
-    }
 
     final String name;
     final String role;
@@ -47,7 +29,7 @@ final class Machine {
 
     private final Members members;
     private final Network network;
-    private final Path dials;
+    private final Dials dials;
     private final Map<String, String> environment;
     private long secondsAhead;
     private long daysSkipped;
@@ -64,15 +46,11 @@ final class Machine {
         this.network = network;
         role = members.role(name);
         standby = members.standbyOf(name);
-        dials = folder.resolve(name + ".dials");
+        dials = new Dials(folder.resolve(name + ".dials"));
         writeDials();
         environment = library == null
                 ? Map.of()
-                : Map.of(
-                        "LD_PRELOAD", library.toString(),
-                        "LAB_DIALS", dials.toString(),
-                        "LAB_RELAYS", network.relaysOf(name),
-                        "LAB_PORTS", network.relayedPorts(name));
+                : dials.environment(library, network.relaysOf(name), network.relayedPorts(name));
     }
 
     /** Starts it if it should be up, as a service manager would. True if it had ended with no fault to explain that. */
@@ -175,13 +153,6 @@ final class Machine {
 
     /** In place, because the process has the file mapped. Under root, a store runs as another user. */
     private void writeDials() {
-        ByteBuffer numbers = ByteBuffer.allocate(2 * Long.BYTES).order(ByteOrder.nativeOrder());
-        numbers.putLong(secondsAhead + Duration.ofDays(daysSkipped).toSeconds()).putLong(disk.dial);
-        try {
-            Files.write(dials, numbers.array(), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
-            Files.setPosixFilePermissions(dials, PosixFilePermissions.fromString("rw-r--r--"));
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
+        dials.set(Duration.ofDays(daysSkipped).plusSeconds(secondsAhead), disk, Duration.ZERO);
     }
 }

@@ -4,7 +4,6 @@ import dev.switchback.fleet.FleetInfo;
 import dev.switchback.fleet.FleetSpec;
 import dev.switchback.fleet.Members;
 import dev.switchback.lab.check.Violation;
-import dev.switchback.lab.data.Resources;
 import dev.switchback.lab.data.SearchServer;
 import dev.switchback.lab.data.Web;
 import dev.switchback.lab.history.Diary;
@@ -12,9 +11,7 @@ import dev.switchback.lab.load.Waiting;
 import dev.switchback.protocol.ProblemException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -153,13 +150,8 @@ public final class Machines implements AutoCloseable {
     }
 
     private @Nullable Path compile() {
-        Path compiled = folder.resolve("machine.so");
         try {
-            Path source = Files.writeString(folder.resolve("machine.c"), Resources.lab("machine.c"));
-            String compiler = System.getenv().getOrDefault("CC", "cc");
-            Members.run(compiler, "-O2", "-shared", "-fPIC", "-o", compiled.toString(), source.toString(), "-ldl");
-            Files.setPosixFilePermissions(compiled, PosixFilePermissions.fromString("rwxr-xr-x"));
-            return compiled;
+            return Dials.compile(folder);
         } catch (IOException | UncheckedIOException | ProblemException failed) {
             diary.note("no faults of the network, clocks or disk space, for want of a C compiler: " + failed);
             return null;

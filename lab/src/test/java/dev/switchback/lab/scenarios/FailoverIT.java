@@ -17,8 +17,9 @@ import java.sql.Statement;
 import java.util.List;
 import java.util.Map;
 import javax.sql.DataSource;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.postgresql.ds.PGSimpleDataSource;
 
 /** Under load, a shard fails over to a real standby that its URL lists, and then back to one that it does not. */
@@ -32,9 +33,10 @@ class FailoverIT extends OperationsScenario {
     }
 
     @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void thePromotedStandbyIsFollowedAndReadmitted(boolean move) {
+    @CsvSource({"false, false", "true, false", "true, true"})
+    void thePromotedStandbyIsFollowedAndReadmitted(boolean move, boolean suspend) {
         moves = move;
+        suspends = suspend;
         String own = address("main");
         String spare = address("spare");
         cluster.kill(SPARE);
@@ -75,6 +77,28 @@ class FailoverIT extends OperationsScenario {
         expectPromisesKept(Layouts.BOTH);
         Cluster.output(List.of("rm", "-r", cluster.disk(SPARE)));
         cluster.restartWhatIsDown();
+    }
+
+    @Test
+    void controllersThatAreRestoredToBeforeAReaddressDoNotGoBackToTheFormerPrimary() {
+        putUntilAcknowledged(ANN, 1);
+        cluster.kill(SPARE);
+        Standby standby = Standby.cutOffFrom(cluster, SPARE, SHARD);
+        String backup = cluster.file("backup.json", "");
+        operator.run("controllers", "backup", backup);
+        cluster.kill(SHARD);
+        standby.promote();
+        awaitTrouble("store_unreachable", SHARD);
+        operator.run("readdress", SHARD, url(address("spare")));
+        putUntilAcknowledged(ANN, 2);
+
+        restoreControllers(backup);
+
+        await("the state is reconciled", () -> operator.run("history").output().contains("reconciled"));
+        assertThat(firstAnswer(() -> records.get(ANN)).expect(200).json().findValuesAsString("gross"))
+                .containsExactly("2");
+        putUntilAcknowledged(ANN, 3);
+        assertThat(payIn(Side.OLD, ANN)).as("the former primary").containsExactly("1");
     }
 
     private URI first(String store) {

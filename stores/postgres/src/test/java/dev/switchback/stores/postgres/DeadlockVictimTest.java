@@ -1,6 +1,7 @@
 package dev.switchback.stores.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.switchback.protocol.Json;
 import dev.switchback.stores.api.LockAttempt;
@@ -93,16 +94,39 @@ class DeadlockVictimTest {
         assertGaveWay(step);
     }
 
+    /** A slow machine can only make the step's wait longer. */
+    @Test
+    void aWaitingReaderDoesNotCutShortAStepThatStopsOnlyWriters() throws Exception {
+        try (Connection reader = rig.database.connectApplication()) {
+            rig.database.write("BEGIN; SELECT pg_advisory_xact_lock(1)");
+            Future<?> reading = inBackground(new FutureTask<>(() -> {
+                Database.execute(reader, "BEGIN; SELECT FROM first; SELECT pg_advisory_xact_lock(1); COMMIT");
+                return true;
+            }));
+            await(
+                    reading,
+                    "SELECT 1 " + WAITING + "'ExclusiveLock' AND waitstart < clock_timestamp() - interval '400 ms'");
+            long began = System.nanoTime();
+
+            assertThatThrownBy(step("first,second", Site.LockMode.WRITERS)::get)
+                    .hasCauseInstanceOf(StoreException.class);
+
+            assertThat(Duration.ofNanos(System.nanoTime() - began)).isGreaterThan(Duration.ofMillis(750));
+            rig.database.write("COMMIT");
+            reading.get();
+        }
+    }
+
     private Future<?> step(String tables) {
+        return step(tables, Site.LockMode.EVERYONE);
+    }
+
+    private Future<?> step(String tables, Site.LockMode mode) {
         Site site = rig.site();
         List<String> locked = List.of(tables.split(","));
-        String lock = site.lock(locked, Site.LockMode.EVERYONE, new LockAttempt(0, Duration.ofMillis(2_400)));
+        String lock = site.lock(locked, mode, new LockAttempt(0, Duration.ofMillis(2_400)));
         return inBackground(new FutureTask<>(
-                () -> site.step(
-                        locked,
-                        Site.LockMode.EVERYONE,
-                        session -> session.begin("").commit(lock)),
-                true));
+                () -> site.step(locked, mode, session -> session.begin("").commit(lock)), true));
     }
 
     private static Future<?> inBackground(FutureTask<?> task) {

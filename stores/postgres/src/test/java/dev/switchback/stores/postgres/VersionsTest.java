@@ -55,6 +55,27 @@ class VersionsTest {
     }
 
     @Test
+    void norDoesItWhereAMoveIsDetachedInPlaceOfTheReadmit() throws SQLException {
+        try (MoveRig rig = new MoveRig(
+                "CREATE TABLE jobs (id integer PRIMARY KEY, tries integer); INSERT INTO jobs VALUES (1, 0)",
+                Json.MAPPER.readTree("{\"jobs\": [\"id\"]}"))) {
+            Database.Backup backup = rig.backUp(rig.old);
+            Version lost = Rig.served(rig.send(Operation.Kind.PATCH, "1", "{\"tries\": 1}"))
+                    .getFirst()
+                    .version();
+            rig.start().fill();
+
+            backup.restore("UPDATE jobs SET tries = 2");
+            rig.awaitFacts(facts -> facts.mirror() != null && !facts.admitted()).detach();
+
+            assertThat(Rig.served(rig.send(Operation.Kind.GET, "1", null))
+                            .getFirst()
+                            .version())
+                    .isGreaterThan(lost);
+        }
+    }
+
+    @Test
     void aReadmitDealsWithTheNotesBeforeItHoldsAnyWriter() throws Exception {
         try (Rig rig = Rig.ofCase(SPLIT).adopt()) {
             String write = "UPDATE " + rig.orders().layout().tables().getFirst().name() + " SET name = 'by SQL'";
