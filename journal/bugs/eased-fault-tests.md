@@ -19,7 +19,7 @@ Each entry of the tester's list has a line here. "Sound" is a judgement from tha
 | b9a6f7df | Torture's operator said `--old-store-lost-nothing` whenever asked, and tried no detach until an old disk had been verified. | **Replaced.** It knows whether an old disk has come since the last verification, and then never says it. Before each such disk it tries `rollback --all` or `--detach` while the server is dead, and must be refused. It first waits for a dry run to be refused, so [the gap that is left](detach-while-old-server-down.md), a failure that the controllers have not heard of, is still not dealt. |
 | 903abdc8 | No old disk while the new store was down. | **Put back** for a move that waits, the default: every other old disk comes while the whole new store is down. A detach must then be refused, and nothing may be lost. Only a seed that 5 divides waits, unless `--when-down wait` is given, so CI's seed does not deal this. With `suspend` the rule stays, since that choice gives up the second copy. |
 | 903abdc8 | A suspended layout may lack writes. | **Sound.** That is what a suspension is, and a move now has one only if its plan asks. |
-| 3f89c7f6 | The simulator's `isAskedToLie` waived progress whenever `status` named the statement after an old disk. | **Narrowed** to two cases that are counted apart: the detach was already committed, or the old store cannot take a record back. Both are real stalls that are still open. Any other now fails the seed. |
+| 3f89c7f6 | The simulator's `isAskedToLie` waived progress whenever `status` named the statement after an old disk. | **Narrowed** to one case, a detach that was already committed. The waiver for a record that cannot be taken back is **gone**. Both are traced below. |
 | 3f89c7f6 | One restore was mended before the next. | **Partly replaced.** 200 more seeds restore a server again, or a second server of the same store, before the first is mended. The earlier seeds deal what they did. Overlapping restores of both stores are not dealt: they can destroy both copies of a write, and the checker cannot yet tell when they did not. |
 | b9a6f7df | A controller's clock was at most 15 s ahead, and the window went unchecked once one had been wrong. | **Put back.** It is up to two days off either way, like any other, and every local run checks the window. |
 | c792018b | The split's load rests from `main`'s backup to its restore. | **Sound.** Both layouts of a split are on that one disk, so nothing could give its writes back. |
@@ -56,6 +56,18 @@ Each entry of the tester's list has a line here. "Sound" is a judgement from tha
 | 4cd99315 | Two search scenarios passed in the next run. | **Not done.** |
 | b44d7cbc | The fleet's independent check tries `schema_changed` only while agents run, and the check of the promises prints known limits as `EXCUSED`. | **Not done.** |
 
+### Weakened by later fixes
+An independent review (by a model) compared the tests with those of 06b7e546.
+
+| Test | What it had lost | Now |
+|---|---|---|
+| `Http2Test` | Five clients with 9,900 streams each, and its limit of 30 s | Both are back, beside the 80 clients with 500. |
+| `SearchSuspensionIT` | A plain rollback onto a suspended layout, once that was accepted | It is given. Searches and the alias must stay on the layout that answers, with each new write, until the other is back, and must then switch. |
+| `SimulationTest` | Every branch of seed 292 counted as covered | Only the one for which it is pinned. |
+| `Tour.vouchIfAsked` | Any restart of an old server since the last verification excused the statement, however long ago, and so did a server that had been down when it was asked | A verification comes before each empty disk, and is repeated until no old server restarts during it. Only a later restart is an excuse. |
+| `FailoverIT`, `RestoreFromBeforeTheMoveIT`, and `HandoffCrashIT` where every process dies | `suspend`, once the default was `wait` | Each runs under both. The review named `TroubleIT` too, but its plan is a split, as it was. |
+| `Rung.HALF_CUT_OVER` | A hold by plain SQL, which a move's gate now refuses | Wrapped SQL holds the cutover until plain SQL has written, and that one then holds it. |
+
 ## Test
 `TortureIT`, with its seed, rate and duration unchanged. `SimulationTest.aStoreThatIsRestoredAgainBeforeItIsMendedLosesNoWrite`.
 `EmployeesTest.aColumnThatTortureAddedMustHoldItsDefault`. No broken product was built to see the new checks fail.
@@ -78,5 +90,15 @@ The simulator runs 200 more seeds in CI. Each old disk in torture takes a few se
 
 ## What failed on the way
 The simulator's waiver was first narrowed to a committed detach alone. Seeds 186, 268 and 351 of the 400 then failed, and 26, 351 and 358 with overlapping restores.
-In each, a restored old store rejects a record, [the readmit waits](readmit-waits-after-both-restart.md), and the link stays closed with every server up. The old waiver had
-counted that as a request to lie. It is an open fault of the product, so it is now excused by its own name and no longer in silence.
+For a while those were excused by name, which still ended each run before its last checks.
+
+**A record that cannot be taken back (186, 268, 351).** After cutover, a value that the old table's check rejects commits in the new store, while the old server is down or just before.
+The old server comes back on an old disk. In 351, record 1 had been acknowledged at version 7.28, and the rejected write made 7.29. The old disk lacks 7.28, and the new store has overwritten it.
+In 186 it is record 33, overwritten at 10.118. Seed 268 meets the same refusal, and its record was not singled out. So no disk has the acknowledged value: undoing would lose it, and
+opening would show a write that the old layout cannot hold. [The wait](readmit-waits-after-both-restart.md) is the only safe answer, short of saving each record's earlier value with every write after cutover. That was not built.
+
+The simulator's operator now does what the manual says, and drops the check. It may do so once, after 90 s, and only if an old disk has come and the new store really has such a value.
+The run must then reach contract, with every register checked. All three seeds do. So does 186 on PostgreSQL, where the dropped check also takes `amend --plan`.
+
+**A committed detach (205, 321).** In both, the old disk came just before the command. In 205 one agent was dead and the other silent. In 321 the old server had been down for 0.8 s, and no report said so yet.
+That is [the gap that is left](detach-while-old-server-down.md) in the gate. A stricter gate could not close it, since the failure may as well follow the command, and a readmit after a detach is a mutant of the model. This waiver stays.

@@ -10,6 +10,7 @@ import io.vertx.core.http.HttpVersion;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.net.Socket;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -20,8 +21,6 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** What a node's server must do itself for HTTP/2, though Vert.x does it for HTTP/1.1. */
 class Http2Test extends RouterFixture {
-    private static final int STREAMS = 500;
-
     @Test
     void aReplyToHeadHasNoBody() throws IOException {
         start(patient());
@@ -35,21 +34,25 @@ class Http2Test extends RouterFixture {
     }
 
     @ParameterizedTest
-    @CsvSource({"/metrics, true", PEOPLE + "/7, true", PEOPLE + "/7, false"})
-    void clientsThatLeaveTheirStreamsOpenAreCutOff(String path, boolean requestsEnd) throws IOException {
+    @CsvSource({
+        "/metrics, true, 80, 500", PEOPLE + "/7, true, 80, 500", PEOPLE + "/7, false, 80, 500",
+        "/metrics, true, 5, 9900", PEOPLE + "/7, true, 5, 9900", PEOPLE + "/7, false, 5, 9900"
+    })
+    void clientsThatLeaveTheirStreamsOpenAreCutOff(String path, boolean requestsEnd, int clients, int streams)
+            throws IOException {
         start(patient());
         List<Socket> sockets = new ArrayList<>();
         CompletableFuture<Void> cutOff = new CompletableFuture<>();
         try {
-            while (sockets.size() < 80) {
+            while (sockets.size() < clients) {
                 Socket socket = new Socket(url.getHost(), url.getPort());
                 sockets.add(socket);
                 Thread.startVirtualThread(() -> {
-                    askUntilCutOff(socket, RawHttp2.requests(path, requestsEnd, STREAMS));
+                    askUntilCutOff(socket, RawHttp2.requests(path, requestsEnd, streams));
                     cutOff.complete(null);
                 });
             }
-            assertThat(cutOff).succeedsWithin(LONG);
+            assertThat(cutOff).succeedsWithin(Duration.ofSeconds(30));
             assertThat(get(PEOPLE + "/7").statusCode()).isEqualTo(200);
         } finally {
             for (Socket socket : sockets) {

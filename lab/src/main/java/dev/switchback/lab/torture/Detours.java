@@ -179,6 +179,11 @@ final class Detours {
         if (levers == null) {
             return false;
         }
+        Runnable vouch = () -> {};
+        if (loss.kind() == Fault.EMPTY_DISK && subject instanceof Subject.Move move) {
+            long trusted = tour.trustedRuns(move);
+            vouch = () -> tour.vouchIfAsked(move, trusted);
+        }
         loss.around()
                 .run(
                         () -> {
@@ -190,9 +195,7 @@ final class Detours {
                             sinceBackup.run();
                             replaceOnceHarmless(loss, tour, levers, backupSuffices);
                         });
-        if (loss.kind() == Fault.EMPTY_DISK && subject instanceof Subject.Move) {
-            tour.vouchIfAsked();
-        }
+        vouch.run();
         tour.verify();
         return true;
     }

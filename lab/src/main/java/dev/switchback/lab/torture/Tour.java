@@ -17,7 +17,6 @@ import dev.switchback.protocol.operator.MigrationStatus.Phase;
 import dev.switchback.protocol.orders.Throttle;
 import java.time.Duration;
 import java.util.List;
-import java.util.OptionalLong;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
@@ -54,9 +53,6 @@ final class Tour {
     private final Suspensions suspensions;
     private final Detours detours;
 
-    /** A move's old servers as they were before its last verification, or else at its start. Empty if one was down. */
-    private OptionalLong trustedRuns = OptionalLong.empty();
-
     private int triesToGiveUp;
 
     Tour(
@@ -79,7 +75,6 @@ final class Tour {
 
     void run() {
         try {
-            trustedRuns = oldRuns();
             migrate();
         } finally {
             accepted("start").forEach(start -> subject.started(name, start.epoch()));
@@ -192,35 +187,34 @@ final class Tour {
     }
 
     void verifyBy(Command command) {
-        OptionalLong before = oldRuns();
         step(command, Pilot::isVerified, Layouts.BOTH);
-        trustedRuns = before;
         pilot.noteOldStoreWhole();
     }
 
-    private OptionalLong oldRuns() {
-        try {
-            return subject instanceof Subject.Move move ? OptionalLong.of(move.oldRuns(round)) : OptionalLong.empty();
-        } catch (IllegalStateException down) {
-            return OptionalLong.empty();
-        }
+    /** Gives runs of the old servers that have lasted through a whole verification, so the new store has vouched for them. */
+    long trustedRuns(Subject.Move move) {
+        long before;
+        do {
+            before = oldRuns(move);
+            verify();
+        } while (oldRuns(move) != before);
+        return before;
+    }
+
+    private long oldRuns(Subject.Move move) {
+        return setting.patience().get("the old store of " + name + " answers", () -> move.oldRuns(round));
     }
 
     /** An empty new store cannot vouch for an old server that another fault has restarted, so the operator must. */
-    void vouchIfAsked() {
+    void vouchIfAsked(Subject.Move move, long trustedRuns) {
         if (!Pilot.isVerified(pilot.reach(
                 new Command.Verify(name),
                 status -> Pilot.isVerified(status)
                         || status.blockers().stream()
                                 .anyMatch(blocker -> blocker.code().equals("old_store_restarted"))))) {
-            setting.patience().until("the old store of " + name + " answers", () -> {
-                OptionalLong now = oldRuns();
-                if (now.isPresent() && now.equals(trustedRuns)) {
-                    throw new IllegalStateException(
-                            name + " shows old_store_restarted, and no old server has restarted");
-                }
-                return Patience.unless(now.isPresent(), "a server does not");
-            });
+            if (oldRuns(move) == trustedRuns) {
+                throw new IllegalStateException(name + " shows old_store_restarted, and no old server has restarted");
+            }
             setting.tally().count("vouch");
             setting.patience()
                     .diary()

@@ -8,9 +8,14 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The agent dies between two steps of a handoff, under load. No command follows: the other agent must finish it. */
-class HandoffCrashIT extends MoveScenario {
+class HandoffCrashIT extends OperationsScenario {
+    HandoffCrashIT() {
+        moves = true;
+    }
+
     /** The last step that was made. */
     enum After {
         INTENT,
@@ -66,8 +71,10 @@ class HandoffCrashIT extends MoveScenario {
         expectPromisesKept(Layouts.BOTH);
     }
 
-    @Test
-    void aCutoverAndAContractEachEndAfterEveryProcessHasDiedInTheMiddle() {
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aCutoverAndAContractEachEndAfterEveryProcessHasDiedInTheMiddle(boolean suspend) {
+        suspends = suspend;
         startLoad();
         start("--wait");
         LinkEnd next = new LinkEnd(this, Side.NEW);

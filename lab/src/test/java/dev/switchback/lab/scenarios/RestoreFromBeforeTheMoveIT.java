@@ -4,9 +4,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The old store comes back on a disk that knows nothing of the move, and an application reaches it before any agent. */
-class RestoreFromBeforeTheMoveIT extends MoveScenario {
+@ParameterizedClass
+@ValueSource(booleans = {true, false})
+class RestoreFromBeforeTheMoveIT extends OperationsScenario {
+    RestoreFromBeforeTheMoveIT(boolean suspend) {
+        moves = true;
+        suspends = suspend;
+    }
+
     @Test
     void wrappedSqlWaitsUntilItHasCaughtUp() {
         restoreWithTheAgentsFrozen(Side.OLD);

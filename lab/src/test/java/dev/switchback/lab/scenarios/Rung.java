@@ -1,6 +1,7 @@
 package dev.switchback.lab.scenarios;
 
 import static dev.switchback.lab.scenarios.QuillmarkScenario.ANN;
+import static dev.switchback.lab.scenarios.QuillmarkScenario.BOB;
 import static dev.switchback.lab.scenarios.QuillmarkScenario.history;
 import static dev.switchback.lab.scenarios.QuillmarkScenario.insert;
 
@@ -48,10 +49,10 @@ enum Rung {
             }
             case HALF_CUT_OVER -> {
                 scenario.start("--wait");
-                return holdUp(
-                        scenario,
-                        scenario.openTransactionThatCutoverAllows(insert(ANN, history(1))),
-                        () -> scenario.run("cutover", "--no-wait"));
+                // A move's gate refuses plain SQL that has written, so that begins once the cutover is under way.
+                SqlSession first = scenario.openTransactionThatCutoverAllows(insert(BOB + Cluster.SHARDS, history(1)));
+                holdUp(scenario, first, () -> scenario.run("cutover", "--no-wait"));
+                return holdUp(scenario, scenario.openTransaction(insert(ANN, history(1))), () -> first.run("COMMIT"));
             }
             case CUT_OVER -> scenario.startAndCutOver();
             case APPROVED -> {

@@ -78,9 +78,25 @@ class SearchSuspensionIT extends SearchScenario {
         expectSuspended(first);
         assertThat(nameFound(ANN)).containsExactly("Anna");
         assertThat(refused("rollback", "--all").codes()).containsExactly("suspended");
+        load.mark("rollback onto it");
+        assertThat(operator.run("rollback", migration, "--no-wait").output())
+                .contains("once it is no longer suspended");
+        for (String name : List.of("Annie", "Anna")) {
+            records.put(ANN, named(name)).expect(200);
+            Records.Reply found = searches.search(Searches.byId(ANN));
+            assertThat(found.layout()).isEqualTo(migration);
+            assertThat(Searches.names(found)).containsExactly(name);
+            assertThat(indexes(INDEX)).containsExactly(concreteIndex(migration));
+            letWritesThrough();
+        }
         blockWrites(first, false);
+        awaitRestAt(Phase.VERIFIED);
+        assertThat(indexes(INDEX)).containsExactly(concreteIndex(first));
+        assertThat(nameFound(ANN)).containsExactly("Anna");
         awaitAttached();
+        run("cutover");
 
+        load.mark("rollback off it");
         blockWrites(migration, true);
         records.put(ANN, named("Anne")).expect(200);
         expectSuspended(migration);
