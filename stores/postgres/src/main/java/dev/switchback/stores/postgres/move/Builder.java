@@ -1,5 +1,6 @@
 package dev.switchback.stores.postgres.move;
 
+import dev.switchback.stores.postgres.catalog.SqlText;
 import dev.switchback.stores.postgres.jdbc.Server;
 import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.model.Transplant;
@@ -82,7 +83,9 @@ public final class Builder {
      * is dropped under another name, so that a late drop cannot hit the one that the next builder has made.
      */
     public static void build(Session session, Transplant.Index index) {
-        if (isValid(session, index).contains(true)) {
+        // It may be of a partition that has gone.
+        if (isValid(session, index).contains(true)
+                || !SqlText.alteredTables(index.create()).stream().allMatch(session::hasRelation)) {
             return;
         }
         String discard =

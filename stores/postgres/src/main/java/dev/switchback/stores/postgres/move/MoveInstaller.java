@@ -193,15 +193,15 @@ record MoveInstaller(Site site, Move move, LockAttempt attempt) {
             if (Installed.exists(session, site.names())) {
                 return;
             }
-            CatalogChange created = CatalogChange.of(
+            List<CatalogChange.Added> created = LostPartitions.of(session, Alteration.of(move.amendment())).leaveOutOf(() -> CatalogChange.of(
                     session,
                     "the new store's tables",
                     "",
-                    transplant.create() + "\n;" + transplant.createOnShard().get(move.shard()));
+                    transplant.create() + "\n;" + transplant.createOnShard().get(move.shard())));
             Keys keys = new Keys(site.names(), site.slicing(), transplant.keyColumns());
             session.execute(Installer.createState(keys, move.layout().id())
                     + site.server().mark());
-            createState(session, keys, created.objects(), "false");
+            createState(session, keys, created, "false");
             Blueprint blueprint = Blueprint.transplanted(session, keys, 1, move.layout(), transplant)
                     .in(move);
             blueprint.createFunctions(session);

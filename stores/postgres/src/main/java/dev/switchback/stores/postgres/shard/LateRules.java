@@ -35,6 +35,8 @@ public record LateRules(Site site, Move move) {
         List<String> withTriggers = Stamp.read(session, site.names()).isOfEarlierRelease() ? List.of() : tables;
         List<LateRule> lacking = planned.stream()
                 .filter(rule -> rule.condition().isEmpty() || !withTriggers.contains(rule.table()))
+                // It may be of a partition that has gone.
+                .filter(rule -> session.hasRelation(rule.table()))
                 .filter(rule -> !session.texts(scope.render("move/move_rules#claim"), rule.table(), rule.name())
                         .isEmpty())
                 .toList();

@@ -4,6 +4,7 @@ import dev.switchback.protocol.spec.Layout;
 import dev.switchback.stores.api.LockAttempt;
 import dev.switchback.stores.api.StoreException;
 import dev.switchback.stores.postgres.catalog.Shelf;
+import dev.switchback.stores.postgres.catalog.SqlText;
 import dev.switchback.stores.postgres.codegen.Blueprint;
 import dev.switchback.stores.postgres.codegen.CodeSwap;
 import dev.switchback.stores.postgres.codegen.Facts;
@@ -26,6 +27,9 @@ public final class MoveEnding {
     private static final Pattern TRIGGER_AS_PLANNED = Pattern.compile(
             "DO \\$switchback\\$ BEGIN\\s+IF EXISTS \\(SELECT FROM pg_trigger .*?END \\$switchback\\$;",
             Pattern.DOTALL);
+
+    private static final Pattern ADDS_RULE = Pattern.compile("ALTER TABLE (?:\"[^\"]*+\"|[^\\s\"])++ ADD CONSTRAINT ");
+    private static final Pattern GIVES_SETTING = Pattern.compile("ALTER (?:TABLE|INDEX) |COMMENT ON ");
 
     private MoveEnding() {}
 
@@ -76,13 +80,24 @@ public final class MoveEnding {
                     .replaceAll(about ->
                             about.group("adds") != null ? "" : Matcher.quoteReplacement(ifItStillFits(about.group())));
         }
-        return statements + "\n"
+        return sparingLostPartitions(statements) + "\n"
                 + Sql.lines(
                         session.texts(names.scope().render("shard/changes#late_settings")), MoveEnding::ifItStillFits)
                 + "\n"
                 + Sql.lines(
                         session.texts(names.scope().render("shard/changes#at_the_end")), MoveEnding::unlessItMustDrop)
                 + "\n";
+    }
+
+    /** A partition may have been dropped or renamed since the design was made, and its indexes and rules with it. */
+    private static String sparingLostPartitions(String script) {
+        return Sql.lines(SqlText.statements(script), lexemes -> {
+            String statement = script.substring(lexemes.getFirst().start(), lexemes.getLast().end()) + ";";
+            if (ADDS_RULE.matcher(statement).lookingAt()) {
+                return statement.replaceFirst("ALTER TABLE", "ALTER TABLE IF EXISTS");
+            }
+            return GIVES_SETTING.matcher(statement).lookingAt() ? ifItStillFits(statement) : statement;
+        });
     }
 
     /** For a statement about an index or a constraint that may have been dropped since, or made anew. */
