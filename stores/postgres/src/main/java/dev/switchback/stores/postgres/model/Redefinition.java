@@ -97,6 +97,20 @@ public record Redefinition(
         return new Redefinition(amendment, inOldStore, key, root, null, "DO " + Sql.literal(block) + ";", isNew);
     }
 
+    /** For a table that is made in the same transaction, where an index or a check takes no time. A foreign key would meet records in any order. */
+    public Redefinition builtAtOnce() {
+        if (!key.isRule() || make != null || definition == null || definition.startsWith("FOREIGN KEY")) {
+            return this;
+        }
+        String name = Sql.identifier(key.name());
+        int method = definition.indexOf(" USING ");
+        String statement = key.kind().equals("index")
+                ? "CREATE %s INDEX %s ON %s%s;"
+                        .formatted(definition.substring(0, method), name, key.holder(), definition.substring(method))
+                : "ALTER TABLE %s ADD CONSTRAINT %s %s;".formatted(key.holder(), name, definition);
+        return new Redefinition(amendment, inOldStore, key, root, definition, statement, isNew);
+    }
+
     /** Its definition is an array. */
     private boolean isEnum() {
         return Objects.toString(definition, "").startsWith("{");

@@ -41,7 +41,8 @@ record LostPartitions(Session session, List<String> names) {
                 .toList();
         session.execute(String.join("\n", session.texts(query("detach")))
                 + (lost.isEmpty() ? "" : Expansion.remove(lost))
-                + Sql.lines(namesakes, each -> each.back() + Expansion.remove(List.of(new Added("schema", each.aside())))));
+                + Sql.lines(
+                        namesakes, each -> each.back() + Expansion.remove(List.of(new Added("schema", each.aside())))));
         return made.stream().filter(each -> !lost.contains(each)).toList();
     }
 

@@ -193,11 +193,13 @@ record MoveInstaller(Site site, Move move, LockAttempt attempt) {
             if (Installed.exists(session, site.names())) {
                 return;
             }
-            List<CatalogChange.Added> created = LostPartitions.of(session, Alteration.of(move.amendment())).leaveOutOf(() -> CatalogChange.of(
-                    session,
-                    "the new store's tables",
-                    "",
-                    transplant.create() + "\n;" + transplant.createOnShard().get(move.shard())));
+            List<CatalogChange.Added> created = LostPartitions.of(session, Alteration.of(move.amendment()))
+                    .leaveOutOf(() -> CatalogChange.of(
+                            session,
+                            "the new store's tables",
+                            "",
+                            transplant.create() + "\n;"
+                                    + transplant.createOnShard().get(move.shard())));
             Keys keys = new Keys(site.names(), site.slicing(), transplant.keyColumns());
             session.execute(Installer.createState(keys, move.layout().id())
                     + site.server().mark());

@@ -92,7 +92,8 @@ public final class MoveEnding {
     /** A partition may have been dropped or renamed since the design was made, and its indexes and rules with it. */
     private static String sparingLostPartitions(String script) {
         return Sql.lines(SqlText.statements(script), lexemes -> {
-            String statement = script.substring(lexemes.getFirst().start(), lexemes.getLast().end()) + ";";
+            String statement = script.substring(
+                            lexemes.getFirst().start(), lexemes.getLast().end()) + ";";
             if (ADDS_RULE.matcher(statement).lookingAt()) {
                 return statement.replaceFirst("ALTER TABLE", "ALTER TABLE IF EXISTS");
             }

@@ -105,8 +105,15 @@ public record Redefiner(Names names, List<Redefinition> wanted) {
             throw StoreException.notReady("the functions of an earlier release have yet to be replaced");
         }
         Map<FactKey, Held> before = held(session);
+        Set<String> newPartitions = wanted.stream()
+                .filter(each -> each.key().kind().equals("partition")
+                        && each.definition() != null
+                        && !before.containsKey(each.key()))
+                .map(each -> each.key().name())
+                .collect(Collectors.toSet());
         List<Redefinition> due = wanted.stream()
                 .filter(now)
+                .map(each -> newPartitions.contains(each.key().holder()) ? each.builtAtOnce() : each)
                 .filter(each -> !before.containsKey(each.key())
                         || before.get(each.key()).amendment() < each.amendment())
                 .toList();
