@@ -11,7 +11,7 @@ A partition was dropped from both stores and amended. A store that came back on 
 A dropped partition's redefinition has no statement, so the refit only compared it, and the readmit waits for the refit.
 
 ## Fix
-`amend` still refuses until every shard has dropped it. So a shard that has it when the amendment is carried out is on an earlier disk, or was built afresh from the design.
+`amend` still refuses until every shard has dropped it. So a shard that has it when the amendment is carried out is on an earlier disk. One that is built afresh [drops it](design-names-a-lost-partition.md).
 The refit detaches it there.
 
 ## Test
