@@ -22,4 +22,5 @@ In a canary, the old store's own slices refuse plain SQL too until the readmit, 
 
 ## What failed on the way
 The check pauses every agent, and nothing else can tell the disk its age. The only cure is for every adopted table to refuse plain SQL after each restart until it is
-admitted, which would put the controllers on the data path.
+admitted, which would put the controllers on the data path. Letting the restored disk's write win would pass the check, and was rejected by reasoning: that write was made on the
+backup's record, so it would take back every field that was acknowledged since.

@@ -27,4 +27,6 @@ At first an ordinary admission restamped every note. An upgrade from format 2 th
 those triggers noted nothing. So records that nobody had written got new versions, and `ReleasedFleetIT` failed: 8.1 was listed as 10.2. Now only a note
 that a trigger has made or renewed counts there (`VersionsTest.aRecordThatAnUpgradeOnlySuspectsKeepsItsVersion`, which failed before).
 
-The bug therefore remains for plain SQL on a restored disk that still has format 2's triggers, until an agent has replaced them.
+The bug therefore remains for plain SQL on a restored disk that still has format 2's triggers, until an agent has replaced them. Two ways to tell those writes
+were weighed and not built. A version row's `xmin` shows a write since the last checkpoint, but the start of a run is forgotten at its first one. Giving every suspect a new version
+is the first attempt above, which an upgrade of a stopped fleet would meet each time.
