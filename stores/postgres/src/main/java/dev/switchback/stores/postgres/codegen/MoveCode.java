@@ -9,7 +9,6 @@ import dev.switchback.stores.postgres.jdbc.Errors;
 import dev.switchback.stores.postgres.jdbc.OtherMoves;
 import dev.switchback.stores.postgres.jdbc.Parcels;
 import dev.switchback.stores.postgres.model.Move;
-import dev.switchback.stores.postgres.model.Transplant;
 import dev.switchback.stores.postgres.sql.Names;
 import dev.switchback.stores.postgres.sql.Scope;
 import dev.switchback.stores.postgres.sql.Sql;
@@ -38,9 +37,7 @@ public record MoveCode(Blueprint blueprint, Move move, LayoutCode layouts) {
     /** The values that differ from an ordinary shard's, and those that only a move's templates use. */
     static Scope scope(Scope base, Keys keys, Move move) {
         String placement = "k.k" + (keys.slicing().column() + 1);
-        List<String> sequences = move.transplant().sequences().stream()
-                .map(Transplant.Sequence::name)
-                .toList();
+        List<String> sequences = move.transplant().sequenceNames();
         return withFloor(base, keys.names())
                 .with("fences", keys.names().move() + ".fences")
                 .with("fenceIsValid", base.render("move/move_fences#is_valid"))

@@ -17,8 +17,7 @@ public record Skips(Names names) {
 
     /** The statements with which an old shard leaves a move that has been removed. */
     public String atRemoval(Transplant transplant) {
-        List<String> sequences =
-                transplant.sequences().stream().map(Transplant.Sequence::name).toList();
+        List<String> sequences = transplant.sequenceNames();
         Scope scope = scope().with("sequences", Sql.textArray(sequences));
         return String.join(
                 "\n", scope.render("model/skips#note_caps"), transplant.unguardOld(), scope.render("model/skips#keep"));

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -102,6 +103,15 @@ public record Transplant(
     /** A design of format 1 has its records travel as that release sent them, so either store may be upgraded first. */
     public boolean isExact() {
         return format > 1;
+    }
+
+    public List<String> sequenceNames() {
+        return sequences.stream().map(Sequence::name).toList();
+    }
+
+    /** All on which a step that also alters the sequences may wait. */
+    public List<String> withSequences(List<String> tables) {
+        return Stream.concat(tables.stream(), sequenceNames().stream()).toList();
     }
 
     Transplant amended(Alteration alteration) {

@@ -142,7 +142,9 @@ record MoveInstaller(Site site, Move move, LockAttempt attempt) {
             throw Installer.restoredFromBefore(installed, old);
         }
         CodeSwap code = new CodeSwap(site.names());
-        site.stepFrom(installed, installed.tables(), LockMode.WRITERS, session -> {
+        // A constraint trigger gets its guard by being dropped, which waits for readers too.
+        LockMode mode = move.transplant().guardOld().contains("DROP TRIGGER") ? LockMode.EVERYONE : LockMode.WRITERS;
+        site.stepFrom(installed, move.transplant().withSequences(installed.tables()), mode, session -> {
             Keys keys = Keys.installed(session, site.names(), site.slicing());
             Blueprint blueprint = Blueprint.ofMove(session, move, keys, installed, old);
             if (!isKnown(blueprint.old().fields())
@@ -164,7 +166,8 @@ record MoveInstaller(Site site, Move move, LockAttempt attempt) {
             site.commitSwap(
                     session,
                     installed.tables(),
-                    LockMode.WRITERS,
+                    move.transplant().sequenceNames(),
+                    mode,
                     attempt,
                     move.transplant().guardOld() + "\n" + changedTriggers
                             + code.activate(blueprint)

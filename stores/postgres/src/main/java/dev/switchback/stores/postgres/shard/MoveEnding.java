@@ -51,11 +51,12 @@ public final class MoveEnding {
         Transplant transplant = Transplant.of(moving.structures());
         String restore = !moving.isOld() ? transplant.atContract() : new Skips(site.names()).atRemoval(transplant);
         CodeSwap code = new CodeSwap(site.names());
-        site.stepFrom(installed, installed.tables(), Site.LockMode.WRITERS, session -> {
+        // Dropping the move's triggers waits for readers too.
+        site.stepFrom(installed, transplant.withSequences(installed.tables()), Site.LockMode.EVERYONE, session -> {
             String ending = of(session, site.names(), installed.tables(), restore);
             Blueprint blueprint = site.blueprint(session, installed, layout, List.of());
             code.prepare(session, blueprint);
-            session.commit(site.lock(installed.tables(), Site.LockMode.WRITERS, attempt)
+            session.commit(site.lock(installed.tables(), transplant.sequenceNames(), Site.LockMode.EVERYONE, attempt)
                     + ending
                     + code.activate(blueprint)
                     + code.dropOld()

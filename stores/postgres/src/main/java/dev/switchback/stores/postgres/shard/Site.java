@@ -46,6 +46,19 @@ public record Site(Server server, Names names, Slicing slicing, int index) {
         return lock(names.scope().render("shard/locks#own_calls"), first, tables, mode, attempt);
     }
 
+    /**
+     * For a step that goes on to alter these sequences. A transaction that draws an id before it writes would defeat it, and one whose
+     * INSERT draws it would if they came first, so that order alternates too.
+     */
+    public String lock(List<String> tables, List<String> sequences, LockMode mode, LockAttempt attempt) {
+        String block = names.scope().with("sequences", Sql.textArray(sequences)).render("shard/locks#sequences");
+        return lock(
+                sequences.isEmpty() || attempt.number() / 2 % 2 == 0 ? "" : "DO " + Sql.literal(block),
+                tables,
+                mode,
+                attempt);
+    }
+
     /** For a step that may hold the fence, at which our own calls wait with their share of the structure lock. */
     String lockOnlyTables(List<String> tables, LockMode mode, LockAttempt attempt) {
         return lock("", "", tables, mode, attempt);
@@ -70,9 +83,20 @@ public record Site(Server server, Names names, Slicing slicing, int index) {
      */
     public void commitSwap(
             Session session, List<String> tables, LockMode mode, LockAttempt attempt, String statements) {
+        commitSwap(session, tables, List.of(), mode, attempt, statements);
+    }
+
+    /** The same for statements that alter these sequences. */
+    public void commitSwap(
+            Session session,
+            List<String> tables,
+            List<String> sequences,
+            LockMode mode,
+            LockAttempt attempt,
+            String statements) {
         // This may take seconds, for which no call must stand still.
         session.execute(inOrder(tables, attempt).render("shard/locks#weakly"));
-        String last = lock(tables, mode, attempt) + statements;
+        String last = lock(tables, sequences, mode, attempt) + statements;
         server.standstill(names).during(() -> session.commit(last));
     }
 

@@ -9,6 +9,17 @@ LOCK TABLE ${tables} IN SHARE UPDATE EXCLUSIVE MODE;
 -- Our own calls take the structure lock before any table, so none of them is left holding one table and wanting the next.
 SELECT pg_advisory_xact_lock(${structureLock});
 
+-- name: sequences
+-- LOCK takes no sequence, and this changes nothing.
+DECLARE
+  _s record;
+BEGIN
+  FOR _s IN SELECT seqrelid::regclass AS id, seqcache FROM unnest(${sequences}) name JOIN pg_sequence ON seqrelid = to_regclass(name)
+            JOIN pg_class c ON c.oid = seqrelid AND pg_has_role(relowner, 'USAGE') LOOP
+    EXECUTE format('ALTER SEQUENCE %s CACHE %s', _s.id, _s.seqcache);
+  END LOOP;
+END
+
 -- name: checks_of_waiters
 -- When the sessions in our way that wait for someone else will look for a deadlock. That other one may be waiting for us by then.
 (WITH held AS MATERIALIZED (TABLE pg_locks)
