@@ -20,13 +20,16 @@ The snapshot of a statement within another has the outer one's unmirrored work, 
 Where the outer statement is on some other table, nothing is unmirrored, and the inner one compares its own. A routed write has no such trigger. It opens a cursor before it writes and fetches from it afterwards,
 so the comparison runs last, in the earlier snapshot.
 
+Triggers that were off on a partition alone, as `pg_restore --disable-triggers` has them, were not noticed at first. The copies there now have marks of their own, so that a partition may still come or go.
+
 ## Test
 `BypassTest.aLoadedRecordTakesNoWriteThroughTheOtherLayoutUntilItIsRepaired` and `aWriteThatHasWaitedForTheLoadDoesNotReplaceIt`. All three cases failed before.
 `norDoesItTakeOneThatATriggerMakes` has a trigger on another table, on the written layout and on the mirrored one, a PATCH and a batch. All five went through before.
+`triggersThatWereOffOnAPartitionAloneCountToo` failed before too.
 
 ## Cost
 One more trigger call for each statement once the copy has ended. After a load or a restored dump, one comparison for each written record until the next clean verdict, and a row written and deleted for each
-statement within another. Not measured.
+statement within another. In a split of partitioned tables each statement also opens all partitions once more, so that its plan depends on them. Not measured.
 
 ## What failed on the way
 Saving the rows before each overwrite was considered: it would have buried the few that matter among all that were written, and still lost the update.
@@ -34,6 +37,5 @@ Saving the rows before each overwrite was considered: it would have buried the f
 The trigger that looks for such a load is STABLE, and so was given the guard against rewrites. Plain SQL that had waited for a rewrite then got `40001`. `RewriteTest` caught it, and the trigger now names no table itself.
 
 Not covered, by the code:
-- Triggers that were off on a partition alone.
 - A row that is loaded in the moment between a statement's snapshot and its mirror, while the triggers stay off.
 - Another record that a trigger writes when a repair, or the mirror of a postponed record at commit, sets it off. A refusal there could keep the repair from ending.

@@ -8,6 +8,7 @@ import dev.switchback.protocol.Json;
 import dev.switchback.protocol.Remedies;
 import dev.switchback.protocol.data.Operation;
 import dev.switchback.protocol.orders.MigrationOrders.RepairSource;
+import dev.switchback.protocol.spec.Plan;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
@@ -23,6 +24,10 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** The layout that was written past our triggers has the only copy of those writes, so the advised repair starts from it. */
 class BypassTest {
+    private static final Plan TO_TASKS = Fixtures.plan(Json.MAPPER.readTree("""
+                {"create": "CREATE TABLE tasks (id integer PRIMARY KEY, tries integer)",
+                 "tables": {"tasks": {"record_key": ["id"]}}, "record": "TABLE tasks"}"""));
+
     private Rig rig;
 
     @BeforeEach
@@ -30,9 +35,7 @@ class BypassTest {
         rig = new Rig(
                 "CREATE TABLE jobs (id integer PRIMARY KEY, tries integer); INSERT INTO jobs VALUES (1, 0), (2, 0)",
                 Json.MAPPER.readTree("{\"jobs\": [\"id\"]}"));
-        rig.adopt().migrate(Fixtures.plan(Json.MAPPER.readTree("""
-                {"create": "CREATE TABLE tasks (id integer PRIMARY KEY, tries integer)",
-                 "tables": {"tasks": {"record_key": ["id"]}}, "record": "TABLE tasks"}""")));
+        rig.adopt().migrate(TO_TASKS);
     }
 
     @AfterEach
@@ -111,6 +114,38 @@ class BypassTest {
         rig.repair(source).database.write("INSERT INTO runs VALUES (1)");
         assertThat(rig.database.texts("SELECT tries FROM " + loaded + " ORDER BY id"))
                 .containsExactly("8", "51");
+    }
+
+    @Test
+    void triggersThatWereOffOnAPartitionAloneCountToo() throws SQLException {
+        try (Rig parted = new Rig("""
+                CREATE TABLE jobs (id integer PRIMARY KEY, tries integer) PARTITION BY RANGE (id);
+                CREATE TABLE early PARTITION OF jobs FOR VALUES FROM (0) TO (10); INSERT INTO jobs VALUES (1, 0)""", Json.MAPPER.readTree("{\"jobs\": [\"id\"]}"))) {
+            parted.adopt().migrate(TO_TASKS).database.alter("CREATE TABLE late PARTITION OF jobs DEFAULT");
+            parted.verify().database.write("INSERT INTO tasks VALUES (11, 0)");
+            assertThat(parted.database.texts("TABLE switchbackfn_things.bypassed"))
+                    .isEmpty();
+
+            for (String partition : List.of("early", "late")) {
+                String write = "UPDATE tasks SET tries = tries + 1";
+                parted.database.write(write);
+                parted.patch("1", "{}");
+                parted.patch("11", "{}");
+                parted.database.alter(
+                        "ALTER TABLE %s DISABLE TRIGGER USER; UPDATE %1$s SET tries = 70; ALTER TABLE %1$s ENABLE TRIGGER USER"
+                                .formatted(partition));
+
+                assertThatThrownBy(() -> parted.database.write(write)).hasMessageContaining("repair");
+                assertThatThrownBy(() -> parted.put(partition.equals("early") ? "1" : "11", "{}"))
+                        .hasMessageContaining("repair");
+                assertThat(advice(parted.verify().verify())).containsExactly(Remedies.REPAIR_FROM_OLD);
+                assertThat(advice(parted.repair(RepairSource.OLD))).isEmpty();
+                assertThat(parted.database.texts("TABLE switchbackfn_things.bypassed"))
+                        .isEmpty();
+            }
+            assertThat(parted.database.texts("SELECT tries FROM tasks ORDER BY id"))
+                    .containsExactly("71", "70");
+        }
     }
 
     @Test

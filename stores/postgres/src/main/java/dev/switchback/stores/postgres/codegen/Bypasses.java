@@ -51,9 +51,18 @@ public record Bypasses(Blueprint blueprint) {
     }
 
     private Scope asking(Scope scope) {
+        List<MappedTable> partitioned = blueprint.tables().stream()
+                .filter(each -> each.table().partitioned())
+                .toList();
+        String ofPartitions = partitioned.isEmpty()
+                ? ""
+                : " "
+                        + scope.with("scans", blueprint.pins().scans(partitioned))
+                                .render("codegen/bypasses#or_scans_of_partitions");
         return scope.with(
                 "wasBypassed",
                 scope.with("scans", blueprint.pins().scans(blueprint.tables()))
+                        .with("orScansOfPartitions", ofPartitions)
                         .render("codegen/bypasses#was_bypassed"));
     }
 

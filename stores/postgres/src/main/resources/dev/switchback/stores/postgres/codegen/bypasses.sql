@@ -8,8 +8,21 @@ CREATE TABLE IF NOT EXISTS ${state}.trigger_marks (
   mark text,                            -- of our triggers on it, as we last left them
   bypassed boolean NOT NULL);           -- someone had changed them before that
 
+-- The same for the copies of those triggers on its partitions. Each has its own row, since partitions come and go.
+CREATE TABLE IF NOT EXISTS ${state}.partition_marks (copy oid PRIMARY KEY, relation text NOT NULL, mark text NOT NULL);
+
 CREATE VIEW ${code}.bypassed AS
-  SELECT relation FROM ${state}.trigger_marks WHERE bypassed OR mark IS DISTINCT FROM ${code}.capture_mark(to_regclass(relation));
+  SELECT relation FROM ${state}.trigger_marks m WHERE bypassed OR mark IS DISTINCT FROM ${code}.capture_mark(to_regclass(relation))
+    OR EXISTS (SELECT FROM ${state}.partition_marks p WHERE p.relation = m.relation AND p.mark <> (SELECT xmin::text FROM pg_trigger WHERE oid = p.copy));
+
+CREATE FUNCTION ${code}.mark_new_partitions() RETURNS void LANGUAGE plpgsql AS $switchback$
+BEGIN
+  INSERT INTO ${state}.partition_marks
+  SELECT g.oid, relation, g.xmin::text
+  FROM ${state}.trigger_marks JOIN pg_inherits ON pg_partition_root(inhrelid) = to_regclass(relation)
+  JOIN pg_trigger g ON g.tgrelid = inhrelid AND g.tgname IN ('switchback_insert', 'switchback_update', 'switchback_delete') ORDER BY 1
+  ON CONFLICT DO NOTHING;
+END $switchback$;
 
 -- name: functions
 -- Once both layouts take writes, mirroring one would replace what was loaded into the other. So such a record waits for the repair.
@@ -104,8 +117,11 @@ BEGIN
 END $switchback$;
 
 -- name: was_bypassed
--- The scan is planned away. What stays is that the plan depends on the tables.
-(${code}.was_bypassed() AND (true OR EXISTS (${scans})))
+-- The scans read nothing. They make the plan depend on the tables, and on partitions only if they are not planned away.
+(${code}.was_bypassed() AND (true OR EXISTS (${scans}))${orScansOfPartitions})
+
+-- name: or_scans_of_partitions
+OR EXISTS (${scans} LIMIT 0)
 
 -- name: vetting
 -- It fires after the trigger that mirrors. Being STABLE, it sees both layouts as they were before the statement.
@@ -155,6 +171,10 @@ DO $switchback$ BEGIN
     INSERT INTO ${state}.trigger_marks SELECT name, ${code}.capture_mark(to_regclass(name)), false FROM unnest(${watched}) name
     ON CONFLICT (relation) DO UPDATE SET mark = excluded.mark;
   END IF;
+  IF to_regproc(${codeName} || '.mark_new_partitions') IS NOT NULL THEN
+    DELETE FROM ${state}.partition_marks;
+    PERFORM ${code}.mark_new_partitions();
+  END IF;
 END $switchback$;
 
 -- name: forget_once_equal
@@ -165,6 +185,10 @@ DO $switchback$ BEGIN
   UPDATE ${state}.trigger_marks SET bypassed = false, mark = ${code}.capture_mark(to_regclass(relation))
   WHERE relation IN (TABLE ${code}.bypassed) AND NOT EXISTS (SELECT FROM ${state}.differences)
     AND (SELECT verified_round = round AND verdict_fingerprint = ${code}.fingerprint() FROM ${state}.mirror);
+  IF FOUND THEN
+    DELETE FROM ${state}.partition_marks;
+    PERFORM ${code}.mark_new_partitions();
+  END IF;
 END $switchback$;
 
 -- name: sides

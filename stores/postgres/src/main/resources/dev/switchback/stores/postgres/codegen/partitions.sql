@@ -59,6 +59,9 @@ BEGIN
   FOREACH _statement IN ARRAY ARRAY(SELECT statement FROM (${repairs}) r ORDER BY turn) LOOP
     EXECUTE _statement;
   END LOOP;
+  IF to_regproc(${codeName} || '.mark_new_partitions') IS NOT NULL THEN
+    PERFORM ${code}.mark_new_partitions();
+  END IF;
 END $switchback$;
 
 -- name: require_no_unknown_rows
