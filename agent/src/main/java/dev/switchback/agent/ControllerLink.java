@@ -51,15 +51,16 @@ final class ControllerLink implements AutoCloseable {
         this.trials = new Trials(shards::reaches);
     }
 
-    /** Whether the log still has the adoption that these orders are for. With no answer, it has not. */
+    /** Whether the controllers answer and, if these orders are for an adoption, their log still has it. */
     static Predicate<DatasetOrders> adoptionCheck(NodeConfig config) {
         ApiClient controllers = config.client(config.controllers());
         return orders -> {
             try {
                 AdoptionCheck check = new AdoptionCheck(orders.name(), orders.shapedAt());
-                return controllers.post(AdoptionCheck.PATH, check, Boolean.class, REPORT_TIMEOUT);
+                return controllers.post(AdoptionCheck.PATH, check, Boolean.class, REPORT_TIMEOUT)
+                        || orders.stage() != DatasetOrders.Stage.ADOPTING;
             } catch (ProblemException unanswered) {
-                LOG.debug("the adoption of {} waits for the controllers", orders.name(), unanswered);
+                LOG.debug("a step of {} waits for the controllers", orders.name(), unanswered);
                 return false;
             }
         };

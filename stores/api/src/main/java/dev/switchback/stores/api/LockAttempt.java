@@ -8,7 +8,7 @@ import java.util.function.BooleanSupplier;
  *
  * @param number counts the tries, so that a store can vary the order of its locks
  * @param patience the longest that it may wait for one lock, while the application queues behind it
- * @param stillOrdered asks the controllers themselves, for a step that no fence in the store can stop
+ * @param stillOrdered asks the controllers themselves, for a step that no fence in the store can stop, or that needs them next
  * @param needed how long a wait would have outlasted the transactions that defeated the last try, or zero
  */
 public record LockAttempt(int number, Duration patience, BooleanSupplier stillOrdered, Duration needed) {

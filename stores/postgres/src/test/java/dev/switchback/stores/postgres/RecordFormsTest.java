@@ -6,9 +6,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.switchback.protocol.Json;
 import dev.switchback.protocol.Version;
 import dev.switchback.protocol.data.RecordResult;
+import dev.switchback.stores.api.LockAttempt;
 import dev.switchback.stores.api.StoreException;
 import dev.switchback.stores.postgres.shard.PostgresShard;
+import java.sql.Connection;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -35,7 +38,7 @@ class RecordFormsTest {
             RecordResult before = rig.get("1");
 
             rig.database.alter(statement);
-            takeUpNewFunctions(rig);
+            follow(rig, Rig.PATIENT);
 
             assertThatThrownBy(() -> rig.get("1")).isInstanceOf(StoreException.class);
             assertThat(rig.lookUnder(rig.orders()).admitted()).isFalse();
@@ -43,6 +46,35 @@ class RecordFormsTest {
             assertThat(after.record()).isNotEqualTo(before.record());
             assertThat(after.version()).isGreaterThan(before.version());
             assertThat(rig.lookUnder(rig.orders()).admitted()).isTrue();
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "ALTER TABLE orders ADD tax integer",
+                "ALTER TABLE orders RENAME code TO label",
+                "ALTER TYPE state RENAME VALUE 'open' TO 'pending'",
+                "DROP TABLE early_lines"
+            })
+    void theShardServesUntilTheControllersAnswerAndNoWriterIsInTheWay(String statement) throws SQLException {
+        try (Rig rig = typedOrders();
+                Connection batch = rig.database.connectApplication()) {
+            Version before = rig.get("1").version();
+            rig.database.alter(statement);
+
+            follow(rig, Rig.PATIENT.asking(() -> false));
+            rig.put("2", "{}");
+
+            batch.setAutoCommit(false);
+            Database.execute(batch, "INSERT INTO orders (id) VALUES (3)");
+            assertThatThrownBy(() -> follow(rig, new LockAttempt(0, Duration.ofMillis(25))))
+                    .isInstanceOf(StoreException.class);
+            rig.put("2", "{}");
+            batch.commit();
+
+            follow(rig, Rig.PATIENT);
+            assertThat(rig.readmit().get("1").version()).isGreaterThan(before);
         }
     }
 
@@ -57,7 +89,7 @@ class RecordFormsTest {
                     "ALTER TABLE orders ALTER code TYPE text, ALTER code SET DEFAULT ''",
                     "ALTER TABLE early_lines RENAME TO first_lines")) {
                 rig.database.alter(statement);
-                takeUpNewFunctions(rig);
+                follow(rig, Rig.PATIENT);
                 assertThat(rig.get("1").version()).as(statement).isEqualTo(before);
             }
         }
@@ -73,8 +105,10 @@ class RecordFormsTest {
                 CREATE TABLE late_lines (LIKE lines); INSERT INTO late_lines VALUES (1, 10)""", Json.MAPPER.readTree("{\"orders\": [\"id\"], \"lines\": [\"order_id\"]}")).adopt();
     }
 
-    /** With no look before it, since a stale version must not be shown until one comes. */
-    private static void takeUpNewFunctions(Rig rig) {
-        new PostgresShard(rig.site()).apply(rig.orders(), Rig.PATIENT);
+    private static void follow(Rig rig, LockAttempt attempt) {
+        PostgresShard shard = new PostgresShard(rig.site());
+        if (shard.look(rig.orders()).orElseThrow().outdated()) {
+            shard.apply(rig.orders(), attempt);
+        }
     }
 }

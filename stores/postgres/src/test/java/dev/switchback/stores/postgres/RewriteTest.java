@@ -30,13 +30,9 @@ class RewriteTest {
     private static final String ROOT = rewriting("accounts");
     private static final String CHILD = rewriting("entries");
     private static final String PARTITION = "ALTER TABLE entries_odd SET UNLOGGED; ALTER TABLE entries_odd SET LOGGED";
-
-    /** It keeps the rows. The note of the partitions is cleared, or the calls would be turned away until a readmit, and show nothing. */
     private static final String SWAPPED_PARTITION = """
-            DELETE FROM switchback_things.forms;
             CREATE TABLE fresh (LIKE entries INCLUDING ALL); INSERT INTO fresh TABLE entries_2025; DROP TABLE entries_2025;
             ALTER TABLE fresh RENAME TO entries_2025; ALTER TABLE entries ATTACH PARTITION entries_2025 FOR VALUES IN (2025)""";
-
     private static final List<List<String>> KEYS = List.of(List.of("1"), List.of("2"), List.of("3"));
     private static final Ranges.Range ALL = new Ranges.Range(1, null, null, 0, 1, Epoch.NONE);
 

@@ -25,10 +25,7 @@ public record LeastEpoch(Blueprint blueprint) {
     String functions() {
         List<String> watched = blueprint.next() == null ? blueprint.tableNames() : List.of();
         Scope base = blueprint.scope();
-        Scope scope = base.with("watched", Sql.textArray(watched))
-                .with("formOfType", base.render("codegen/forms#of_type"))
-                .with("showsOtherwise", base.render("codegen/forms#shows_otherwise"))
-                .with("formsHome", base.render("codegen/forms#home"));
+        Scope scope = base.with("watched", Sql.textArray(watched)).with("formsHome", base.render("codegen/forms#home"));
         return scope.render("codegen/forms#functions") + "\n" + scope.render(TEMPLATES + "functions");
     }
 

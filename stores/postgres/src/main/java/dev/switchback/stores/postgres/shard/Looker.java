@@ -143,7 +143,8 @@ public record Looker(Site site) {
                                 || new Spellings(session, site.names()).callForRefit()
                         : (seen.outdated()
                                         || stamp.isOfEarlierRelease()
-                                        || new Spellings(session, site.names()).haveChanged())
+                                        || new Spellings(session, site.names()).haveChanged()
+                                        || new OwedEpoch(site).isDue(session))
                                 && installed.expansion() == null
                                 && !installed.moving(),
                 installed.attached(),

@@ -64,6 +64,7 @@ public record PostgresShard(Site site, Supplier<List<Site>> store) implements Sh
         Runnable step = () -> new Installer(site, store, orders, attempt).apply();
         if (orders.migration() == null) {
             site.server().routineSteps().inTurn(step);
+            new OwedEpoch(site).askIfDue(attempt);
         } else {
             step.run();
         }

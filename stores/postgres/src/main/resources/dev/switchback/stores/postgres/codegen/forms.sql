@@ -1,11 +1,13 @@
 -- What decides how a dataset's records read, other than its rows: their fields, the labels and members of its types, and the
--- partitions of its tables. least_epoch.sql gives new versions after a change to one.
+-- partitions of its tables. After a change to one, the shard owes its records a fresh epoch, as in least_epoch.sql.
+--
+-- These statements are routine, and some wait for no writer. So the shard goes on serving, and asks only when the wait will be short.
 
 -- name: functions
 -- This is stored, but is made here so that a shard of an earlier release gets it with its next functions.
 CREATE TABLE IF NOT EXISTS ${state}.forms (
-  kind text,            -- type, table (a partitioned one), partition, field names or field types
-  id oid,               -- 0 for the last two
+  kind text,            -- type, table (a partitioned one), partition, field names, field types, or owed
+  id oid,               -- 0 for the last three
   form text[] NOT NULL,
   home oid,             -- in the rows of a restored dump it is not this table, and id means nothing
   PRIMARY KEY (kind, id));
@@ -21,12 +23,17 @@ CREATE VIEW ${code}.altered_forms AS
       SELECT unnest(ARRAY[typbasetype, typelem] || ARRAY(SELECT atttypid FROM pg_attribute WHERE attrelid = typrelid AND attnum > 0))) i(inner_id)
     WHERE inner_id >= 16384),
   now(kind, id, form) AS (
-    SELECT 'type', id, ${formOfType} FROM used
+    -- Each label of an enum, or a composite's members as one element.
+    SELECT 'type', id, ARRAY(SELECT e.oid || ' ' || enumlabel::text COLLATE "default" FROM pg_enum e WHERE enumtypid = id ORDER BY enumsortorder)
+      || ARRAY(SELECT string_agg(attnum || ' ' || attname::text COLLATE "default", ',' ORDER BY attnum) FROM pg_attribute
+               WHERE attrelid = (SELECT typrelid FROM pg_type WHERE oid = id) AND attnum > 0 AND NOT attisdropped HAVING count(*) > 0)
+    FROM used
     UNION ALL SELECT 'table', id, ARRAY[top::text] FROM tree WHERE id = top AND (SELECT relkind FROM pg_class WHERE oid = id) = 'p'
     UNION ALL SELECT 'partition', id, ARRAY[top::text, joined_by] FROM tree WHERE id <> top)
   SELECT kind, id, now.form, (CASE
     WHEN was.home <> ${formsHome} THEN false
-    WHEN kind = 'type' THEN ${showsOtherwise}
+    -- An added label is in no record yet.
+    WHEN kind = 'type' THEN NOT was.form <@ now.form
     WHEN kind = 'table' THEN false
     -- The root's records have gone with it, and need no version.
     WHEN now.form IS NULL THEN was.form[1]::oid IS DISTINCT FROM to_regclass(${rootName})::oid
@@ -45,7 +52,7 @@ BEGIN
   noted AS (
     INSERT INTO ${state}.forms SELECT kind, id, form, ${formsHome} FROM altered WHERE form IS NOT NULL ORDER BY 1, 2
     ON CONFLICT (kind, id) DO UPDATE SET form = excluded.form, home = excluded.home)
-  INSERT INTO ${state}.overhauls SELECT FROM altered WHERE changes_records LIMIT 1;
+  INSERT INTO ${state}.forms SELECT 'owed', 0, '{}' FROM altered WHERE changes_records LIMIT 1 ON CONFLICT DO NOTHING;
 END $switchback$;
 
 -- Records get other fields with the functions, and not with the statement. A user's type is left out, since its name may change
@@ -56,18 +63,22 @@ BEGIN
     SELECT CASE WHEN id = 'varchar'::regtype THEN 'text'::regtype::oid WHEN id < 16384 THEN id END::text
     FROM unnest(_types) type, LATERAL (SELECT to_regtype(type)::oid) t(id)))),
   noted AS (INSERT INTO ${state}.forms SELECT kind, 0, form FROM now ON CONFLICT (kind, id) DO UPDATE SET form = excluded.form)
-  INSERT INTO ${state}.overhauls SELECT FROM now JOIN ${state}.forms was USING (kind) WHERE was.form <> now.form LIMIT 1;
+  INSERT INTO ${state}.forms SELECT 'owed', 0, '{}' FROM now JOIN ${state}.forms was USING (kind) WHERE was.form <> now.form LIMIT 1 ON CONFLICT DO NOTHING;
 END $switchback$;
 
--- name: of_type
--- Of the type id: each label of an enum, or a composite's members as one element. Empty for any other.
-(ARRAY(SELECT e.oid || ' ' || enumlabel::text COLLATE "default" FROM pg_enum e WHERE enumtypid = id ORDER BY enumsortorder)
- || ARRAY(SELECT string_agg(attnum || ' ' || attname::text COLLATE "default", ',' ORDER BY attnum) FROM pg_attribute
-          WHERE attrelid = (SELECT typrelid FROM pg_type WHERE oid = id) AND attnum > 0 AND NOT attisdropped HAVING count(*) > 0))
+-- name: owed
+SELECT EXISTS (SELECT FROM ${state}.forms WHERE kind = 'owed')
 
--- name: shows_otherwise
--- An added label is in no record yet.
-CASE WHEN was.form <> now.form THEN NOT was.form <@ now.form END
+-- name: ask_for_epoch
+-- Altering the function has its callers planned again, which a change to a type or a partition does not.
+DO $switchback$ BEGIN
+  DELETE FROM ${state}.forms WHERE kind = 'owed';
+  IF FOUND THEN
+    INSERT INTO ${state}.overhauls DEFAULT VALUES;
+    ALTER FUNCTION ${code}.least_epoch IMMUTABLE;
+    PERFORM ${code}.notice_overhaul();
+  END IF;
+END $switchback$;
 
 -- name: home
 (${stateName} || '.forms')::regclass::oid

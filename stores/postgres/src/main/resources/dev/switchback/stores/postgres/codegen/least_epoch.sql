@@ -69,29 +69,12 @@ END $switchback$;
 CREATE FUNCTION ${code}.least_epoch_now() RETURNS bigint LANGUAGE plpgsql AS $switchback$
 DECLARE
   _epoch bigint := (SELECT epoch FROM ${state}.least_epoch
-                    WHERE NOT EXISTS (SELECT FROM ${state}.overhauls) AND NOT EXISTS (SELECT FROM ${code}.altered_columns WHERE has_new_values)
-                      AND NOT EXISTS (SELECT FROM ${code}.altered_forms WHERE changes_records));
+                    WHERE NOT EXISTS (SELECT FROM ${state}.overhauls) AND NOT EXISTS (SELECT FROM ${code}.altered_columns WHERE has_new_values));
 BEGIN
-  RETURN coalesce(_epoch, ${code}.await_epoch());
-END $switchback$;
-
-CREATE FUNCTION ${code}.await_epoch() RETURNS bigint LANGUAGE plpgsql AS $switchback$
-BEGIN
-  RAISE SQLSTATE 'SB503' USING MESSAGE = 'a table or a type was truncated, rewritten or altered, and the shard waits for the controllers to readmit it';
-END $switchback$;
-
--- A change to a type has no statement planned again, and a partition's rows may be noticed after its plans were made. So
--- a dataset that has either asks in each statement too.
-CREATE FUNCTION ${code}.has_forms() RETURNS boolean LANGUAGE plpgsql IMMUTABLE AS $switchback$
-BEGIN
-  RETURN EXISTS (SELECT FROM ${state}.forms WHERE id <> 0);
-END $switchback$;
-
-CREATE FUNCTION ${code}.least_epoch_of_forms() RETURNS bigint LANGUAGE plpgsql STABLE AS $switchback$
-BEGIN
-  RETURN coalesce((SELECT epoch FROM ${state}.least_epoch WHERE NOT EXISTS (SELECT FROM ${state}.overhauls) AND NOT EXISTS (
-                     SELECT FROM ${state}.forms was, LATERAL (SELECT ${formOfType} AS form OFFSET 0) now
-                     WHERE kind = 'type' AND home = ${formsHome} AND now.form <> '{}' AND ${showsOtherwise})), ${code}.await_epoch());
+  IF _epoch IS NULL THEN
+    RAISE SQLSTATE 'SB503' USING MESSAGE = 'a table was truncated, rewritten or altered, and the shard waits for the controllers to readmit it';
+  END IF;
+  RETURN _epoch;
 END $switchback$;
 
 -- IMMUTABLE has this asked only when its caller is planned. Each such statement has that planned again, which fails until the epoch has come.
@@ -114,8 +97,7 @@ END $switchback$;
 
 -- name: shown
 -- The epoch of the version v, as clients see it. The scan is planned away. What stays is that the plan depends on the tables.
-greatest(coalesce(nullif(v.epoch, 0), ${firstEpoch}), CASE WHEN true OR EXISTS (${scans}) THEN ${code}.least_epoch() END,
-         CASE WHEN ${code}.has_forms() THEN (SELECT ${code}.least_epoch_of_forms()) END)
+greatest(coalesce(nullif(v.epoch, 0), ${firstEpoch}), CASE WHEN true OR EXISTS (${scans}) THEN ${code}.least_epoch() END)
 
 -- name: due
 EXISTS (SELECT FROM ${code}.altered_columns) OR EXISTS (SELECT FROM ${code}.altered_forms)
@@ -130,7 +112,8 @@ DO $switchback$ BEGIN
   -- By the views, since the earlier functions' text now names the new ones.
   IF to_regclass(${oldCodeName} || '.altered_forms') IS NOT NULL THEN
     INSERT INTO ${state}.overhauls
-    SELECT WHERE EXISTS (SELECT FROM ${oldCode}.altered_columns WHERE has_new_values) OR EXISTS (SELECT FROM ${oldCode}.altered_forms WHERE changes_records);
+    SELECT WHERE EXISTS (SELECT FROM ${oldCode}.altered_columns WHERE has_new_values) OR EXISTS (SELECT FROM ${oldCode}.altered_forms WHERE changes_records)
+      OR EXISTS (SELECT FROM ${state}.forms WHERE kind = 'owed');
   END IF;
   PERFORM ${code}.raise_least_epoch(${layout});
   DELETE FROM ${state}.columns;
