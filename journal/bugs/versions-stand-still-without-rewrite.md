@@ -1,5 +1,5 @@
 # ETags stood still when a record changed with no rewrite
-Status: fixed, except during a migration. Row: new. Checks: `version-stands-still-after-renamed-label`
+Status: partly fixed. Row: new. Checks: `version-stands-still-after-renamed-label` `ddl-add-column-needs-controllers` `ddl-attach-waits-for-open-writer`
 
 ## Who found it
 An independent tester (a model) of [the fix for rewrites](version-stood-still.md).
@@ -11,26 +11,29 @@ A renamed enum label, or `timestamp` to `timestamptz`, changed a record and not 
 Only a rewrite of a column, or a `TRUNCATE`, raised the least epoch.
 
 ## Fix
-The shard notes what else decides how records read (forms.sql), and a change to it asks for a fresh epoch in the same way.
+The shard notes what else decides how records read (forms.sql), and after a change it owes them a fresh epoch. The agent asks for that once the controllers answer and it
+gets the tables' lock against writers (`OwedEpoch`), so the readmit has nobody to wait for.
 
 - Fields and their types are compared when the functions are replaced, since that is when a record gets them. An epoch at the statement would have named both forms.
-- Labels and members are followed through domains, arrays and composites. An added label changes nothing. The server plans no statement again for these, so each statement that shows a version compares them.
+- Labels and members are followed through domains, arrays and composites. An added label changes nothing.
 - A partition counts if it leaves a further table, or is attached with rows.
 
 The fix for rewrites had a fault of its own. A migration's first step called the earlier `note_columns`, whose text by then named the new functions' view, so a rewrite since the last look was missed. It now reads the earlier views.
 
 ## Test
-`RecordFormsTest`. Its ten changes failed before, and five that show in no record must leave the versions. `Rig.follow` now readmits a shard whose new functions ask for it.
-`RewriteTest` swaps a partition under waiting calls, which now asks for an epoch too. It clears the note of the partitions, so that it still tries the guard against old snapshots.
+`RecordFormsTest`. Its ten changes failed before, and five that show in no record must leave the versions. Four more go on serving with no controller, and beside an open writer. `Rig.follow` now readmits a shard whose new functions ask for it.
 
 ## Cost
-After such a statement all of the shard's ETags change, and routed requests and wrapped SQL wait for the controllers. That now includes `ADD COLUMN`, and dropping a further table's old partition.
-On a dataset with an enum, a composite or partitions, each read and each conditional write has one more query. Each look has one more too. Neither was measured.
-Under a light load on a busy machine, an added, a renamed and a dropped column and a renamed label failed no request for good. The slowest took 1.9 s, against 1.4 s with no change (one run).
+After such a statement all of the shard's ETags change, and routed requests and wrapped SQL wait for one readmit. That includes `ADD COLUMN`, and dropping a further table's old partition.
+Each look has three more queries. Not measured.
 
 ## What failed on the way
+The first fix closed the shard at the statement, as after a rewrite, so that no stale tag ever matched. An independent tester (a model) showed two outages that the release did not have. With the controllers down,
+`ADD COLUMN` stopped all routed requests. And an `ATTACH PARTITION`, which waits for no writer, stopped them for as long as one transaction stayed open. Routine statements must not do that, so the shard now serves until it can ask.
+
 A shard cannot give itself the epoch: a second change within one epoch would leave the untouched records' tags as they were. A retype with a rewrite first asked for two epochs, which `VersionsTest` caught.
 
-Left as it was:
+What is left:
+- Until the agent asks, the earlier tags still match. That is about a second, or as long as the controllers are down or a writer stays open.
 - During a migration a renamed label, an amended field or a detached partition changes no version. In a move both stores would have to take the epoch together.
 - A table that is made, loaded and attached in one transaction is taken for a new, empty partition.
