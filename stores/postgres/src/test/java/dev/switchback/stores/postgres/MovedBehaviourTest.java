@@ -64,6 +64,29 @@ class MovedBehaviourTest {
         }
     }
 
+    @Test
+    void whatIsOnlyComputedFromTheNumberDoesNotNarrowIt() throws SQLException {
+        try (PlanningRig rig = rig(
+                TRIGGER.formatted("""
+                DECLARE n bigint := nextval('counter'); y text := to_char(now(), 'YYYY');
+                BEGIN NEW.digit := n % 10; NEW.block := n / 1000000; NEW.letter := n % 7; NEW.code := y || to_char(now(), 'MM') || n; END""", "")
+                        + "; ALTER TABLE things ADD digit smallint, ADD block smallint, ADD letter char(1), ALTER code TYPE text")) {
+            rig.expand();
+            assertThat(rig.next.getFirst().texts("SELECT nextval('counter') > 1000000000"))
+                    .containsExactly("t");
+        }
+    }
+
+    @Test
+    void butAFormatOfAVariableDoes() throws SQLException {
+        try (PlanningRig rig = rig(TRIGGER.formatted(
+                        "DECLARE n bigint := nextval('counter'); BEGIN NEW.code := to_char(now(), 'YY') || lpad(n::text, 6, '0'); END",
+                        "")
+                + "; ALTER TABLE things ALTER code TYPE text")) {
+            assertThatThrownBy(rig::plan).hasMessageContaining("only so many digits");
+        }
+    }
+
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
             current_setting('shop.region', true)        | shop.region                | 'north'

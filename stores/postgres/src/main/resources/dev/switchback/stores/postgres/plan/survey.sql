@@ -40,7 +40,7 @@ FROM pg_sequence s JOIN pg_class c ON c.oid = s.seqrelid WHERE c.oid = ?::regcla
 SELECT DISTINCT s.oid::regclass::text AS sequence, coalesce(pg_partition_root(a.attrelid), a.attrelid)::text AS table, a.attname AS column,
        CASE WHEN uses.plain THEN ${holds} END AS holds,
        t.typcategory = 'S' AND (greatest(a.atttypmod, t.typtypmod) - 4 BETWEEN 1 AND 32
-                                OR uses.expression ~* '\m(lpad|rpad|to_char|left|right|substr|substring)"?\s*\([^;]*nextval') IS TRUE AS fixed_width
+                                OR around.calls ~* '\m(lpad|rpad|to_char|left|right|substr|substring)"?\s*\([^;]*nextval') IS TRUE AS fixed_width
 FROM (SELECT objid, refobjid, refobjsubid, true, NULL FROM pg_depend WHERE classid = 'pg_class'::regclass AND refclassid = 'pg_class'::regclass AND refobjsubid > 0
       UNION ALL
       SELECT d.refobjid, f.adrelid, f.adnum, expression ~ '^\(?nextval\([^(]*\)(\)::[a-z ]+)?$', expression
@@ -48,20 +48,23 @@ FROM (SELECT objid, refobjid, refobjsubid, true, NULL FROM pg_depend WHERE class
            LATERAL (SELECT CASE WHEN c.relkind = 'S' THEN pg_get_expr(f.adbin, 0) END) printed(expression)
       UNION ALL
       -- The server does not record what a body uses, so this goes by the statements that give a field of NEW a sequence's value.
-      -- A variable is replaced with what it was given, for three steps.
-      SELECT c.oid, g.tgrelid, field.attnum, true, statement
+      -- A variable is replaced with what it was given, for three steps. What is then computed from the value, as a check digit is, need not hold it.
+      SELECT c.oid, g.tgrelid, field.attnum,
+             steps = 0 OR regexp_replace(statement, '(?i)nextval\s*\([^()]*\)|\mnew\s*\.\s*("[^"]+"|\w+)|::\s*\w+|[-+]\s*\d+|\m(coalesce|select|into|strict)\M|[:=(),\s]', '', 'g') = '',
+             statement
       FROM pg_trigger g JOIN pg_proc p ON p.oid = g.tgfoid AND NOT g.tgisinternal AND p.prosrc ~* 'nextval',
            LATERAL (
              WITH RECURSIVE written(part) AS (SELECT regexp_split_to_table(regexp_replace(p.prosrc, '--[^\n'']*\n', ' ', 'g'), '(?i);|\m(then|else|loop|begin|declare)\M')),
              variable(name, source) AS (
-               SELECT coalesce(m[1], m[2]), replace(part, '\', '')
-               FROM written, regexp_match(part, '(?i)^\s*(\w+)(?:\s*=|[^.=]*(?::=|\mdefault\M))|\minto\s+(?:strict\s+)?(\w+)\M(?!\s*[.(])') m WHERE m IS NOT NULL),
+               SELECT coalesce(m[1], m[4]), '(' || replace(coalesce(m[2], m[3]), '\', '') || ')'
+               FROM written, regexp_match(part, '(?i)^\s*(\w+)(?:\s*=|[^.=]*(?::=|\mdefault\M))(.*)|\mselect\M(.*)\minto\s+(?:strict\s+)?(\w+)\M(?!\s*[.,])') m
+               WHERE m IS NOT NULL),
              spelled(statement, steps) AS (
                SELECT part, 0 FROM written WHERE part ~* '\mnew\s*\.'
                UNION
                SELECT regexp_replace(statement, use, source, 'i'), steps + 1 FROM spelled, variable, concat('(?<![.''])\m', name, '\M') use
                WHERE steps < 3 AND statement ~* use AND statement !~* 'nextval')
-             SELECT statement FROM spelled) spelled,
+             SELECT statement, steps FROM spelled WHERE steps = 0 OR statement !~* '%\s*\d|\mmod\s*\(') spelled,
            regexp_match(statement, '(?i)\mnew\s*\.\s*("[^"]+"|[[:alpha:]_]\w*)\s*:?=|\minto\s+(?:strict\s+)?new\s*\.\s*("[^"]+"|[[:alpha:]_]\w*)') target,
            regexp_matches(statement, '(?i)\mnextval\s*\(\s*''(?:("[^"]+"|[[:alpha:]_]\w*)\.)?("[^"]+"|[[:alpha:]_]\w*)''', 'g') drawn,
            pg_attribute field, pg_class c
@@ -70,7 +73,10 @@ FROM (SELECT objid, refobjid, refobjsubid, true, NULL FROM pg_depend WHERE class
      ) uses(sequence, relation, attnum, plain, expression)
 JOIN pg_class s ON s.oid = uses.sequence AND s.relkind = 'S'
 JOIN pg_attribute a ON (a.attrelid, a.attnum) = (uses.relation, uses.attnum)
-JOIN pg_type t ON t.oid = a.atttypid
+JOIN pg_type t ON t.oid = a.atttypid,
+-- A format of something else, such as the year, cuts no digits.
+concat('\((?:(?!nextval)[^()])*\)') aside,
+LATERAL (SELECT regexp_replace(regexp_replace(regexp_replace(uses.expression, aside, ' ', 'gi'), aside, ' ', 'gi'), aside, ' ', 'gi')) around(calls)
 ORDER BY 1, 2, 3, 4
 
 -- name: holds
