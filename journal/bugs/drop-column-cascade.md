@@ -21,6 +21,7 @@ Where a view is gone all the same, the fault says to run `rollback --all`.
 ## Test
 `AlteredTablesTest.aCascadeDropsNoColumnUntilTheMigrationHasEnded`, which failed before, and passes on PostgreSQL 15 and 18. Two tests of what follows such a drop now lift the refusal first,
 and are otherwise unchanged: `oneThatGetsThroughStopsWritesRatherThanMirrorTheWrongColumns` and `RedefinitionTest.whatIsDroppedAndAddedAgainVoidsTheVerdict`.
+`StandInsTest` lists every foreign key of the database, and now leaves these out by name. A user's tools will list them too.
 
 ## Cost
 A new refusal, with a clumsy message, which a plain `DROP COLUMN` now gets too. Each generation of a migration's functions has three more empty tables. Not measured.

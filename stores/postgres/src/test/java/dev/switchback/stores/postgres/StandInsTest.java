@@ -64,6 +64,6 @@ class StandInsTest {
         assertThat(rig.database.texts("SELECT nspname FROM pg_namespace WHERE nspname LIKE 'rehearsal%'"))
                 .isEmpty();
         return rig.database.texts("SELECT concat_ws(' ', conrelid::regclass, confrelid::regclass, confdeltype)"
-                + " FROM pg_constraint WHERE contype = 'f' AND convalidated ORDER BY 1");
+                + " FROM pg_constraint WHERE contype = 'f' AND convalidated AND conname <> 'cascade_stop' ORDER BY 1");
     }
 }
