@@ -15,15 +15,15 @@ Dropping a layout ignored them too, so a contract lost an alias that had been pu
 Where the mappings object on the way back, the alias follows if it shows as many documents on the old layout as on the new. Both are refreshed and counted, up to three times, as writes go on.
 
 An alias that still cannot follow is moved, before its layout is dropped, to an empty, closed index that has the layout's mappings: `switchback-NAME-N-was-dropped`.
-Its filter is kept there, a search gets an error with that name, a write cannot make an index of the alias's name, and the agent's log names it.
+Its filter is kept there, a search gets an error with that name, a write cannot make an index of the alias's name, and `status` names it as `alias_fails`.
 
 ## Test
 In `AliasesTest`, `anAliasFollowsARollbackToAnotherMappingIfItShowsAsMuchThere` and `anAliasThatCannotFollowOutlastsItsLayoutAndFails`. Each failed without its fix.
 
 ## Cost
-Such an alias adds three to nine refreshes and counts to a rollback. Not measured. The closed index is the operator's to delete.
+Such an alias adds three to nine refreshes and counts to a rollback. Not measured. The closed index is the operator's to delete. If the cluster makes no index, the drop waits with `alias_does_not_fit`.
 
 ## What failed on the way
 Rejected on paper: moving every alias, which would have a negative filter show what it hides; and holding the drop until the alias is removed, which would stop a rollback.
 
-Left: the rollback's reply and `status` do not name the alias, since the controllers know of none. Equal counts are evidence, and no proof, of equal documents.
+Left: nothing names the alias between a plain rollback and the drop, while it still answers rightly. Equal counts are evidence, and no proof, of equal documents.

@@ -18,7 +18,7 @@ The manual and the journal admitted them. An independent reviewer (a model) list
 1. A misfit of a written record is withdrawn as soon as it is noted, if the record has no version row.
 
 The other two were not tried. Both alarms are true: the documents are missing, or the round has proved nothing. Neither lets a wrong layout serve, and `status` gives the command.
-A restart on the cluster's own disk loses nothing, and mending the second by the existing catch-up would cost each such restart an unthrottled comparison.
+A restart on the cluster's own disk loses nothing: in one run of `edge-restart-during-copy`, OpenSearch was killed during a copy, and the layout was verified with no difference. The upgrade was not run. The second takes an older disk, and mending it by the existing catch-up would cost each plain restart an unthrottled comparison.
 
 ## Test
 `FeedTest.aMisfitThatIsNotedAfterItsRecordHasBeenDeletedAndCollectedBlocksNothing`, which failed without the fix.

@@ -1,33 +1,28 @@
-# A write whose document the index rejects is acknowledged, and searches do not find it
-Status: open. Row: R9. Checks: none
+# A write whose document the index rejects is acknowledged like any other
+Status: open. Row: W5. Checks: none
 
 ## Who found it
-The manual admits it. An independent reviewer (a model) listed it.
+The manual admitted it. An independent reviewer (a model) listed it.
 
 ## How it showed
-With a `long` field and a value that is no number, the write gets 200, and `status` names the misfit. Neither the writer nor a searcher is told.
+The record is stored, searches do not find it, and only `status` says so.
 
 ## Cause
-Only OpenSearch knows that it rejects a document, and says so after PostgreSQL has committed.
+The index judges a document after PostgreSQL has committed the record.
 
 ## Fix
-None. Each way was weighed on paper:
+None. Nothing was built, for these reasons:
 
-| Way | Why not |
-|---|---|
-| Fail the write | It has committed, so only 504 would be true, and a retry would never end. Starting a migration may make no valid write fail. Plain SQL could not be told at all. |
-| Undo the write | That drops a valid record for the sake of derived data. |
-| Fail searches while a misfit stands | Any writer could stop every search with one value. |
-| Index the other fields | The search would show a document that is not the record's. |
-| A header that counts the misfits | It warns, and the answer stays as it is. |
+- Failing the write would be untrue, since it is applied. Undoing it would make a valid write fail because of an index, and plain SQL has been acknowledged by then.
+- A header on the reply would be a warning, and the search would be as wrong. To be reliable it needs a query after every indexed write, because any agent's courier may have met the rejection. SQL has no place for it.
 
-The record is whole in PostgreSQL, and a new layout with a misfit cannot be cut over to. `ignore_malformed` in the mapping avoids most.
+`ignore_malformed` in the mappings has OpenSearch index the rest of such a document.
 
 ## Test
-None that is new.
+None.
 
 ## Cost
 None.
 
 ## What failed on the way
-Nothing was built.
+Nothing was tried.

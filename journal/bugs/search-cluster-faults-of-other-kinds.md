@@ -17,7 +17,8 @@ From reading; none was reproduced.
 ## Fix
 1. The catch-up from an old disk changes the doors before it compares. What landed earlier is found by the comparison, and what comes later is refused.
 
-The second was not tried. It needs a partition inside a cluster of several nodes together with one of those conditions. A layout that blocks writes is suspended at its first write, unless its plan says `wait`.
+The second was not tried. It needs a partition inside a cluster of several nodes together with one of those conditions. No fix is known behind a balancer: no reply to a search or a bulk says which node took the call, so two calls cannot be tied to one.
+Asking the manager for the routing at each look would fail every search during an election, and a cut-off node can still take itself for the manager for some seconds. A layout that blocks writes is suspended at its first write, unless its plan says `wait`.
 
 ## Test
 `SearchRestoreIT.anOldDiskAnswersNoSearchUntilItHasCaughtUpAndVoidsTheVerdict` now requires that the disk's door is closed.

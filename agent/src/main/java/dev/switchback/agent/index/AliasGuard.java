@@ -44,7 +44,7 @@ final class AliasGuard {
             return;
         }
         index.pulse(layout).beat();
-        if (!index.pulse(layout).answers()) {
+        if (!index.pulse(layout).reachesCluster()) {
             return;
         }
         try {

@@ -21,6 +21,7 @@ final class IndexPulse {
     private boolean asking;
     private long dueNanos = System.nanoTime();
     private volatile boolean answers;
+    private volatile boolean reachesCluster;
     private volatile boolean trusted;
 
     IndexPulse(Index index, IndexLayout layout, Executor threads) {
@@ -50,6 +51,11 @@ final class IndexPulse {
         return answers;
     }
 
+    /** Whether the cluster answers, if only that a shard is lost. */
+    boolean reachesCluster() {
+        return reachesCluster;
+    }
+
     /** Whether it is suspended, and has been sent whatever its disks lost. */
     boolean isTrusted() {
         return trusted;
@@ -67,9 +73,12 @@ final class IndexPulse {
         try {
             SearchStore.Runs runs = outage.during(() -> index.store().runs(layout));
             outage.end();
+            reachesCluster = true;
             answers = true;
             trusted = index.orders().suspends(layout.id()) && IndexTrust.isRecorded(index, layout, runs);
-        } catch (StoreException _) {
+        } catch (StoreException e) {
+            // Only a call that got no reply has a cause.
+            reachesCluster = e.getCause() == null;
             answers = false;
             trusted = false;
         } finally {

@@ -1,5 +1,6 @@
 package dev.switchback.agent.index;
 
+import dev.switchback.protocol.Blocker;
 import dev.switchback.protocol.LayoutId;
 import dev.switchback.protocol.Route;
 import dev.switchback.protocol.search.IndexLayout;
@@ -7,6 +8,7 @@ import dev.switchback.protocol.search.IndexOrders;
 import dev.switchback.stores.api.Feed;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -18,13 +20,10 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** The part of an index's orders that concerns no one shard: which layout searches use, and which are dropped. */
 final class IndexSwitch {
 
-    private static final Logger LOG = LoggerFactory.getLogger(IndexSwitch.class);
     private static final Duration PATIENCE = Duration.ofSeconds(10);
     private static final Duration FIRST_HOLD = Duration.ofMillis(300);
     private static final Duration LONGEST_HOLD = Duration.ofMillis(2_400);
@@ -41,6 +40,7 @@ final class IndexSwitch {
     private final Set<LayoutId> removed = ConcurrentHashMap.newKeySet();
     private volatile @Nullable Route serving;
     private volatile boolean underWay;
+    private volatile @Nullable Blocker failingAliases;
     private Duration hold = FIRST_HOLD;
     private long aliasDueNanos;
 
@@ -58,6 +58,11 @@ final class IndexSwitch {
     /** Whether the fence was last seen other than open on the layout that should serve, or the aliases may be shut. */
     boolean isUnderWay() {
         return underWay;
+    }
+
+    /** It holds nothing up. */
+    Optional<Blocker> failingAliases() {
+        return Optional.ofNullable(failingAliases);
     }
 
     List<LayoutId> removed(IndexOrders orders) {
@@ -103,6 +108,7 @@ final class IndexSwitch {
                                 () -> isOpenAt(fence.fence(), wanted),
                                 new StableFilter(index, target))) {
             guard.openIfCurrent(target);
+            noteFailingAliases(target);
             serving = wanted;
             aliasDueNanos = System.nanoTime() + ALIAS_INTERVAL.toNanos();
             hold = FIRST_HOLD;
@@ -111,9 +117,18 @@ final class IndexSwitch {
         underWay |= guard.mayBeShut();
     }
 
+    private void noteFailingAliases(IndexLayout layout) {
+        failingAliases = index.store().failingAliases(layout).orElse(null);
+    }
+
     void removeLayouts() {
         IndexOrders orders = index.orders();
-        remove(orders.dropped(), layout -> index.store().drop(layout).ifPresent(LOG::warn));
+        remove(orders.dropped(), layout -> {
+            index.store().drop(layout);
+            Optional.ofNullable(serving)
+                    .flatMap(route -> index.layout(route.authority()))
+                    .ifPresent(this::noteFailingAliases);
+        });
         remove(orders.kept(), index.store()::leave);
     }
 

@@ -36,7 +36,7 @@ final class IndexWatch implements AutoCloseable {
     /** Not often, since counting tombstones makes an index that nobody searches refresh itself for a while. */
     private static final Duration COLLECTION_INTERVAL = Duration.ofMinutes(10);
 
-    /** An alias that somebody adds shows tombstones for about as long. */
+    /** An alias that somebody adds shows tombstones for about three times as long. */
     private static final Duration ALIAS_INTERVAL = Duration.ofSeconds(1);
 
     /** Searches through an alias may lag by about as much anyway, and would gain nothing by failing. */

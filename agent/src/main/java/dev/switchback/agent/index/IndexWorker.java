@@ -126,8 +126,11 @@ final class IndexWorker implements AutoCloseable {
         long round = counted.flatMap(progress -> attached(progress.facts().layout()))
                 .map(IndexOrders.Attached::verifyRound)
                 .orElse(0L);
-        Blocker waiting =
-                blind.or(this::refusal).or(this::behind).or(chores::trouble).orElse(null);
+        Blocker waiting = blind.or(this::refusal)
+                .or(this::behind)
+                .or(chores::trouble)
+                .or(() -> Optional.ofNullable(switcher).flatMap(IndexSwitch::failingAliases))
+                .orElse(null);
         ShardProgress progress = new ShardProgress(
                 counted.map(Feed.Progress::totalRecords).orElse(0L),
                 counted.map(Feed.Progress::copiedRecords).orElse(0L),

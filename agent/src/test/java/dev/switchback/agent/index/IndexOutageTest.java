@@ -21,12 +21,14 @@ import dev.switchback.stores.api.StoreException;
 import java.lang.reflect.Proxy;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -96,6 +98,27 @@ public class IndexOutageTest {
         assertThat(callsAboutAliases(waiting, Standing.STALE, Standing.CURRENT)).containsExactly("shut", "open");
     }
 
+    @Test
+    @Timeout(60)
+    void theyAreShutOnAClusterThatAnswersThatAShardIsLost() throws InterruptedException {
+        CompletableFuture<Void> shut = new CompletableFuture<>();
+        Feed.Fence barred = new Feed.Fence(WANTED.epoch(), WANTED.epoch(), 3, false, NEW.id(), List.of(NEW.id()));
+        SearchStore red = fake(SearchStore.class, Map.of("shutAliases", _ -> shut.complete(null), "runs", _ -> {
+            throw new StoreException(StoreException.Kind.LOST, "search_unavailable", "503", null);
+        }));
+        IndexSwitch switcher = new IndexSwitch(
+                index(
+                        fake(Feed.class, Map.of("fence", _ -> barred)),
+                        red,
+                        SearchesTest.layout("new", NEW.id().value())),
+                _ -> Standing.UNSURE);
+
+        while (!shut.isDone()) {
+            switcher.switchSearches();
+            Thread.sleep(1);
+        }
+    }
+
     /** Those of a new agent, whose layouts stand so in one round after another. A call that repeats the last is left out. */
     private static List<String> callsAboutAliases(Feed.Fence fence, Standing... rounds) throws InterruptedException {
         List<String> calls = new CopyOnWriteArrayList<>();
@@ -107,6 +130,7 @@ public class IndexOutageTest {
                         "runs", _ -> new SearchStore.Runs(Map.of()),
                         "dropUnfinished", _ -> true,
                         "pointAlias", _ -> true,
+                        "failingAliases", _ -> Optional.empty(),
                         "openAliases", _ -> note.apply("open"),
                         "shutAliases", _ -> note.apply("shut")));
         Index index = index(

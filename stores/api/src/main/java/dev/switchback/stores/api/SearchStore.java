@@ -1,5 +1,6 @@
 package dev.switchback.stores.api;
 
+import dev.switchback.protocol.Blocker;
 import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.LayoutId;
 import dev.switchback.protocol.operator.PlanPreview;
@@ -225,7 +226,7 @@ public interface SearchStore {
     /** Closes these layouts of an index, which an old disk has brought back and nobody writes. */
     void closeRevived(String index, Predicate<LayoutId> gone);
 
-    /** From the aliases that somebody has given the layout since. */
+    /** From the aliases that somebody has given the layout since, once a few calls have found them unchanged. */
     void hideTombstones(IndexLayout layout);
 
     /** Has searches through the layout's aliases fail, until {@link #openAliases}, or until the index's last layout goes. */
@@ -234,12 +235,11 @@ public interface SearchStore {
     /** False if they stay shut, because the stable alias is not on this layout. */
     boolean openAliases(IndexLayout layout);
 
-    /**
-     * Its aliases go to the serving layout, as they do at {@link #leave}. One that does not fit there is kept, and fails.
-     *
-     * @return a sentence that names those, if there are any
-     */
-    Optional<String> drop(IndexLayout layout);
+    /** For the serving layout. Names aliases that fail because they, or their filters, could not follow to it. */
+    Optional<Blocker> failingAliases(IndexLayout layout);
+
+    /** Its aliases go to the serving layout, as they do at {@link #leave}. One that does not fit there is kept, and fails. */
+    void drop(IndexLayout layout);
 
     /** Takes our tombstones and our own alias out of an index that stays. */
     void leave(IndexLayout layout);

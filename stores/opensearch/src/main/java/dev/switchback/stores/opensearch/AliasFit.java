@@ -51,9 +51,15 @@ record AliasFit(Cluster cluster, String alias, JsonNode definition) {
                         "map that field as it is now");
             }
         }
-        return Searches.tryCount(cluster, toName, filter, "&terminate_after=1").status() == 400
+        return isRefusedBy(toName)
                 ? unfit(subject, "its filter does not suit that one's mappings", "correct the mappings")
                 : Optional.empty();
+    }
+
+    /** For one that has a filter. */
+    boolean isRefusedBy(String index) {
+        JsonNode filter = Tombstones.usersPart(definition.path("filter"));
+        return Searches.tryCount(cluster, index, filter, "&terminate_after=1").status() == 400;
     }
 
     /**

@@ -1,54 +1,79 @@
 package dev.switchback.stores.opensearch;
 
 import dev.switchback.protocol.search.IndexLayout;
+import dev.switchback.stores.api.StoreException;
+import dev.switchback.stores.opensearch.Indexes.Held;
 import java.util.List;
+import java.util.Map;
+import java.util.function.UnaryOperator;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /**
  * Makes searches through a layout's aliases fail, by giving each of them a {@link DeadEnd} as a second index.
- * The layout is not touched, so deleting that index undoes it all.
+ * The layout is not touched, so deleting that index undoes it all. Only on a cluster that makes no index, as when
+ * its disks are full, does each alias get a {@link Veil}.
  */
 record AliasShutter(Cluster cluster, Indexes indexes, String index) {
 
     /** To be called again and again, since an alias may be added, or the index opened, meanwhile. */
     void shut(IndexLayout layout) {
         ObjectNode aliases = Reply.JSON.createObjectNode();
-        aliasesOf(layout).forEachEntry((alias, definition) -> {
-            if (!alias.startsWith(Indexes.ownAlias(layout))) {
-                // All the indexes of an alias must agree on that.
-                aliases.set(alias, definition.asObject().deepCopy().retain("is_hidden"));
+        // All the indexes of an alias must agree on that.
+        aliasesOf(describe(layout))
+                .forEach((alias, definition) ->
+                        aliases.set(alias, definition.asObject().deepCopy().retain("is_hidden")));
+        try {
+            new DeadEnd(cluster, indexes, name()).give(aliases, Reply.JSON.missingNode());
+        } catch (StoreException e) {
+            if (!DeadEnd.wasRefused(e)) {
+                throw e;
             }
-        });
-        new DeadEnd(cluster, indexes, name()).give(aliases, Reply.JSON.missingNode());
+            redefine(
+                    describe(layout),
+                    definition -> Veil.SHUT.covers(definition)
+                            ? definition
+                            : Veil.SHUT.over(definition, cluster, layout.concreteIndex()));
+        }
     }
 
     /** False if they stay shut, because they would lead to another layout. */
     boolean openOnto(IndexLayout layout) {
-        if (!isShut()) {
-            return true;
-        }
-        boolean leadThere = aliasesOf(layout).has(layout.plan().alias());
+        Held held = describe(layout);
+        boolean leadThere = held.has(layout.plan().alias());
         if (leadThere) {
-            indexes.remove(name());
+            open(held);
         }
         return leadThere;
     }
 
-    void open() {
-        if (isShut()) {
+    void open(IndexLayout layout) {
+        open(describe(layout));
+    }
+
+    private void open(Held layout) {
+        redefine(layout, Veil.SHUT::liftedFrom);
+        if (!indexes.describe(name()).isEmpty()) {
             indexes.remove(name());
         }
     }
 
-    private boolean isShut() {
-        return !indexes.describe(name()).isEmpty();
+    private void redefine(Held layout, UnaryOperator<JsonNode> change) {
+        ArrayNode actions = Reply.JSON.createArrayNode();
+        aliasesOf(layout)
+                .forEach((alias, definition) ->
+                        Indexes.replace(actions, layout.name(), alias, definition, change.apply(definition)));
+        indexes.applyDespiteBlocks(actions, List.of(layout));
     }
 
-    private JsonNode aliasesOf(IndexLayout layout) {
-        return indexes.describe(layout.concreteIndex())
-                .path(layout.concreteIndex())
-                .path("aliases");
+    private Held describe(IndexLayout layout) {
+        String name = layout.concreteIndex();
+        return new Held(name, layout.id().value(), indexes.describe(name).path(name));
+    }
+
+    private Map<String, JsonNode> aliasesOf(Held layout) {
+        return Indexes.teamsAliases(index, layout.index());
     }
 
     /** The indexes that the alias stands for, this one aside. */

@@ -1,5 +1,6 @@
 package dev.switchback.stores.opensearch;
 
+import dev.switchback.stores.api.StoreException;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -27,6 +28,11 @@ record DeadEnd(Cluster cluster, Indexes indexes, String name) {
         if (!Indexes.isClosed(found)) {
             indexes.close(name);
         }
+    }
+
+    /** Whether the cluster has said that it will not make or change one. */
+    static boolean wasRefused(StoreException failure) {
+        return failure.kind() == StoreException.Kind.FAILED && !failure.code().equals(Fault.INCOMPLETE);
     }
 
     private void make(ObjectNode aliases, JsonNode like) {

@@ -5,9 +5,12 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ArrayNode;
@@ -31,6 +34,9 @@ final class Indexes {
     // The settings that decide whether a document fits. Others name the index, or would start policies on another.
     private static final Pattern CONTENT_SETTINGS =
             Pattern.compile("index\\.(analysis\\.|analyze\\.|mapping\\.|similarity\\.|knn|max_ngram|max_shingle).*");
+
+    private static final String READ_ONLY = "index.blocks.read_only";
+    private static final List<String> BLOCKS_OF_ALIASES = List.of(READ_ONLY, "index.blocks.read_only_allow_delete");
 
     private final Cluster cluster;
 
@@ -67,6 +73,15 @@ final class Indexes {
     /** Of all of an index's layouts. The groups are the layout's id, and what follows that. */
     static Pattern ownAliases(String index) {
         return Pattern.compile(Pattern.quote(ownAlias(index)) + "-(\\d{1,18})(\\..+)?");
+    }
+
+    /** All of a layout's aliases but our own. */
+    static Map<String, JsonNode> teamsAliases(String index, JsonNode layout) {
+        Pattern ours = ownAliases(index);
+        return layout.path("aliases")
+                .propertyStream()
+                .filter(alias -> !ours.matcher(alias.getKey()).matches())
+                .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue, (first, _) -> first, TreeMap::new));
     }
 
     List<Held> layouts(String index) {
@@ -152,7 +167,11 @@ final class Indexes {
 
     void drop(IndexLayout layout) {
         String name = layout.concreteIndex();
-        if (isOurs(layout, describe(name).path(name))) {
+        JsonNode index = describe(name).path(name);
+        if (isOurs(layout, index)) {
+            if (index.path("settings").path(READ_ONLY).asBoolean(false)) {
+                set(name, READ_ONLY, null);
+            }
             remove(name);
         }
     }
@@ -230,6 +249,36 @@ final class Indexes {
 
     static ObjectNode remove(ArrayNode actions, String index, String alias) {
         return actions.addObject().putObject("remove").put("index", index).put("alias", alias);
+    }
+
+    /** It brings back no alias that has been removed since it was found. */
+    static void replace(ArrayNode actions, String index, String alias, JsonNode found, JsonNode wanted) {
+        if (!wanted.equals(found)) {
+            remove(actions, index, alias).put("must_exist", true);
+            add(actions, index, alias, wanted.asObject());
+        }
+    }
+
+    /** A block that covers an index's aliases too is lifted meanwhile, or it would keep searches on an index that is not written. */
+    void applyDespiteBlocks(ArrayNode actions, List<Held> layouts) {
+        List<Runnable> restorations = new ArrayList<>();
+        try {
+            for (Held layout : layouts) {
+                for (String block : BLOCKS_OF_ALIASES) {
+                    if (layout.index().path("settings").path(block).asBoolean(false)
+                            && actions.valueStream()
+                                    .flatMap(JsonNode::valueStream)
+                                    .anyMatch(action ->
+                                            action.path("index").asString().equals(layout.name()))) {
+                        restorations.add(() -> set(layout.name(), block, "true"));
+                        set(layout.name(), block, null);
+                    }
+                }
+            }
+            apply(actions);
+        } finally {
+            restorations.forEach(Runnable::run);
+        }
     }
 
     /** For a change that must not be repeated later, as it could be if it were sent to a second node. */

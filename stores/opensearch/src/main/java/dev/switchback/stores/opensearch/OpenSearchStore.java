@@ -1,5 +1,6 @@
 package dev.switchback.stores.opensearch;
 
+import dev.switchback.protocol.Blocker;
 import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.LayoutId;
 import dev.switchback.protocol.search.IndexLayout;
@@ -32,6 +33,7 @@ final class OpenSearchStore implements SearchStore {
     private final Creation creation;
     private final Witnesses witnesses;
     private final Map<String, Primaries> primariesByAlias = new ConcurrentHashMap<>();
+    private final Map<String, AliasSightings> sightingsByAlias = new ConcurrentHashMap<>();
 
     OpenSearchStore(Cluster cluster) {
         this.cluster = cluster;
@@ -197,7 +199,9 @@ final class OpenSearchStore implements SearchStore {
 
     @Override
     public void hideTombstones(IndexLayout layout) {
-        aliases(layout).hideTombstones(layout);
+        aliases(layout)
+                .hideTombstones(
+                        layout, sightingsByAlias.computeIfAbsent(Indexes.ownAlias(layout), _ -> new AliasSightings()));
     }
 
     @Override
@@ -211,23 +215,26 @@ final class OpenSearchStore implements SearchStore {
     }
 
     @Override
-    public Optional<String> drop(IndexLayout layout) {
-        Optional<String> stranded = Optional.empty();
+    public Optional<Blocker> failingAliases(IndexLayout layout) {
+        return new StrandedAliases(cluster, indexes, layout).notice();
+    }
+
+    @Override
+    public void drop(IndexLayout layout) {
         if (aliases(layout).rescue(layout)) {
-            stranded = aliases(layout).keepStranded(layout);
+            new StrandedAliases(cluster, indexes, layout).keep();
         } else {
-            shutter(layout).open();
+            shutter(layout).open(layout);
         }
         indexes.drop(layout);
         creation.dropUnfinished(layout.plan().index(), layout.id()::equals);
-        return stranded;
     }
 
     @Override
     public void leave(IndexLayout layout) {
         boolean superseded = aliases(layout).handOver(layout);
         if (!superseded) {
-            shutter(layout).open();
+            shutter(layout).open(layout);
         }
         indexes.leave(layout, superseded, () -> deleteAll(cluster, layout.concreteIndex(), Tombstones.query(), ""));
     }

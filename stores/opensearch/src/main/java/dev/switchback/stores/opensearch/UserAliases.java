@@ -14,11 +14,8 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
-import java.util.regex.Pattern;
-import java.util.stream.Collectors;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -51,16 +48,16 @@ record UserAliases(Cluster cluster, Indexes indexes, IndexPlan plan) {
         Held target = find(layouts, layout).orElseThrow(() -> Fault.missing(Indexes.ownAlias(layout)));
         passOnPipeline(layouts);
         ArrayNode actions = Reply.JSON.createArrayNode();
-        moveMarker(actions, layouts, target, Indexes.ownAlias(layout) + Indexes.MARKER + epoch);
+        String marker = Indexes.ownAlias(layout) + Indexes.MARKER + epoch;
+        moveMarker(actions, layouts, target, marker);
         if (serving(layouts).isEmpty()) {
             requireNameIsFree();
-            ObjectNode lost = Reply.JSON.createObjectNode();
-            kept.read().ifPresent(filter -> lost.set("filter", Indexes.object(filter)));
-            place(actions, target, plan.alias(), lost);
+            place(actions, target, plan.alias(), lostStableAlias(kept, target));
         }
         serving(layouts)
-                .map(held -> Tombstones.usersPart(
-                        held.index().path("aliases").path(plan.alias()).path("filter")))
+                .map(held -> Tombstones.usersPart(Veil.SHUT
+                        .liftedFrom(held.index().path("aliases").path(plan.alias()))
+                        .path("filter")))
                 .ifPresent(filter -> kept.keep(filter.isMissingNode() ? null : filter.toString()));
         List<Blocker> obstacles = new ArrayList<>();
         for (Held other : layouts) {
@@ -71,12 +68,25 @@ record UserAliases(Cluster cluster, Indexes indexes, IndexPlan plan) {
                 obstacles.addAll(older ? left : List.of());
             }
         }
-        aliasesOf(target.index()).forEach((alias, definition) -> redefine(actions, target, alias, definition));
-        indexes.apply(actions);
+        // Between switches they are rewritten only once they have settled.
+        if (!target.has(marker)) {
+            aliasesOf(target.index()).forEach((alias, definition) -> redefine(actions, target, alias, definition));
+        }
+        indexes.applyDespiteBlocks(actions, layouts);
         if (!obstacles.isEmpty()) {
             throw new ProblemException(Problem.refused(obstacles));
         }
         return true;
+    }
+
+    /** Its filter may have been written for a layout that is gone. */
+    private JsonNode lostStableAlias(KeptFilter kept, Held target) {
+        ObjectNode lost = Reply.JSON.createObjectNode();
+        kept.read().ifPresent(filter -> lost.set("filter", Indexes.object(filter)));
+        boolean refused = lost.has("filter")
+                && Veil.unsuitedFilterIn(lost).isEmpty()
+                && new AliasFit(cluster, plan.alias(), lost).isRefusedBy(target.name());
+        return refused ? Veil.unsuited(0).over(lost, cluster, target.name()) : lost;
     }
 
     /** Each switch replaces the marker, also where the aliases stay. So a late call finds none to remove, and fails whole. */
@@ -119,26 +129,6 @@ record UserAliases(Cluster cluster, Indexes indexes, IndexPlan plan) {
                                 .max(Comparator.comparingLong(Held::id))));
     }
 
-    /**
-     * Keeps the aliases that could not be rescued, and says where. With no index they would be gone, and their filters too, and a write
-     * through one would make an index of its name.
-     */
-    Optional<String> keepStranded(IndexLayout doomed) {
-        JsonNode index = find(layouts(), doomed).map(Held::index).orElseGet(Reply.JSON::missingNode);
-        Map<String, JsonNode> stranded = aliasesOf(index);
-        if (stranded.isEmpty()) {
-            return Optional.empty();
-        }
-        ObjectNode aliases = Reply.JSON.createObjectNode();
-        // An alias may have only one index to write to, and still has the layout.
-        stranded.forEach((alias, definition) ->
-                aliases.set(alias, definition.asObject().deepCopy().without(Indexes.WRITABLE)));
-        String keeper = Indexes.ownAlias(doomed) + "-was-dropped";
-        new DeadEnd(cluster, indexes, keeper).give(aliases, index);
-        return Optional.of("the aliases " + String.join(", ", stranded.keySet()) + " of " + doomed.concreteIndex()
-                + " do not fit the layout that serves, and are kept on the closed index " + keeper);
-    }
-
     private boolean handOver(IndexLayout leaving, Function<List<Held>, Optional<Held>> choice) {
         List<Held> layouts = layouts();
         Optional<Held> successor = choice.apply(layouts.stream()
@@ -146,18 +136,22 @@ record UserAliases(Cluster cluster, Indexes indexes, IndexPlan plan) {
                 .toList());
         ArrayNode actions = Reply.JSON.createArrayNode();
         successor.ifPresent(to -> find(layouts, leaving).ifPresent(from -> move(actions, from, to, true)));
-        indexes.apply(actions);
+        indexes.applyDespiteBlocks(actions, layouts);
         return successor.isPresent();
     }
 
-    void hideTombstones(IndexLayout layout) {
+    void hideTombstones(IndexLayout layout, AliasSightings sightings) {
         String name = layout.concreteIndex();
         JsonNode index = cluster.send(Call.get(Call.path(Indexes.ownAlias(layout), "/_alias")))
                 .json()
                 .path(name);
+        boolean serves = index.path("aliases").propertyNames().stream()
+                .anyMatch(alias -> alias.startsWith(Indexes.ownAlias(layout) + Indexes.MARKER));
         ArrayNode actions = Reply.JSON.createArrayNode();
-        aliasesOf(index)
-                .forEach((alias, definition) -> replace(actions, name, alias, definition, Indexes.hiding(definition)));
+        sightings
+                .settled(aliasesOf(index))
+                .forEach((alias, found) -> Indexes.replace(
+                        actions, name, alias, found, serves ? whileServing(alias, found) : Indexes.hiding(found)));
         indexes.apply(actions);
     }
 
@@ -169,7 +163,7 @@ record UserAliases(Cluster cluster, Indexes indexes, IndexPlan plan) {
     /** What would keep the serving layout's aliases from following it to such an index. */
     void rehearse(String scratch, JsonNode planned, List<Blocker> blockers, List<String> notes) {
         serving(layouts()).ifPresent(serving -> {
-            aliasesOf(serving.index()).forEach((alias, definition) -> {
+            openAliasesOf(serving).forEach((alias, definition) -> {
                 new AliasFit(cluster, alias, definition)
                         .obstacle(serving.index(), scratch, planned, "the planned index")
                         .ifPresent(blockers::add);
@@ -191,30 +185,43 @@ record UserAliases(Cluster cluster, Indexes indexes, IndexPlan plan) {
      */
     private List<Blocker> move(ArrayNode actions, Held from, Held to, boolean all) {
         List<Blocker> obstacles = new ArrayList<>();
-        aliasesOf(from.index()).forEach((alias, definition) -> {
+        openAliasesOf(from).forEach((alias, definition) -> {
             if (to.has(alias)) {
                 Indexes.remove(actions, from.name(), alias).put("must_exist", true);
             } else if (all) {
-                Optional<Blocker> obstacle = obstacle(alias, definition, from, to);
-                obstacle.ifPresentOrElse(obstacles::add, () -> {
+                onArrival(alias, definition, from, to, obstacles).ifPresent(moved -> {
                     // So that a late call fails, and brings back no alias that has been moved or removed since.
                     Indexes.remove(actions, from.name(), alias).put("must_exist", true);
-                    place(actions, to, alias, definition);
+                    place(actions, to, alias, moved);
                 });
             }
         });
         return obstacles;
     }
 
+    /** Empty if it must stay behind. The stable alias follows every rollback, if need be with its filter set aside. */
+    private Optional<JsonNode> onArrival(
+            String alias, JsonNode definition, Held from, Held to, List<Blocker> obstacles) {
+        Veil awaitingIt = Veil.unsuited(to.id());
+        if (awaitingIt.covers(definition)) {
+            return Optional.of(awaitingIt.liftedFrom(definition));
+        }
+        if (to.id() < from.id() && alias.equals(plan.alias())) {
+            boolean fits = Veil.unsuitedFilterIn(definition).isPresent()
+                    || obstacle(alias, definition.asObject().deepCopy().retain("filter"), from, to)
+                            .isEmpty();
+            return Optional.of(fits ? definition : Veil.unsuited(from.id()).over(definition, cluster, to.name()));
+        }
+        Optional<Blocker> obstacle = obstacle(alias, definition, from, to);
+        obstacle.ifPresent(obstacles::add);
+        return Optional.of(definition).filter(_ -> obstacle.isEmpty());
+    }
+
     /** Nobody is asked to mend an alias before a rollback, so there the documents may overrule the mappings. */
     private Optional<Blocker> obstacle(String alias, JsonNode definition, Held from, Held to) {
-        boolean back = to.id() < from.id();
-        if (back && alias.equals(plan.alias())) {
-            return Optional.empty();
-        }
         AliasFit fit = new AliasFit(cluster, alias, definition);
         return fit.obstacle(from.index(), to.name(), to.index(), to.name())
-                .filter(_ -> !back || !fit.showsAsMany(from.name(), to.name()));
+                .filter(_ -> to.id() > from.id() || !fit.showsAsMany(from.name(), to.name()));
     }
 
     private void place(ArrayNode actions, Held on, String alias, JsonNode definition) {
@@ -222,19 +229,12 @@ record UserAliases(Cluster cluster, Indexes indexes, IndexPlan plan) {
     }
 
     private void redefine(ArrayNode actions, Held on, String alias, JsonNode definition) {
-        replace(actions, on.name(), alias, definition, whileServing(alias, definition));
+        Indexes.replace(actions, on.name(), alias, definition, whileServing(alias, definition));
     }
 
     private ObjectNode whileServing(String alias, JsonNode definition) {
         ObjectNode hiding = Indexes.hiding(definition);
         return alias.equals(plan.alias()) ? hiding.put(Indexes.WRITABLE, false) : hiding;
-    }
-
-    private static void replace(ArrayNode actions, String index, String alias, JsonNode found, ObjectNode wanted) {
-        if (!wanted.equals(found)) {
-            Indexes.remove(actions, index, alias).put("must_exist", true);
-            Indexes.add(actions, index, alias, wanted);
-        }
     }
 
     private void requireNameIsFree() {
@@ -296,12 +296,14 @@ record UserAliases(Cluster cluster, Indexes indexes, IndexPlan plan) {
                 .findFirst();
     }
 
-    /** All but our own. */
     private Map<String, JsonNode> aliasesOf(JsonNode index) {
-        Pattern ours = Indexes.ownAliases(plan.index());
-        return index.path("aliases")
-                .propertyStream()
-                .filter(alias -> !ours.matcher(alias.getKey()).matches())
-                .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue, (first, _) -> first, TreeMap::new));
+        return Indexes.teamsAliases(plan.index(), index);
+    }
+
+    /** As they would be if they were not shut. */
+    private Map<String, JsonNode> openAliasesOf(Held layout) {
+        Map<String, JsonNode> aliases = aliasesOf(layout.index());
+        aliases.replaceAll((_, definition) -> Veil.SHUT.liftedFrom(definition));
+        return aliases;
     }
 }

@@ -86,6 +86,39 @@ class AliasShutterTest extends OnAServer {
     }
 
     @Test
+    void onAFullDiskTheirFiltersFailAndComeBackAsTheyWere() {
+        IndexLayout old = created("depot");
+        IndexLayout rebuilt = layout("depot", 2);
+        store.create(rebuilt, () -> true);
+        for (IndexLayout each : List.of(old, rebuilt)) {
+            store.write(each, Doors.FIRST, List.of(document("r", 1, "{'team':'red'}"), document("b", 1, "{}")));
+            store.refresh(each);
+        }
+        behind.call("PUT", "/depot-1/_alias/depot_red", "{'filter':{'term':{'team':'red'}}}");
+        pointAlias(store, old);
+        behind.call("PUT", "/depot-1/_settings", "{'index.blocks.read_only':true}");
+        behind.call("PUT", "/_cluster/settings", "{'persistent':{'cluster.blocks.create_index':true}}");
+        try {
+            for (IndexLayout next : List.of(old, rebuilt)) {
+                store.shutAliases(old);
+                store.shutAliases(old);
+                for (String alias : List.of("depot", "depot_red")) {
+                    assertThat(behind.attempt("GET", "/" + alias + "/_search", "")
+                                    .text())
+                            .contains("is suspended");
+                }
+
+                pointAlias(store, next);
+                assertThat(store.openAliases(next)).isTrue();
+                assertThat(behind.visible("depot")).containsExactlyInAnyOrder("r", "b");
+                assertThat(behind.visible("depot_red")).containsExactly("r");
+            }
+        } finally {
+            behind.call("PUT", "/_cluster/settings", "{'persistent':{'cluster.blocks.create_index':null}}");
+        }
+    }
+
+    @Test
     void aSuspendedLayoutCanBeRebuilt() {
         IndexLayout layout = created("booth");
         pointAlias(store, layout);

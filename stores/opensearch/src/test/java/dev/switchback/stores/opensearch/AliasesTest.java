@@ -23,6 +23,7 @@ import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
 /** What a team has attached to its index follows the layout that serves. */
@@ -40,7 +41,7 @@ class AliasesTest extends OnAServer {
                 "crew");
         IndexLayout rebuilt = filled(layout("crew", 2));
         behind.call("PUT", "/crew_v1/_alias/crew_late", "");
-        store.hideTombstones(old);
+        hideTombstones(old);
         assertThat(behind.visible("crew_late")).containsExactlyInAnyOrder("r", "b");
         JsonNode attached = aliasesOf(old);
         assertThat(attached.propertyNames())
@@ -258,7 +259,72 @@ class AliasesTest extends OnAServer {
         assertThat(behind.call("GET", "/switchback-horde-2-was-dropped/_alias/horde_red", "")
                         .findPath("filter"))
                 .isEqualTo(filter);
+        assertThat(store.failingAliases(old).orElseThrow().message()).contains("horde_busy, horde_red");
         assertThat(behind.visible("horde")).containsExactlyInAnyOrder("r", "b");
+    }
+
+    @Test
+    void anAliasThatItsTeamIsStillChangingIsLeftAlone() {
+        IndexLayout layout = adopted("lodge", "'lodge':{}", "lodge");
+        behind.call("PUT", "/lodge_v1/_alias/lodge_own", "");
+        for (String team : List.of("blue", "green", "red")) {
+            JsonNode given = aliasesOf(layout);
+            store.hideTombstones(layout);
+            pointAlias(store, layout);
+            assertThat(aliasesOf(layout)).isEqualTo(given);
+            behind.call(
+                    "PUT",
+                    "/lodge_v1/_alias/lodge_own",
+                    "{'filter':{'bool':{'must_not':{'term':{'team':'" + team + "'}}}}}");
+        }
+
+        hideTombstones(layout);
+        assertThat(behind.visible("lodge_own")).containsExactly("b");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            refused | {'jobs':{'type':'nested'}} | {'nested':{'path':'jobs','query':{'match_all':{}}}}
+            other   | {'team':{'type':'text'}}   | {'match':{'team':'BLUE'}}
+            """)
+    void aStableAliasWhoseFilterCannotFollowARollbackShowsNothingUntilTheNextCutover(
+            String name, String fields, String hidden) {
+        String index = "ward_" + name;
+        IndexLayout old = adopted(index, "'" + index + "':{}", index);
+        IndexLayout rebuilt = filled(layout(building(index, "{}", "{'properties':" + fields + "}"), 2));
+        pointAlias(store, rebuilt);
+        behind.call("PUT", "/" + index + "-2/_alias/" + index, "{'filter':{'bool':{'must_not':" + hidden + "}}}");
+        hideTombstones(rebuilt);
+        JsonNode given = aliasesOf(rebuilt);
+
+        pointAlias(store, old);
+        pointAlias(store, old);
+        assertThat(behind.indexes(index)).containsExactly(index + "_v1");
+        assertThat(behind.attempt("GET", "/" + index + "/_search", "").text()).contains("does not suit");
+        assertThat(store.failingAliases(old).orElseThrow().message()).contains(index, "must_not");
+
+        pointAlias(store, rebuilt);
+        assertThat(aliasesOf(rebuilt)).isEqualTo(given);
+        assertThat(store.failingAliases(rebuilt)).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"read_only", "read_only_allow_delete"})
+    void theAliasesLeaveALayoutThatIsBlockedAndTheBlockStays(String block) {
+        IndexLayout old = adopted(block, "'" + block + "':{}", block);
+        IndexLayout blocked = filled(layout(block, 2));
+        pointAlias(store, blocked);
+        behind.call("PUT", "/" + block + "-2/_settings", "{'index.blocks." + block + "':true}");
+
+        pointAlias(store, old);
+        assertThat(behind.indexes(block)).containsExactly(block + "_v1");
+        if (block.equals("read_only")) {
+            // OpenSearch lifts the other by itself.
+            assertThat(behind.attempt("PUT", "/read_only-2/_doc/1", "{}").status())
+                    .isEqualTo(403);
+        }
+        store.drop(blocked);
+        assertThat(behind.attempt("GET", "/" + block + "-2", "").status()).isEqualTo(404);
     }
 
     @Test
@@ -308,7 +374,7 @@ class AliasesTest extends OnAServer {
         behind.call("PUT", "/host_v1/_alias/host_must", hiding.formatted("'must':{'term':{'team':'red'}}"));
         behind.call("PUT", "/host_v1/_alias/host_list", hiding.formatted("'filter':[{'term':{'team':'red'}}]"));
 
-        store.hideTombstones(old);
+        hideTombstones(old);
         assertThat(behind.visible("host_must")).containsExactly("r");
         store.leave(old);
         assertThat(behind.visible("host_must")).containsExactly("r");
@@ -378,6 +444,13 @@ class AliasesTest extends OnAServer {
                 List.of(document("r", 1, "{'team':'red'}"), document("b", 1, "{'team':'blue'}"), tombstone("gone", 1)));
         store.witness(layout, Doors.FIRST, 0);
         return layout;
+    }
+
+    /** As often as it takes for a definition to count as settled. */
+    private static void hideTombstones(IndexLayout layout) {
+        for (int look = 0; look < 3; look++) {
+            store.hideTombstones(layout);
+        }
     }
 
     private static List<String> found(IndexLayout layout) {

@@ -1,0 +1,77 @@
+package dev.switchback.stores.opensearch;
+
+import dev.switchback.protocol.Blocker;
+import dev.switchback.protocol.ProblemException;
+import dev.switchback.protocol.search.AliasCodes;
+import dev.switchback.protocol.search.IndexLayout;
+import dev.switchback.stores.api.StoreException;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeSet;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/** The aliases, and the stable alias's filter, that could not follow to the serving layout. They are kept, and their searches fail. */
+record StrandedAliases(Cluster cluster, Indexes indexes, IndexLayout layout) {
+    private static final String DROPPED = "-was-dropped";
+    private static final String CODE = "alias_fails";
+
+    /** Those that the layout still has, before it is dropped. Their filters would be lost, and a write would make an index of their name. */
+    void keep() {
+        JsonNode index = indexes.describe(layout.concreteIndex()).path(layout.concreteIndex());
+        Map<String, JsonNode> stranded = Indexes.teamsAliases(layout.plan().index(), index);
+        if (stranded.isEmpty() || !Indexes.isOurs(layout, index)) {
+            return;
+        }
+        ObjectNode aliases = Reply.JSON.createObjectNode();
+        // An alias may have only one index to write to, and still has the layout.
+        stranded.forEach((alias, definition) -> aliases.set(
+                alias, Veil.SHUT.liftedFrom(definition).asObject().deepCopy().without(Indexes.WRITABLE)));
+        try {
+            new DeadEnd(cluster, indexes, Indexes.ownAlias(layout) + DROPPED).give(aliases, index);
+        } catch (StoreException e) {
+            throw DeadEnd.wasRefused(e)
+                    ? ProblemException.refused(
+                            AliasCodes.DOES_NOT_FIT,
+                            "the aliases " + String.join(", ", stranded.keySet()) + " cannot leave "
+                                    + layout.concreteIndex() + ", and no index can be made to keep them: "
+                                    + e.getMessage(),
+                            "remove them")
+                    : e;
+        }
+    }
+
+    /** Names some, for the layout that serves. */
+    Optional<Blocker> notice() {
+        String stable = layout.plan().alias();
+        JsonNode definition = indexes.describe(layout.concreteIndex())
+                .path(layout.concreteIndex())
+                .path("aliases")
+                .path(stable);
+        return Veil.unsuitedFilterIn(definition)
+                .map(filter -> Blocker.of(
+                        CODE,
+                        "the alias " + stable + " shows nothing, because its filter does not suit "
+                                + layout.concreteIndex() + ": " + filter,
+                        "give the alias another filter, or cut over again"))
+                .or(this::ofDroppedLayouts);
+    }
+
+    private Optional<Blocker> ofDroppedLayouts() {
+        String prefix = Indexes.ownAlias(layout.plan().index()) + "-";
+        return indexes.describe(prefix + "*" + DROPPED)
+                .propertyStream()
+                .filter(keeper -> keeper.getKey().substring(prefix.length()).matches("\\d+" + DROPPED)
+                        && !keeper.getValue().path("aliases").isEmpty())
+                .findFirst()
+                .map(keeper -> Blocker.of(
+                        CODE,
+                        "searches fail through aliases that could not leave a dropped layout: "
+                                + String.join(
+                                        ", ",
+                                        new TreeSet<>(keeper.getValue()
+                                                .path("aliases")
+                                                .propertyNames())),
+                        "read their filters from the index " + keeper.getKey() + ", delete that, and make them anew"));
+    }
+}
