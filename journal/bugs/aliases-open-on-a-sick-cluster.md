@@ -21,3 +21,9 @@ None measured.
 
 ## What failed on the way
 A veil is a script, which runs only for a document that the query matches. A search that matches none gets an empty 200, as all do where scripts are forbidden. So it stays the second choice.
+
+`search-suspended-alias-reopens` failed once on a loaded core: the alias failed, and at once answered again. The likely cause, which was not shown, is that the new index
+had its aliases before it was closed, with only a read block, which OpenSearch lifts. It is now closed first. No test holds that moment.
+The index that keeps a dropped layout's aliases still gets them as it is made: on a closed one, OpenSearch answered 500 to a filter.
+
+Still open, as `client-trial-alias-answers-while-suspended`: the aliases of a suspended layout that does not serve are not shut. Nothing was tried.

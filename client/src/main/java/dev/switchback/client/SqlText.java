@@ -26,6 +26,7 @@ final class SqlText {
             Pattern.compile("(?i)\\s*+SET\\s++(?:LOCAL\\s++)?TRANSACTION\\s[^;]{0,40}?"
                     + "(ISOLATION\\s++LEVEL\\s++(?:SERIALIZABLE|REPEATABLE\\s++READ|READ\\s++(?:UN)?COMMITTED))");
     private static final Pattern SET_MODES = Pattern.compile("set (?:local )?transaction ([a-z, ]++);?");
+    private static final Pattern MAKES_A_ROUTINE = Pattern.compile("create (?:or replace )?(?:function|procedure) ");
     private static final Pattern SET_CONFIG = Pattern.compile("(?i)set_config\"?+\\s*+\\(\\s*+'++([\\w.]++)'");
     private static final Pattern SESSION_LOCK = Pattern.compile("(?i)advisory_(?:un)?lock");
     private static final String NAME = "(?:\"[^\"]{1,63}+\"|(?<![\\p{L}\\d_$])[\\p{L}\\d_$]++)";
@@ -129,10 +130,17 @@ final class SqlText {
         List<List<String>> statements = new ArrayList<>();
         List<String> statement = new ArrayList<>();
         List<String> first = words(sql, TELLING_WORDS, backslashesEscape);
+        boolean inBody = false;
+        String last = "";
         for (String word : sql.indexOf(';') >= 0 || namesASetting(first)
                 ? words(sql, Integer.MAX_VALUE, backslashesEscape)
                 : first) {
-            if (word.equals(";")) {
+            // The statements of a routine's atomic body are part of the one that makes it.
+            inBody = inBody
+                    ? !(word.equals("end") && (last.equals(";") || last.equals("atomic")))
+                    : word.equals("atomic") && last.equals("begin") && makesARoutine(statement);
+            last = word;
+            if (word.equals(";") && !inBody) {
                 statement = new ArrayList<>();
             } else if (statement.size() < TELLING_WORDS || namesASetting(statement)) {
                 if (statement.isEmpty()) {
@@ -142,6 +150,10 @@ final class SqlText {
             }
         }
         return statements;
+    }
+
+    private static boolean makesARoutine(List<String> statement) {
+        return MAKES_A_ROUTINE.matcher(String.join(" ", statement)).lookingAt();
     }
 
     /** Its name may have any number of parts. */

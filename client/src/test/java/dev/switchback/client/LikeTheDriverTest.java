@@ -71,6 +71,15 @@ class LikeTheDriverTest extends SqlFixture {
     }
 
     @Test
+    void aFunctionMayHaveAnAtomicBody() throws SQLException {
+        String make =
+                "CREATE OR REPLACE FUNCTION two() RETURNS int BEGIN ATOMIC SELECT 1; SELECT CASE WHEN true THEN 2 END; END";
+        assertThat(alike(execute(make), query("SELECT two()"))).endsWith("[2]");
+        assertThat(outcomes(both(), execute(make + "; END"), execute("CREATE PROCEDURE p() BEGIN ATOMIC END; END")))
+                .containsOnly("0A000");
+    }
+
+    @Test
     void aTransactionCanBeDeferrable() throws SQLException {
         Step modes = query("SELECT concat_ws('|', current_setting('transaction_isolation'),"
                 + " current_setting('transaction_read_only'), current_setting('transaction_deferrable'))");

@@ -3,19 +3,27 @@ package dev.switchback.stores.opensearch;
 import dev.switchback.protocol.Blocker;
 import dev.switchback.protocol.search.AliasCodes;
 import dev.switchback.stores.api.StoreException;
+import java.util.Base64;
 import java.util.Optional;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
 
 /** Whether an alias would show the same documents on another index. */
 record AliasFit(Cluster cluster, String alias, JsonNode definition) {
     private static final int COMPARISONS = 3;
-    private static final Pattern KEYED_BY_FIELD =
-            Pattern.compile("terms?(_set)?|range|prefix|wildcard|regexp|fuzzy|intervals|(match|geo|span)(_\\w+)?");
-    private static final Pattern WORD = Pattern.compile("[\\p{L}_@*][\\p{L}\\d_@.*-]*");
+    private static final Pattern KEYED_BY_FIELD = Pattern.compile(
+            "terms?(_set)?|range|prefix|wildcard|regexp|fuzzy|intervals|common|(match|geo|span)(_\\w+)?");
+    private static final Pattern WORD = Pattern.compile("[\\p{L}\\d_@*][\\p{L}\\d_@.*-]*");
+
+    /** In a query string: a field's name, and the group, phrase, range or word that is looked for in it. */
+    private static final Pattern FIELDED = Pattern.compile(
+            "([\\p{L}\\d_@*\\\\][\\p{L}\\d_@.*\\\\-]*+):\\s*+(?:\\([^():]*+\\)|\"[^\"]*+\"|[\\[{][^\\]}]*+[\\]}]|[^\\s()]++)");
+
+    private static final Pattern OPERATORS = Pattern.compile("\\b(?:AND|OR|NOT)\\b|[\\s()+!&|-]");
 
     boolean hasRouting() {
         return definition.has("index_routing") || definition.has("search_routing");
@@ -109,24 +117,43 @@ record AliasFit(Cluster cluster, String alias, JsonNode definition) {
     private static Stream<String> namesAt(String key, JsonNode value) {
         return switch (key) {
             case "field", "path", "default_field", "minimum_should_match_field" -> value.stringValueOpt().stream();
-            case "fields" -> value.valueStream().flatMap(AliasFit::wordsOf);
+            case "fields" -> wordsOf(value);
+            case "wrapper" -> namesInWrapped(value.path("query").asString(""));
             case "script" ->
                 wordsOf(value)
                         .flatMap(word -> Stream.concat(Stream.of(word), Stream.of(word.split("\\.", -1))))
                         .filter(word -> !word.contains("*"));
-            case "query_string", "simple_query_string", "multi_match" ->
-                Stream.concat(
-                        wordsOf(value.path("query")).filter(word -> key.equals("query_string") && !word.contains("*")),
-                        Stream.of("*").filter(_ -> searchesEveryField(key, value)));
+            case "query_string" -> namesInQueryString(value);
+            case "simple_query_string", "multi_match" -> everyFieldUnlessGiven(value);
             default -> KEYED_BY_FIELD.matcher(key).matches() ? value.propertyNames().stream() : Stream.empty();
         };
     }
 
-    private static boolean searchesEveryField(String kind, JsonNode query) {
-        return !query.has("fields")
-                && !query.has("default_field")
-                && !(kind.equals("query_string")
-                        && query.path("query").asString("").contains(":"));
+    private static Stream<String> namesInWrapped(String encoded) {
+        try {
+            return namesIn(Reply.JSON.readTree(Base64.getDecoder().decode(encoded)));
+        } catch (IllegalArgumentException | JacksonException _) {
+            return Stream.of("*");
+        }
+    }
+
+    private static Stream<String> namesInQueryString(JsonNode query) {
+        String text = query.path("query").asString("");
+        boolean hasBareTerms = !OPERATORS
+                .matcher(FIELDED.matcher(text).replaceAll(" "))
+                .replaceAll("")
+                .isEmpty();
+        return Stream.of(
+                        wordsOf(query.path("query")).filter(word -> !word.contains("*")),
+                        FIELDED.matcher(text)
+                                .results()
+                                .map(term -> term.group(1).replace("\\", "")),
+                        everyFieldUnlessGiven(query).filter(_ -> hasBareTerms))
+                .flatMap(names -> names);
+    }
+
+    private static Stream<String> everyFieldUnlessGiven(JsonNode query) {
+        return query.has("fields") || query.has("default_field") ? Stream.empty() : Stream.of("*");
     }
 
     private static Stream<String> wordsOf(JsonNode text) {

@@ -15,19 +15,22 @@ record DeadEnd(Cluster cluster, Indexes indexes, String name) {
      */
     void give(ObjectNode aliases, JsonNode like) {
         JsonNode found = indexes.describe(name).path(name);
-        if (!found.isMissingNode()) {
-            ArrayNode actions = Reply.JSON.createArrayNode();
-            aliases.remove(found.path("aliases").propertyNames())
-                    .forEachEntry((alias, definition) -> Indexes.add(actions, name, alias, definition.asObject()));
-            indexes.apply(actions);
-        } else if (aliases.isEmpty()) {
-            return;
-        } else {
-            make(aliases, like);
+        if (found.isMissingNode()) {
+            if (aliases.isEmpty()) {
+                return;
+            }
+            // OpenSearch fails on some filters for an index that is closed already.
+            make(like.isMissingNode() ? Reply.JSON.createObjectNode() : aliases, like);
+            found = indexes.describe(name).path(name);
         }
+        // First, or the aliases would fail while it is being made, and answer again until it is closed.
         if (!Indexes.isClosed(found)) {
             indexes.close(name);
         }
+        ArrayNode actions = Reply.JSON.createArrayNode();
+        aliases.remove(found.path("aliases").propertyNames())
+                .forEachEntry((alias, definition) -> Indexes.add(actions, name, alias, definition.asObject()));
+        indexes.apply(actions);
     }
 
     /** Whether the cluster has said that it will not make or change one. */
@@ -38,14 +41,10 @@ record DeadEnd(Cluster cluster, Indexes indexes, String name) {
     private void make(ObjectNode aliases, JsonNode like) {
         ObjectNode body = Reply.JSON.createObjectNode().set("aliases", aliases);
         like.optional("mappings").ifPresent(mappings -> body.set("mappings", mappings));
-        // Hidden, or it would fail a search of all the cluster's indexes too. OpenSearch soon lifts a read block, which
-        // therefore only stands in until the index is closed.
+        // Hidden, or it would fail a search of all the cluster's indexes too.
         body.set(
                 "settings",
-                Indexes.contentSettings(like)
-                        .put("index.hidden", true)
-                        .put("index.blocks.read", true)
-                        .put("index.number_of_shards", 1));
+                Indexes.contentSettings(like).put("index.hidden", true).put("index.number_of_shards", 1));
         cluster.send(Call.of("PUT", Call.path(name, "?timeout=5s"), body.toString()))
                 .requireAcknowledged();
     }

@@ -387,6 +387,10 @@ class AliasesTest extends OnAServer {
             lower  | {'terms':{'team':['red']}}            | {'team':{'type':'keyword','normalizer':'lowercase'}}
             string | {'query_string':{'query':'team:red'}} | {'team':{'type':'text'}}
             script | {'script':{'script':'doc.age.size() > 0'}} | {'age':{'type':'date'}}
+            mixed  | {'query_string':{'query':'red AND age:>0'}} | {'team':{'type':'text'},'age':{'type':'long'},'name':{'type':'text'}}
+            starry | {'query_string':{'query':'te\\\\*:red'}} | {'team':{'type':'text'}}
+            single | {'multi_match':{'query':'red','fields':'team'}} | {'team':{'type':'text'}}
+            packed | {'wrapper':{'query':'eyJ0ZXJtIjp7InRlYW0iOiJyZWQifX0='}} | {'team':{'type':'text'}}
             words  | {'match':{'name':'ann'}}              | {'name':{'type':'text'}}
             """)
     void aFilterWhoseFieldWouldMeanSomethingElseIsRefused(String name, String filter, String fields) {
@@ -402,11 +406,15 @@ class AliasesTest extends OnAServer {
 
     @Test
     void aFilterFollowsWhereOnlyOtherFieldsOrTheWidthOfANumberChange() {
-        adopted("clan", "'clan':{},'clan_red':" + RED + ",'clan_old':{'filter':{'range':{'age':{'gt':9}}}}", "clan");
+        adopted(
+                "clan",
+                "'clan':{},'clan_red':" + RED + ",'clan_old':{'filter':{'range':{'age':{'gt':9}}}},"
+                        + "'clan_some':{'filter':{'query_string':{'query':'(team:(red OR blue) AND NOT age:[1 TO 5]) OR -team:green'}}}",
+                "clan");
         String mappings = "{'properties':{'name':{'type':'keyword'},'age':{'type':'integer'},"
                 + "'team':{'type':'keyword','fields':{'words':{'type':'text'}}}}}";
         pointAlias(store, filled(layout(building("clan", "{}", mappings), 2)));
-        assertThat(behind.indexes("clan_red,clan_old")).containsExactly("clan-2");
+        assertThat(behind.indexes("clan_red,clan_old,clan_some")).containsExactly("clan-2");
     }
 
     @Test
