@@ -68,6 +68,13 @@ An independent review (by a model) compared the tests with those of 06b7e546.
 | `FailoverIT`, `RestoreFromBeforeTheMoveIT`, and `HandoffCrashIT` where every process dies | `suspend`, once the default was `wait` | Each runs under both. The review named `TroubleIT` too, but its plan is a split, as it was. |
 | `Rung.HALF_CUT_OVER` | A hold by plain SQL, which a move's gate now refuses | Wrapped SQL holds the cutover until plain SQL has written, and that one then holds it. |
 
+These ran at a load average of 130 to 200 on 32 cores, and not all passed.
+
+- `SearchSuspensionIT`'s case passed once, and failed twice because writes got 503 or 504. In the second failure those came before the added steps; the first did not record when.
+- `MoveRollbackIT` passed once. Another run failed at `CUT_OVER`, a rung that was not changed, with three reads that timed out.
+- `TortureIT` passed. Three runs of seed 3 on three shared cores, with little but lost disks, never came to a move's empty disk, so **the new baseline has not been run**. Two broke `PROGRESS` in
+  their first `start`, one at the rate limit and one behind a transaction, and the third was stopped after seven minutes. Starvation is likely, and was not shown.
+
 ## Test
 `TortureIT`, with its seed, rate and duration unchanged. `SimulationTest.aStoreThatIsRestoredAgainBeforeItIsMendedLosesNoWrite`.
 `EmployeesTest.aColumnThatTortureAddedMustHoldItsDefault`. No broken product was built to see the new checks fail.
