@@ -26,6 +26,7 @@ import dev.switchback.protocol.spec.Slicing;
 import dev.switchback.protocol.spec.StoreSpec;
 import dev.switchback.protocol.spec.WhenDown;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -163,6 +164,17 @@ final class Moves {
                 || (facts != null && shard.reported() && (facts.move() == null || ending.leftovers() == null));
     }
 
+    private static @Nullable Epoch aloneAt(Dataset dataset) {
+        if (!dataset.shards().stream().allMatch(Shard::alone)) {
+            return null;
+        }
+        return dataset.shards().stream()
+                .flatMap(link -> link.seen().routes().stream())
+                .map(Route::epoch)
+                .min(Comparator.comparingLong(Epoch::value))
+                .orElseThrow();
+    }
+
     static void end(Draft draft, Dataset dataset, boolean contracted) {
         Migration migration = dataset.running();
         MoveOrders move = migration.move();
@@ -199,7 +211,11 @@ final class Moves {
         Leftovers leftovers = migration.detach() != null && migration.detach().then() == Migration.Detach.Then.ABANDON
                 ? null
                 : new Leftovers(
-                        contracted ? dataset.store() : move.store(), move.design(), migration.layoutId(), contracted);
+                        contracted ? dataset.store() : move.store(),
+                        move.design(),
+                        migration.layoutId(),
+                        contracted,
+                        aloneAt(dataset));
         draft.emit(new Event.EndingSet(
                 dataset.name(),
                 new Ending(

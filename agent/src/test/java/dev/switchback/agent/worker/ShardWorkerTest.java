@@ -108,7 +108,8 @@ class ShardWorkerTest {
 
     private static DatasetOrders removing(boolean cancelling) {
         DatasetOrders plain = orders(Stage.ACTIVE, SECOND, null);
-        Leftovers leftovers = new Leftovers(new StoreSpec("next", List.of("postgresql://b/db")), null, NEW.id(), false);
+        Leftovers leftovers =
+                new Leftovers(new StoreSpec("next", List.of("postgresql://b/db")), null, NEW.id(), false, null);
         return new DatasetOrders(
                 plain.name(),
                 plain.stage(),

@@ -161,7 +161,8 @@ public record Dataset(
                 shards,
                 shapedAt,
                 ending != null && left != null && same.test(left.store())
-                        ? ending.withLeftovers(new Leftovers(next, left.design(), left.move(), left.contracted()))
+                        ? ending.withLeftovers(
+                                new Leftovers(next, left.design(), left.move(), left.contracted(), left.aloneAt()))
                         : ending);
     }
 

@@ -4,6 +4,7 @@ import dev.switchback.protocol.Blocker;
 import dev.switchback.protocol.Epoch;
 import dev.switchback.protocol.Route;
 import dev.switchback.protocol.Version;
+import dev.switchback.protocol.orders.Leftovers;
 import dev.switchback.protocol.spec.Slicing;
 import dev.switchback.stores.api.Journal;
 import java.util.ArrayList;
@@ -42,6 +43,22 @@ final class Disk {
     boolean admitted;
     Split split;
     Move move;
+
+    /** As survivor.sql. */
+    void requireEveryWrite(Leftovers leftovers) {
+        if (leftovers == null || leftovers.aloneAt() == null) {
+            return;
+        }
+        Epoch aloneAt = leftovers.aloneAt();
+        boolean servedAlone = move == null
+                ? fences.stream().anyMatch(route -> !aloneAt.isAfter(route.epoch()))
+                : move.links.values().stream()
+                        .flatMap(link -> link.fences.stream())
+                        .allMatch(fence -> fence.alone && !aloneAt.isAfter(fence.epoch));
+        if (!servedAlone) {
+            throw MemoryServer.failed("it is on a disk from before its move ended");
+        }
+    }
 
     /** A second layout in the same database. */
     static final class Split {

@@ -80,6 +80,7 @@ record MemoryShard(MemoryServer server, int index) implements Shard {
             }
             return false;
         }
+        disk.requireEveryWrite(dataset.leftovers());
         if (disk.move != null) {
             return leaveMove(dataset, orders);
         }

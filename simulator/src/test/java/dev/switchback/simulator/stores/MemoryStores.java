@@ -72,6 +72,7 @@ public final class MemoryStores implements Stores {
         return new Remnant() {
             @Override
             public void remove(LockAttempt attempt) {
+                dataset.store().shards().forEach(url -> servers.get(url).disk.requireEveryWrite(leftovers));
                 Disk.Move move = server.disk.move;
                 if (move != null
                         && move.isOld == leftovers.contracted()

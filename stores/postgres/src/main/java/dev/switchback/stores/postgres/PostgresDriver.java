@@ -40,6 +40,7 @@ import dev.switchback.stores.postgres.model.Move;
 import dev.switchback.stores.postgres.model.Moving;
 import dev.switchback.stores.postgres.move.PostgresRemnant;
 import dev.switchback.stores.postgres.move.PostgresSide;
+import dev.switchback.stores.postgres.move.SpareRemnant;
 import dev.switchback.stores.postgres.plan.Amender;
 import dev.switchback.stores.postgres.plan.Drafter;
 import dev.switchback.stores.postgres.plan.FreshColumns;
@@ -56,6 +57,7 @@ import dev.switchback.stores.postgres.shard.MisfitList;
 import dev.switchback.stores.postgres.shard.PostgresShard;
 import dev.switchback.stores.postgres.shard.PostgresWatch;
 import dev.switchback.stores.postgres.shard.Site;
+import dev.switchback.stores.postgres.shard.Survivor;
 import dev.switchback.stores.postgres.sql.Names;
 import java.util.List;
 import java.util.Map;
@@ -308,7 +310,7 @@ public final class PostgresDriver implements StoreDriver {
     @Override
     public Remnant openRemnant(DatasetOrders dataset, int shard) {
         Leftovers leftovers = Objects.requireNonNull(dataset.leftovers());
-        return new PostgresRemnant(
+        Remnant remnant = new PostgresRemnant(
                 site(
                         dataset,
                         leftovers.store(),
@@ -319,6 +321,13 @@ public final class PostgresDriver implements StoreDriver {
                 moving -> moving.isOld() == leftovers.contracted()
                         && moving.layout().value() <= leftovers.move().value(),
                 false);
+        StoreSpec kept = dataset.store();
+        return new SpareRemnant(
+                remnant,
+                leftovers,
+                IntStream.range(0, kept.shards().size())
+                        .mapToObj(index -> new Survivor(site(dataset, kept, index, null), kept.shardName(index)))
+                        .toList());
     }
 
     private Site site(DatasetOrders dataset, StoreSpec store, int shard, @Nullable LayoutId replacing) {

@@ -196,17 +196,28 @@ final class MoveRig implements AutoCloseable {
 
     /** As rollback --all does. Returns once the new store is empty again. */
     MoveRig remove() {
+        commitRemoval().awaitFacts(facts -> facts.move() == null);
+        awaitUntil(() -> next.stream().allMatch(MoveRig::isEmpty));
+        leftovers = null;
+        return this;
+    }
+
+    /** As an operator does who leaves the other store's tables. */
+    MoveRig stopClearing() {
+        leftovers = null;
+        return raise();
+    }
+
+    /** Returns before the new tables are dropped. */
+    MoveRig commitRemoval() {
         detach();
-        leftovers = new Leftovers(move.store(), move.design(), added.id(), false);
+        leftovers = new Leftovers(move.store(), move.design(), added.id(), false, epoch);
         slicing = slicing.towards(null);
         stage = null;
         boots = null;
         paused = true;
         shapedAt = epoch.next();
-        raise().awaitFacts(facts -> facts.move() == null);
-        awaitUntil(() -> next.stream().allMatch(MoveRig::isEmpty));
-        leftovers = null;
-        return this;
+        return raise().awaitRoutes();
     }
 
     private static boolean isEmpty(Database shard) {
@@ -414,7 +425,7 @@ final class MoveRig implements AutoCloseable {
     /** Returns before the old tables are dropped. */
     MoveRig commitContract() {
         beginContract().awaitFacts(facts -> facts.move().alone());
-        leftovers = new Leftovers(store, move.design(), added.id(), true);
+        leftovers = new Leftovers(store, move.design(), added.id(), true, epoch);
         store = move.store();
         slicing = move.design().slicing();
         layout = added;

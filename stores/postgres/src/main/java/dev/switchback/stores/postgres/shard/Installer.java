@@ -82,6 +82,7 @@ public final class Installer {
             return false;
         }
         Installed installed = found.get();
+        new Survivor(site, dataset.store().shardName(site.index())).requireEveryWrite(dataset.leftovers());
         if (installed.moving()) {
             return leaveMove(installed);
         }

@@ -1,0 +1,82 @@
+package dev.switchback.stores.postgres;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.switchback.protocol.Json;
+import dev.switchback.protocol.data.Operation.Kind;
+import dev.switchback.stores.postgres.sql.Names;
+import java.sql.Connection;
+import java.sql.SQLException;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The store that survives a move comes back on an earlier disk, while a reader holds up the drop of the other's tables. */
+class RestoreAtTheEndOfAMoveTest {
+    private static final String TRIES = "SELECT tries::text FROM jobs WHERE id = 1";
+
+    private MoveRig rig;
+    private Database next;
+
+    @BeforeEach
+    void adopt() throws SQLException {
+        rig = new MoveRig("""
+                CREATE TABLE jobs (id integer PRIMARY KEY, tries integer);
+                INSERT INTO jobs SELECT i, 0 FROM generate_series(1, 4) i""", Json.MAPPER.readTree("{\"jobs\": [\"id\"]}"));
+        next = Database.newStore();
+        rig.next.add(next);
+    }
+
+    @AfterEach
+    void close() throws SQLException {
+        rig.close();
+    }
+
+    @Test
+    void contractKeepsTheOldTables() throws SQLException {
+        Database.Backup earlier = rig.start().fill().cutOver().backUp(next);
+
+        restoreWhileTheDropWaits(earlier, rig.old, rig::commitContract);
+
+        assertTheWriteIsKept(next, rig.old);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aRemovalKeepsTheNewTables(boolean fromBeforeTheMove) throws SQLException {
+        Database.Backup earlier = (fromBeforeTheMove ? rig : rig.start().fill()).backUp(rig.old);
+        if (fromBeforeTheMove) {
+            rig.start().fill();
+        }
+
+        restoreWhileTheDropWaits(earlier, next, rig::commitRemoval);
+
+        assertTheWriteIsKept(rig.old, next);
+    }
+
+    private void restoreWhileTheDropWaits(Database.Backup earlier, Database other, Runnable end) throws SQLException {
+        Rig.served(rig.send(Kind.PATCH, "1", "{\"tries\": 5}"));
+        try (Connection report = other.connectApplication()) {
+            report.setAutoCommit(false);
+            Database.execute(report, "SET application_name = 'report'; SELECT FROM jobs");
+            end.run();
+            rig.awaitWaiting("(application, report)");
+            earlier.restore();
+            rig.readmitAlone();
+        }
+    }
+
+    private void assertTheWriteIsKept(Database survivor, Database other) throws SQLException {
+        rig.awaitWaiting("is on a disk from before its move ended");
+        assertThat(survivor.texts(Names.of(Fixtures.DATASET).scope().fill("SELECT admitted FROM ${state}.boot")))
+                .containsExactly("f");
+
+        rig.stopClearing().awaitFacts(facts -> facts.admitted() && facts.move() == null);
+
+        assertThat(survivor.texts(TRIES)).containsExactly("0");
+        other.alterAsSuperuser("GRANT SELECT ON jobs TO PUBLIC");
+        assertThat(other.texts(TRIES)).containsExactly("5");
+    }
+}
