@@ -414,7 +414,9 @@ final class MoveRig implements AutoCloseable {
     }
 
     MoveRig contract() {
-        return commitContract().awaitFacts(facts -> facts.move() == null);
+        commitContract().awaitFacts(facts -> facts.move() == null);
+        leftovers = null;
+        return this;
     }
 
     MoveRig beginContract() {

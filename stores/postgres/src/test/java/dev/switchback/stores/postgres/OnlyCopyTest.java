@@ -12,6 +12,8 @@ import dev.switchback.stores.postgres.sql.Sql;
 import java.sql.SQLException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
 /** No step drops a row or a value that has no other copy, and each of them still ends. */
@@ -75,6 +77,22 @@ class OnlyCopyTest {
                     ALTER TABLE moods RENAME TO dumped; ALTER TABLE dumped RENAME TO moods; INSERT INTO moods VALUES ('sad')""");
 
             assertThat(kept(rig.discard().database, "fields ->> 'name'")).containsExactly("public.moods sad");
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "ALTER TABLE moods ALTER id TYPE bigint; ALTER TABLE moods RENAME TO feelings; ALTER TABLE feelings RENAME TO moods",
+                "DROP TABLE moods; CREATE TABLE moods (id integer); INSERT INTO moods VALUES (7)"
+            })
+    void aLaterTransactionThatWritesTheTablesTypeAndItsRowsIsNotTakenForThePlans(String script) throws SQLException {
+        try (Rig rig = new Rig(JOBS, OF_JOBS).adopt()) {
+            rig.migrate(toTasks("CREATE TABLE moods (id integer)"));
+            rig.database.alter("INSERT INTO moods VALUES (7)");
+            rig.database.alter(script);
+
+            assertThat(kept(rig.discard().database, "fields ->> 'id'")).containsExactly("public.moods 7");
         }
     }
 

@@ -25,12 +25,16 @@ public record Salvage(Names names, Installed installed) {
 
     /** For the tables among a plan's objects that hold no records. */
     public String ofOtherTables(List<CatalogChange.Added> objects) {
-        List<String> others = objects.stream()
+        List<String> made = objects.stream()
                 .filter(object -> object.type().equals("table"))
                 .map(CatalogChange.Added::identity)
+                .toList();
+        List<String> others = made.stream()
                 .filter(table -> !installed.tables().contains(table))
                 .toList();
-        return others.isEmpty() ? "" : save(scope(others).with("lockMode", "'SHARE'"), "of_other_tables");
+        return others.isEmpty()
+                ? ""
+                : save(scope(others).with("lockMode", "'SHARE'").with("made", Sql.textArray(made)), "of_other_tables");
     }
 
     /** For a step that drops the dataset's own schema. */

@@ -91,9 +91,13 @@ WHERE list.keys IS NOT NULL AND key <> '{}'
 
 -- name: of_other_tables
 -- Those that the plan made beside its layout. The rows that it put there itself are of the transaction that made the table's type.
--- That tells nothing after a restore in one transaction, which has made our own tables too.
+-- That tells nothing unless it is the one that made all of the plan's tables: a type's row is written again by an ALTER, and its row
+-- in pg_depend never is. Nor does it after a restore in one transaction, which has made our own tables too.
 SELECT c.oid::regclass, 'its table is in no layout',
-       CASE WHEN y.xmin = (SELECT xmin FROM pg_type WHERE typrelid = to_regclass(${stateName} || '.versions')) THEN 'true' ELSE format('t.xmin <> %L', y.xmin) END
+       CASE WHEN y.xmin = (SELECT xmin FROM pg_type WHERE typrelid = to_regclass(${stateName} || '.versions'))
+              OR EXISTS (SELECT FROM unnest(${made}) made JOIN pg_depend d ON d.refclassid = 'pg_class'::regclass AND d.refobjid = to_regclass(made)
+                         WHERE d.classid = 'pg_type'::regclass AND d.deptype = 'i' AND NOT d.xmin = y.xmin)
+            THEN 'true' ELSE format('t.xmin <> %L', y.xmin) END
 FROM unnest(${tables}) name JOIN pg_class c ON c.oid = to_regclass(name) AND NOT c.relispartition JOIN pg_type y ON y.oid = c.reltype
 
 -- name: of_repairs
