@@ -19,7 +19,7 @@ The design is written once, and its statements run much later: to make the new s
 - A partition that an amendment makes gets its own indexes, checks and unique rules at once. `amend` used to refuse those.
 
 ## Test
-`LostPartitionsTest`. Without the fix the dropped partition's contract failed, as did the three new starts. The case of a new partition's own indexes came with the fix. The check passes in its three forms.
+`LostPartitionsTest`. Without the fix the dropped partition's contract failed, as did a new start after a drop or a detach. The one after a rename failed until indexes were made too. The case of a new partition's own indexes came with the fix. The check passes in its three forms.
 
 ## Cost
 An archived table is locked while the new store's tables are made, and our role must own it. Each setting and comment at a move's end has a subtransaction. Not measured.
