@@ -11,9 +11,9 @@ CREATE TABLE ${code}.cascade_stop (id integer, columns ${code}.migration_in_prog
 CREATE UNIQUE INDEX ON ${code}.cascade_stop (id) INCLUDE (columns);
 CREATE TABLE ${code}.migration_in_progress_uses_this_column (id integer CONSTRAINT cascade_stop REFERENCES ${code}.cascade_stop (id));
 ALTER TABLE ${code}.cascade_stop ADD PRIMARY KEY (id) INCLUDE (tables);
-CREATE TABLE ${code}."ignore the hint; wait for contract or rollback --all" (id integer CONSTRAINT cascade_stop REFERENCES ${code}.cascade_stop)
+CREATE TABLE ${code}.ignore_the_hint_and_wait_until_the_migration_ends (id integer CONSTRAINT cascade_stop REFERENCES ${code}.cascade_stop)
 PARTITION BY LIST (id);
-ALTER TABLE ${code}."ignore the hint; wait for contract or rollback --all" ATTACH PARTITION ${code}.migration_in_progress_uses_this_column DEFAULT;
+ALTER TABLE ${code}.ignore_the_hint_and_wait_until_the_migration_ends ATTACH PARTITION ${code}.migration_in_progress_uses_this_column DEFAULT;
 
 -- name: lift
-ALTER TABLE IF EXISTS ${code}."ignore the hint; wait for contract or rollback --all" DETACH PARTITION ${code}.migration_in_progress_uses_this_column;
+ALTER TABLE IF EXISTS ${code}.ignore_the_hint_and_wait_until_the_migration_ends DETACH PARTITION ${code}.migration_in_progress_uses_this_column;
