@@ -25,4 +25,6 @@ Nothing shows who only reads, or a job that has not run within the window. The s
 Nor does the gate follow a statement in a string, a table after a comma, or a dropped column. A function that nothing in the catalog runs may be dead, so it does not block.
 
 ## What failed on the way
+An independent tester (a model) found that a function with its own `search_path` barred contract for a namesake in another schema (`ddl-gate-mistakes-namesake-table`). That path now counts.
+
 `plan`'s search takes every word for a possible table. That suits a warning, but no flag skips a gate, and a column or a variable with a table's name would have barred contract.

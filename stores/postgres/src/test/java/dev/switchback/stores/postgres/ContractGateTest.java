@@ -72,6 +72,9 @@ class ContractGateTest {
                 CREATE FUNCTION stocked() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN PERFORM spare(); RETURN NULL; END $$;
                 CREATE TRIGGER stocked AFTER INSERT ON items EXECUTE FUNCTION stocked();
                 CREATE SCHEMA shop; CREATE FUNCTION shop.stock() RETURNS integer RETURN 0; GRANT USAGE ON SCHEMA shop TO PUBLIC;
+                CREATE TABLE shop.items (); ALTER FUNCTION stock SET search_path = shop2, public;
+                CREATE FUNCTION archived() RETURNS bigint LANGUAGE sql SET search_path = shop, public AS 'SELECT count(*) FROM items';
+                CREATE VIEW archive AS SELECT archived();
                 """ + ON_SALES.formatted("/* spare() */ NEW.items := shop.stock()"), TABLES)
                 .adopt()
                 .migrate(TO_GOODS)) {

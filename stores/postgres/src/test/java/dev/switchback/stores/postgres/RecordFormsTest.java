@@ -79,6 +79,22 @@ class RecordFormsTest {
     }
 
     @Test
+    void aRootsPartitionThatIsExchangedGivesNewVersions() throws SQLException {
+        try (Rig rig = new Rig("""
+                CREATE TABLE days (id integer PRIMARY KEY, n integer) PARTITION BY RANGE (id);
+                CREATE TABLE every_day PARTITION OF days DEFAULT; INSERT INTO days VALUES (1, 1);
+                CREATE TABLE loaded (LIKE days); INSERT INTO loaded VALUES (1, 2)""", Json.MAPPER.readTree("{\"days\": [\"id\"]}")).adopt()) {
+            Version before = rig.get("1").version();
+
+            rig.database.alter(
+                    "DROP TABLE every_day; ALTER TABLE loaded RENAME TO every_day; ALTER TABLE days ATTACH PARTITION every_day DEFAULT");
+            follow(rig, Rig.PATIENT);
+
+            assertThat(rig.readmit().get("1").version()).isGreaterThan(before);
+        }
+    }
+
+    @Test
     void aDefinitionThatShowsInNoRecordLeavesThem() throws SQLException {
         try (Rig rig = typedOrders()) {
             Version before = rig.get("1").version();

@@ -22,7 +22,14 @@ record UnrecordedUses(Session session, List<String> dropped) {
 
     /** It {@code calls} the function that was asked about if the server has recorded that. */
     private record Routine(
-            long id, String schema, String name, boolean visible, String label, String body, boolean calls) {
+            long id,
+            String schema,
+            String name,
+            boolean visible,
+            String label,
+            String body,
+            boolean calls,
+            String path) {
         boolean isCalledIn(String text) {
             return SqlText.mentions(text).stream()
                     .anyMatch(each -> each.called()
@@ -47,7 +54,7 @@ record UnrecordedUses(Session session, List<String> dropped) {
     }
 
     private Stream<String> usesThrough(Routine routine) {
-        List<String> tables = session.texts(sql("meant"), going(), tablesIn(routine.body()));
+        List<String> tables = session.texts(sql("meant"), going(), tablesIn(routine.body()), routine.path());
         if (tables.isEmpty()) {
             return Stream.empty();
         }

@@ -3,7 +3,8 @@
 -- name: candidates
 -- The user's functions that have one of these words somewhere in their text, or that are recorded as calling the function with this id.
 WITH given AS (SELECT ?::text[] AS words, ?::bigint::oid AS called)
-SELECT p.oid::bigint AS id, nspname AS schema, proname AS name, pg_function_is_visible(p.oid) AS visible, p.oid::regprocedure::text AS label, prosrc AS body, calls
+SELECT p.oid::bigint AS id, nspname AS schema, proname AS name, pg_function_is_visible(p.oid) AS visible, p.oid::regprocedure::text AS label, prosrc AS body, calls,
+       concat((SELECT substring(setting FROM '^search_path=(.*)') FROM unnest(proconfig) setting WHERE starts_with(setting, 'search_path='))) AS path
 FROM given, (SELECT p.*, nspname FROM pg_proc p JOIN pg_namespace n ON n.oid = pronamespace WHERE p.oid >= 16384 AND nspname !~ '^switchback[a-z]*_' OFFSET 0) p,
      LATERAL (SELECT p.oid IN (SELECT objid FROM pg_depend WHERE (classid, refclassid, refobjid) = ('pg_proc'::regclass, 'pg_proc'::regclass, called))) d(calls)
 WHERE calls OR EXISTS (SELECT FROM unnest(words) word WHERE strpos(lower(prosrc), lower(word)) > 0)
@@ -27,8 +28,11 @@ WHERE refclassid = 'pg_proc'::regclass AND refobjid = ANY (?::text[]::oid[]) AND
 ORDER BY 1
 
 -- name: meant
--- Those of these tables that one of the names means. A name without a schema is taken to mean a table that we find by it.
+-- Those of these tables that one of the names means. A name without a schema means the table on the function's own search path, or else on ours.
 SELECT going FROM unnest(?::text[]) going JOIN pg_class c ON c.oid = to_regclass(going) JOIN pg_namespace n ON n.oid = c.relnamespace
-WHERE EXISTS (SELECT FROM unnest(?::text[]) name, parse_ident(name, false) parts
-              WHERE parts = ARRAY[nspname, relname]::text[] OR parts = ARRAY[relname]::text[] AND pg_table_is_visible(c.oid))
+WHERE EXISTS (SELECT FROM unnest(?::text[]) name, parse_ident(name, false) parts, (SELECT ?::text) own(path)
+              WHERE parts = ARRAY[nspname, relname]::text[] OR parts = ARRAY[relname]::text[] AND CASE path WHEN '' THEN pg_table_is_visible(c.oid) ELSE c.oid = (
+                SELECT found.oid FROM string_to_table(path, ', ') WITH ORDINALITY listed(schema, place)
+                JOIN pg_namespace s ON schema IN (quote_ident(s.nspname), s.nspname) JOIN pg_class found ON (found.relnamespace, found.relname) = (s.oid, c.relname)
+                ORDER BY place LIMIT 1) END)
 ORDER BY 1
