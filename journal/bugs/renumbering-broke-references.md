@@ -40,3 +40,6 @@ Telling those by their values was dropped on paper: `SET qty = qty + 1` also pas
 
 From reading, the text tells nothing where a key passes through an array or a list of column aliases, or in a move of the second release, whose design has no keys. There only a shift
 is seen. The old store sends no steps, so a swap there is not refused for a table of the new store's own.
+
+A tester of `Lineage` had an ordinary update refused, since another list had a key of that column's name (`links-mapped-update-taken-for-renumbering`). Only the keys of the lists
+that a table's rows are made from count now (`aKeyOfAnotherListMakesNoColumnAKey`).

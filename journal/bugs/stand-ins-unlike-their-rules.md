@@ -31,3 +31,5 @@ A new refusal, and one more function call for each row that an action is run for
 ## What failed on the way
 No trigger of ours can have the user's fire at depth 1, and the real key cannot be there while records land in any order: only a superuser can turn off its checks alone.
 Deleting all descendants in one recursive statement was dropped on paper, since a `BEFORE` trigger that spares a row also spares those under it.
+
+The refusal at first took no account of events, and so met an `AFTER INSERT OR UPDATE` trigger under a key that only deletes (`links-insert-trigger-refused-for-depth`).

@@ -37,3 +37,6 @@ The first form counted the trigger's own table whenever it had a `WHEN` conditio
 
 The first refusal of a canary did not stop the tester's own trigger, whose `id <> NEW.id` counted as finding rows by the placement column. A field in such a comparison no longer counts.
 That let a trigger pass whose only field was in `NEW.state <> 'waiting'`, as a third tester found. Judging each statement covers it.
+
+A tester of `TriggerReach` got `coalesce(NEW.thread, NEW.id)` past it, and had a bare `CASE`, and rows picked by a subquery, refused (`links-reshard-trigger-misses-thread`,
+`links-reshard-refuses-own-record-trigger`). Every outcome of an expression must now be the row's own value. `TriggerReachTest` gained five bodies for these.

@@ -244,6 +244,13 @@ remarks:
     notes: [things_boss_fkey on public.things joins different records]
     has: [(boss) REFERENCES public.things(id) NOT VALID]
 
+  a trigger that goes by its depth, and that no action of a key fires:
+    setup: |
+      ALTER TABLE things ADD boss integer REFERENCES things ON DELETE CASCADE;
+      CREATE FUNCTION once() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN ASSERT pg_trigger_depth() = 1; RETURN NULL; END $$;
+      CREATE TRIGGER once AFTER INSERT OR UPDATE ON things FOR EACH ROW EXECUTE FUNCTION once();
+    has: [TRIGGER once]
+
   a key between records, towards two shards:
     setup: *boss
     new_shards: 2

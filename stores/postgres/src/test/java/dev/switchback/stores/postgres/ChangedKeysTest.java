@@ -12,6 +12,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
 
 /** The other layout learns what a record's rows are, and not which row became which. Nothing that refers to one may suffer by that. */
 class ChangedKeysTest {
@@ -112,6 +113,37 @@ class ChangedKeysTest {
             }
 
             Rig.served(rig.wrapped("UPDATE items SET price = 3 - " + number));
+            assertThat(refunded(rig.old)).isEqualTo("book1");
+        }
+    }
+
+    @Test
+    void aKeyOfAnotherListMakesNoColumnAKey() throws SQLException {
+        ObjectNode plan = (ObjectNode) items("n", "(order_id, n)");
+        plan.put(
+                        "create",
+                        plan.get("create").asString()
+                                + "; CREATE TABLE steps (order_id int, price int, PRIMARY KEY (order_id, price))")
+                .put(
+                        "record",
+                        plan.get("record")
+                                .asString()
+                                .replace(
+                                        " FROM orders o",
+                                        ", (SELECT coalesce(jsonb_agg(jsonb_build_object('price', price) ORDER BY price), '[]') FROM steps WHERE order_id = o.id) AS tiers FROM orders o"))
+                .withObject("/tables/steps")
+                .put("rows", "SELECT r.id AS order_id, x.price FROM record r, jsonb_to_recordset(r.tiers) x(price int)")
+                .putArray("record_key")
+                .add("order_id");
+        ObjectNode tables = ((ObjectNode) TABLES).deepCopy();
+        tables.putArray("tiers").add("order_id");
+        try (MoveRig rig = new MoveRig(
+                SCHEMA + FOLLOWING + "; CREATE TABLE tiers (order_id int, price int, PRIMARY KEY (order_id, price))",
+                tables)) {
+            rig.start(plan, 1, null).fill().cutOver();
+
+            Rig.served(rig.wrapped("UPDATE items SET price = 1"));
+
             assertThat(refunded(rig.old)).isEqualTo("book1");
         }
     }

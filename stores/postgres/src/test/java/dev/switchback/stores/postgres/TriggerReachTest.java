@@ -42,6 +42,9 @@ class TriggerReachTest {
                 PERFORM FROM things t, parts p WHERE p.thing_id = t.id AND p.price = NEW.price
                 IF (SELECT count(*) FROM parts) > 9 THEN RAISE 'full'; END IF
                 INSERT INTO things (boss, id) VALUES (NEW.thing_id, NEW.donor)
+                UPDATE things SET total = 1 WHERE id = coalesce(NEW.donor, NEW.thing_id)
+                v := NEW.donor; IF v IS NULL THEN v := NEW.thing_id; END IF; UPDATE things SET total = 1 WHERE id = v
+                DELETE FROM parts WHERE id IN (SELECT id FROM parts WHERE price = NEW.price)
                 PERFORM add_up(NEW.donor)""")).isEmpty();
     }
 
@@ -63,6 +66,8 @@ class TriggerReachTest {
                 UPDATE parts SET price = 0 WHERE id = NEW.id
                 INSERT INTO things VALUES (NEW.thing_id, NEW.donor) ON CONFLICT (id) DO UPDATE SET total = things.total + 1
                 INSERT INTO parts (id, thing_id) SELECT -id, thing_id FROM parts WHERE thing_id = NEW.thing_id
+                UPDATE things SET total = 1 WHERE id = CASE WHEN NEW.price = 0 THEN OLD.thing_id ELSE NEW.thing_id END AND total > 0
+                DELETE FROM parts WHERE id IN (SELECT id FROM parts WHERE thing_id = NEW.thing_id ORDER BY id OFFSET 5)
                 PERFORM add_up(NEW.thing_id)""")).isEmpty();
     }
 

@@ -123,6 +123,25 @@ public record Phrase(List<Term> terms) {
                         .flatMap(term -> term.inside().withInner()));
     }
 
+    /** The expressions that it may come to: the branches of a CASE, the arguments of a coalesce, or else itself. */
+    public Stream<Phrase> outcomes() {
+        if (at(0).is("case")) {
+            return placesOf("then", "else")
+                    .mapToObj(place -> from(place + 1, "when", "else", "end"))
+                    .flatMap(Phrase::outcomes);
+        }
+        if (at(0).is("coalesce")) {
+            return at(1).inside().items().stream().flatMap(Phrase::outcomes);
+        }
+        Phrase inside = at(0).inside();
+        return size() == 1
+                        && at(0).is("(")
+                        && !inside.isQuery()
+                        && inside.items().size() == 1
+                ? inside.outcomes()
+                : Stream.of(this);
+    }
+
     /** What an expression reads. Of a subquery that is what it gives, and of {@code item ->> 'n'} it is n. */
     public List<Value> values() {
         if (isQuery()) {

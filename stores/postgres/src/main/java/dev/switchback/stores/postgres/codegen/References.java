@@ -4,12 +4,15 @@ import dev.switchback.protocol.spec.TableSpec;
 import dev.switchback.stores.postgres.catalog.Lineage;
 import dev.switchback.stores.postgres.catalog.MappedTable;
 import dev.switchback.stores.postgres.catalog.Mapping;
+import dev.switchback.stores.postgres.catalog.SqlText;
 import dev.switchback.stores.postgres.model.Move;
 import dev.switchback.stores.postgres.model.PlannedFact;
 import dev.switchback.stores.postgres.sql.Scope;
 import dev.switchback.stores.postgres.sql.Sql;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** Fills in references.sql. */
@@ -60,7 +63,9 @@ record References(Blueprint blueprint) {
         boolean isOld = blueprint.old().has(table.name());
         Blueprint.Migration migration = blueprint.migration();
         Mapping own = isOld || migration == null ? blueprint.old() : migration.next();
-        List<MappedTable> others = isOld ? blueprint.newTables() : blueprint.droppedTables();
+        List<MappedTable> others = isOld
+                ? counterparts(blueprint.newTables(), other -> reads(other, table.field()))
+                : counterparts(blueprint.droppedTables(), other -> reads(table, other.field()));
         Set<String> sources = new Lineage(Stream.concat(
                                 Stream.ofNullable(own.layout().record()),
                                 others.stream().map(MappedTable::rows))
@@ -80,13 +85,28 @@ record References(Blueprint blueprint) {
         if (move == null || move.isOld()) {
             return Stream.empty();
         }
-        return PlannedFact.keysByTable(move.transplant().definitions()).entrySet().stream()
-                .filter(keys -> keys.getKey().equals(table.field())
-                        || (table.source() == TableSpec.Source.QUERY
-                                && blueprint.tables().stream()
-                                        .noneMatch(kept -> kept.source() != TableSpec.Source.QUERY
-                                                && kept.field().equals(keys.getKey()))))
+        List<Map.Entry<String, List<String>>> replaced =
+                PlannedFact.keysByTable(move.transplant().definitions()).entrySet().stream()
+                        .filter(keys -> keys.getKey().equals(table.field())
+                                || (table.source() == TableSpec.Source.QUERY
+                                        && blueprint.tables().stream()
+                                                .noneMatch(kept -> kept.source() != TableSpec.Source.QUERY
+                                                        && kept.field().equals(keys.getKey()))))
+                        .toList();
+        return counterparts(replaced, keys -> reads(table, keys.getKey())).stream()
                 .flatMap(keys -> keys.getValue().stream());
+    }
+
+    /** A table stands for the lists that its rows are made from. Where no name tells which, it may be any. */
+    private static <T> List<T> counterparts(List<T> candidates, Predicate<T> isNamed) {
+        return candidates.stream().anyMatch(isNamed)
+                ? candidates.stream().filter(isNamed).toList()
+                : candidates;
+    }
+
+    private static boolean reads(MappedTable table, String field) {
+        return SqlText.mentions(table.rows()).stream()
+                .anyMatch(mention -> mention.name().equals(field));
     }
 
     private static boolean hasList(MappedTable table) {

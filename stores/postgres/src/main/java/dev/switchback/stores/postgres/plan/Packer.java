@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.UnaryOperator;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
@@ -29,7 +30,9 @@ final class Packer {
     private static final Pattern EXCLUSION = Pattern.compile(
             "(?i)(<>|!=|is\\s+distinct\\s+from)\\s*(new|old)\\.(\\w+|\"[^\"]+\")|\\b(new|old)\\.(\\w+|\"[^\"]+\")\\s*(?=<>|!=|is\\s+distinct)");
 
-    private static final Pattern AFTER_A_CHANGE = Pattern.compile(" AFTER (INSERT OR )?(DELETE|UPDATE) ");
+    private static final Pattern AFTER = Pattern.compile(" AFTER (.*?) ON ");
+
+    private record Change(String table, String event) {}
 
     private static final String LEFT = "not_carried";
 
@@ -192,23 +195,32 @@ final class Packer {
 
     /** Until contract a trigger of ours runs the key's action, and so the AFTER triggers of the rows that it writes fire one level deeper. */
     private void requireNoTriggerByDepth(Attachment key) {
-        Set<String> written = new HashSet<>(Set.of(key.table()));
-        for (int round = 1; round < moved.size(); round++) {
-            beforeCopy.stream()
-                    .filter(each -> each.cascades() && written.contains(each.parent()))
-                    .forEach(each -> written.add(each.table()));
-        }
+        Set<Change> changes = new HashSet<>();
+        Stream.of("DELETE", "UPDATE").forEach(event -> follow(key, event, changes));
         for (Attachment trigger : beforeCopy) {
+            Matcher events = AFTER.matcher(SqlText.keywordsOnly(trigger.sql()));
             if (trigger.kind() == Attachment.Kind.TRIGGER
-                    && written.contains(trigger.table())
-                    && AFTER_A_CHANGE
-                            .matcher(SqlText.keywordsOnly(trigger.sql()))
-                            .find()
+                    && events.find()
+                    && changes.stream()
+                            .anyMatch(change -> change.table().equals(trigger.table())
+                                    && events.group(1).contains(change.event()))
                     && definitions.closure(functionsOf(trigger)).stream()
                             .flatMap(function -> SqlText.mentions(Objects.toString(function.body(), "")).stream())
                             .anyMatch(mention -> mention.name().equals("pg_trigger_depth"))) {
                 throw Crossings.triggerByDepth(trigger, key);
             }
+        }
+    }
+
+    /** Adds what the key's action does upon that event in its parent, and what follows from it within records. */
+    private void follow(Attachment key, String event, Set<Change> changes) {
+        String words = SqlText.keywordsOnly(key.sql());
+        boolean cascades = words.contains(" ON " + event + " CASCADE");
+        Change change = new Change(key.table(), cascades ? event : "UPDATE");
+        if ((cascades || words.contains(" ON " + event + " SET ")) && changes.add(change)) {
+            beforeCopy.stream()
+                    .filter(each -> change.table().equals(each.parent()))
+                    .forEach(each -> follow(each, change.event(), changes));
         }
     }
 

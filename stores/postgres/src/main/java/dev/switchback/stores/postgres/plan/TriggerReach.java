@@ -114,7 +114,8 @@ final class TriggerReach {
                 return;
             }
             Phrase left = query.before(isNullSafe ? Math.max(sign - 2, 0) : sign, CLAUSE_EDGES);
-            Phrase right = query.from(isNullSafe ? sign + 2 : sign + 1, CLAUSE_EDGES);
+            int start = isNullSafe ? sign + 2 : sign + 1;
+            Phrase right = query.at(start).is("case") ? query.from(start, "end") : query.from(start, CLAUSE_EDGES);
             if (isColumn(left, use, column)) {
                 boolean isList = query.at(sign).is("in")
                         && left.values().size() == 1
@@ -156,8 +157,10 @@ final class TriggerReach {
                             .anyMatch(open -> functions.stream()
                                     .filter(each -> each.body() != null
                                             && part.at(open - 1).is(each.names().getLast()))
-                                    .anyMatch(each -> leaves(
-                                            new Call(each, isOwn(part.at(open).inside()))))));
+                                    .anyMatch(each -> leaves(new Call(
+                                            each,
+                                            part.at(open).inside().items().stream()
+                                                    .anyMatch(this::isOwn))))));
         }
 
         /** Tables that are tied only to each other are tied to nothing. */
@@ -181,7 +184,7 @@ final class TriggerReach {
                                             .placesOf(placementOf(use.table()))
                                             .findAny()
                                             .isPresent());
-                    if (isItsOwnRow(query, use) || (isJoined && uses.size() == 1)) {
+                    if (isItsOwnRow(query, use) || isPickedBySubquery(query, use) || (isJoined && uses.size() == 1)) {
                         isAnchored = true;
                     } else if (ties.isEmpty() ? !isJoined : !ties.stream().allMatch(this::isOwn)) {
                         return true;
@@ -206,6 +209,21 @@ final class TriggerReach {
                                                 .allMatch(value -> isField(value)
                                                         && value.name().equals(column));
                             });
+        }
+
+        /** By their keys, from the same table. The subquery is judged in its turn. */
+        private boolean isPickedBySubquery(Phrase query, Use use) {
+            return Stream.concat(
+                            Stream.of("ctid"),
+                            use.table().storedNames().stream()
+                                    .filter(column -> use.table().table().isUniqueOn(List.of(column))))
+                    .anyMatch(column -> equated(query, use, column).stream()
+                            .map(tie -> tie.at(0).inside())
+                            .anyMatch(inner -> inner.isQuery()
+                                    && inner.values().stream()
+                                            .allMatch(value -> value.name().equals(column))
+                                    && usesIn(inner).stream()
+                                            .anyMatch(each -> each.table().equals(use.table()))));
         }
 
         /** What an INSERT gives the placement column: nothing, if it leaves that to a default. */
@@ -233,10 +251,19 @@ final class TriggerReach {
         }
 
         private boolean isOwn(Phrase expression) {
-            return isOwn(expression, new HashSet<>());
+            return isOwn(List.of(expression), new HashSet<>());
         }
 
-        private boolean isOwn(Phrase expression, Set<String> followed) {
+        /** Whichever way each of them turns out. A NULL finds no row. */
+        private boolean isOwn(List<Phrase> expressions, Set<String> followed) {
+            List<Phrase> outcomes = expressions.stream()
+                    .flatMap(Phrase::outcomes)
+                    .filter(each -> !each.at(0).is("null"))
+                    .toList();
+            return outcomes.stream().allMatch(outcome -> hasOwn(outcome, followed));
+        }
+
+        private boolean hasOwn(Phrase expression, Set<String> followed) {
             return expression.at(expression.size() - 1).is("*")
                     || (given
                             && expression
@@ -252,7 +279,8 @@ final class TriggerReach {
             }
             List<Phrase> sources = value.owner() == null ? assignedTo(value.name()) : List.of();
             if (!sources.isEmpty()) {
-                return followed.add(value.name()) && sources.stream().anyMatch(source -> isOwn(source, followed));
+                Set<String> further = new HashSet<>(followed);
+                return !further.add(value.name()) || isOwn(sources, further);
             }
             return tables.stream().anyMatch(table -> placementOf(table).equals(value.name()))
                     || (given
