@@ -24,4 +24,5 @@ A new refusal, mended by one `ALTER SEQUENCE`.
 Counting every column that the trigger names was considered and left: one `smallint` flag would have squeezed the old store into a few thousand ids. So a value that passes through another function is still missed, and is a known issue.
 At first any field that was computed from such a variable counted. A tester's check digit, a `smallint`, so capped the old store's sequence at 8,205, and a year from `to_char` was taken for
 a fixed width. A field now counts by way of a variable only if it gets the value as it is, and a format only if the value is inside it (`whatIsOnlyComputedFromTheNumberDoesNotNarrowIt`).
+The same tester then had `nextval(...) % 4` cap it, also in a variable that is assigned again (`links-round-robin-caps-sequence`). A remainder now never counts.
 The fix's first tester (a model) saw `varchar(255)` refused as too narrow, and a sequence taken for its namesake in another schema. Only lengths up to 32 count now, and a name's schema does.

@@ -68,8 +68,9 @@ class MovedBehaviourTest {
     void whatIsOnlyComputedFromTheNumberDoesNotNarrowIt() throws SQLException {
         try (PlanningRig rig = rig(
                 TRIGGER.formatted("""
-                DECLARE n bigint := nextval('counter'); y text := to_char(now(), 'YYYY');
-                BEGIN NEW.digit := n % 10; NEW.block := n / 1000000; NEW.letter := n % 7; NEW.code := y || to_char(now(), 'MM') || n; END""", "")
+                DECLARE n bigint := nextval('counter'); y text := to_char(now(), 'YYYY'); turn bigint := nextval('counter');
+                BEGIN NEW.digit := n % 10; NEW.digit := nextval('counter') % 4; turn := turn % 4; NEW.digit := turn;
+                NEW.block := n / 1000000; NEW.letter := n % 7; NEW.code := y || to_char(now(), 'MM') || n; END""", "")
                         + "; ALTER TABLE things ADD digit smallint, ADD block smallint, ADD letter char(1), ALTER code TYPE text")) {
             rig.expand();
             assertThat(rig.next.getFirst().texts("SELECT nextval('counter') > 1000000000"))

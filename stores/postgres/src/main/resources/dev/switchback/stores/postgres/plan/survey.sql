@@ -53,6 +53,7 @@ FROM (SELECT objid, refobjid, refobjsubid, true, NULL FROM pg_depend WHERE class
              steps = 0 OR regexp_replace(statement, '(?i)nextval\s*\([^()]*\)|\mnew\s*\.\s*("[^"]+"|\w+)|::\s*\w+|[-+]\s*\d+|\m(coalesce|select|into|strict)\M|[:=(),\s]', '', 'g') = '',
              statement
       FROM pg_trigger g JOIN pg_proc p ON p.oid = g.tgfoid AND NOT g.tgisinternal AND p.prosrc ~* 'nextval',
+           concat('%\s*\d+(?![\d$s])|\mmod\s*\(') folding,
            LATERAL (
              WITH RECURSIVE written(part) AS (SELECT regexp_split_to_table(regexp_replace(p.prosrc, '--[^\n'']*\n', ' ', 'g'), '(?i);|\m(then|else|loop|begin|declare)\M')),
              variable(name, source) AS (
@@ -63,8 +64,9 @@ FROM (SELECT objid, refobjid, refobjsubid, true, NULL FROM pg_depend WHERE class
                SELECT part, 0 FROM written WHERE part ~* '\mnew\s*\.'
                UNION
                SELECT regexp_replace(statement, use, source, 'i'), steps + 1 FROM spelled, variable, concat('(?<![.''])\m', name, '\M') use
-               WHERE steps < 3 AND statement ~* use AND statement !~* 'nextval')
-             SELECT statement, steps FROM spelled WHERE steps = 0 OR statement !~* '%\s*\d|\mmod\s*\(') spelled,
+               WHERE steps < 3 AND statement ~* use AND statement !~* 'nextval'
+                 AND NOT EXISTS (SELECT FROM variable again WHERE again.name = variable.name AND again.source ~* folding))
+             SELECT statement, steps FROM spelled WHERE statement !~* folding) spelled,
            regexp_match(statement, '(?i)\mnew\s*\.\s*("[^"]+"|[[:alpha:]_]\w*)\s*:?=|\minto\s+(?:strict\s+)?new\s*\.\s*("[^"]+"|[[:alpha:]_]\w*)') target,
            regexp_matches(statement, '(?i)\mnextval\s*\(\s*''(?:("[^"]+"|[[:alpha:]_]\w*)\.)?("[^"]+"|[[:alpha:]_]\w*)''', 'g') drawn,
            pg_attribute field, pg_class c
