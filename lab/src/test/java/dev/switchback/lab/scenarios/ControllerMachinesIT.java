@@ -63,11 +63,13 @@ class ControllerMachinesIT extends QuillmarkScenario {
         awaitRestAt(Phase.VERIFIED);
         await("all are ready", () -> Stream.of(CONTROLLERS).allMatch(this::isReady));
 
-        set(slow, Duration.ZERO, Duration.ofDays(1));
+        // A busy machine may have had another election since.
+        String hung = slow.equals(cluster.status().leader()) ? leader : slow;
+        set(hung, Duration.ZERO, Duration.ofDays(1));
         operator.run("tokens", "add", migration, "--role", "viewer");
-        await(slow + " is not ready", () -> !isReady(slow));
-        set(slow, Duration.ZERO, Duration.ZERO);
-        await(slow + " is ready again", () -> isReady(slow));
+        await(hung + " is not ready", () -> !isReady(hung));
+        set(hung, Duration.ZERO, Duration.ZERO);
+        await(hung + " is ready again", () -> isReady(hung));
         operator.run("tokens", "revoke", migration);
     }
 

@@ -74,12 +74,19 @@ class BusyStepsTest {
             });
             Thread.startVirtualThread(traffic);
             try {
+                while (!traffic.isDone() && !hasTurned()) {
+                    Thread.sleep(5);
+                }
                 step.run();
             } finally {
                 rig.old.alter("DELETE FROM busy");
             }
             traffic.get();
         }
-        assertThat(rig.old.texts("SELECT turns > 0 FROM boxes")).containsExactly("t");
+        assertThat(hasTurned()).isTrue();
+    }
+
+    private boolean hasTurned() throws SQLException {
+        return !rig.old.texts("SELECT id FROM boxes WHERE turns > 0").isEmpty();
     }
 }

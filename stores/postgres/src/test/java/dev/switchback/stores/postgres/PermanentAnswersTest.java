@@ -34,7 +34,7 @@ class PermanentAnswersTest {
             rig.database.alter("ALTER TABLE staff RENAME pay TO wages");
             assertThatThrownBy(() -> rig.patch("1", "{\"name\": \"other\"}"))
                     .hasFieldOrPropertyWithValue("kind", StoreException.Kind.FAILED);
-            rig.follow();
+            rig.followToOtherFields();
             assertThat(rig.patch("1", "{\"name\": \"other\"}").record()).contains("wages");
         }
     }

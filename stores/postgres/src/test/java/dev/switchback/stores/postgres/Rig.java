@@ -248,15 +248,19 @@ final class Rig implements AutoCloseable {
         return order(Stage.ACTIVE, MigrationOrders.Stage.MIRRORING, next);
     }
 
-    /** What an agent does when a look says that the tables have changed, with the readmit for other fields. A rewrite needs {@link #readmit} first. */
+    /** What an agent does when a look says that the tables have changed. A rewrite needs {@link #readmit}. */
     void follow() {
         Look look = shard.look(orders).orElseThrow();
         assertThat(look.outdated()).isTrue();
         assertThat(look.facts().admitted()).as("admitted").isTrue();
         shard.apply(orders, PATIENT);
-        if (!lookUnder(orders).admitted()) {
-            readmit();
-        }
+    }
+
+    /** The same where records now show other fields, which takes new versions and so a readmit. */
+    void followToOtherFields() {
+        follow();
+        assertThat(lookUnder(orders).admitted()).as("admitted").isFalse();
+        readmit();
     }
 
     DatasetOrders orders() {

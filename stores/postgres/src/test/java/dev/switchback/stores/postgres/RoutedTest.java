@@ -120,7 +120,7 @@ class RoutedTest {
     void theRecordFollowsAddedAndDroppedColumns() throws SQLException {
         rig.database.alter("ALTER TABLE docs ADD colour text DEFAULT 'red', DROP meta");
         rig.database.write("UPDATE docs SET score = 2");
-        rig.follow();
+        rig.followToOtherFields();
         assertThat(rig.patch("1", "{\"score\": 3}").record())
                 .contains("\"colour\":\"red\"")
                 .doesNotContain("meta");

@@ -163,6 +163,9 @@ class WatchTest {
             }
             if (new PostgresShard(rig.site()).look(rig.orders()).orElseThrow().outdated()) {
                 rig.follow();
+                if (!rig.lookUnder(rig.orders()).admitted()) {
+                    rig.readmit();
+                }
             }
             return watch.cover(() -> told = true);
         }
