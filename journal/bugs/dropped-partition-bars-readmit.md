@@ -12,7 +12,7 @@ A dropped partition's redefinition has no statement, so the refit only compared 
 
 ## Fix
 `amend` still refuses until every shard has dropped it. So a shard that has it when the amendment is carried out is on an earlier disk. One that is built afresh [drops it](design-names-a-lost-partition.md).
-The refit detaches it there.
+The refit detaches it there, [unless it may only have been renamed](stale-disk-partitions-by-name.md).
 
 ## Test
 `RedefinitionTest.aDiskThatStillHasADroppedPartitionSetsItAside`, which failed without the fix.

@@ -268,6 +268,7 @@ public final class LinkWork implements Workplace {
             }
         }
         ends.next().side().addRules(orders, attempt);
+        ends.old().side().addRules(orders, attempt);
     }
 
     /** Settles what unwrapped SQL has written, and what a writer or an agent left behind when it crashed. */

@@ -61,7 +61,7 @@ public interface Side {
     /** Once both ends are refitted: posts a chunk of the records with values in added columns. False if none are left, or they must wait. */
     boolean carryValues(DatasetOrders orders);
 
-    /** In the new store, once both ends are refitted: builds the amendment's indexes and constraints. */
+    /** Once both ends are refitted: builds those of the amendment's indexes and constraints that this one lacks. */
     void addRules(DatasetOrders orders, LockAttempt attempt);
 
     /** In the new store, builds the secondary indexes. False while any link of the server is still being copied. */

@@ -41,7 +41,8 @@ public record Changes(Session session, Names names) {
             @Nullable String make,
             @Nullable String unmake,
             boolean unsettled,
-            boolean addedAndRenamed) {
+            boolean addedAndRenamed,
+            boolean emptyPartition) {
         public FactKey key() {
             return new FactKey(holder, kind, name);
         }

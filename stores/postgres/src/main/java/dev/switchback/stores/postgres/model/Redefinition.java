@@ -88,13 +88,19 @@ public record Redefinition(
                 isNew);
     }
 
-    /** For a disk that still has the partition. Nothing tells whether it was dropped or archived, so its rows are kept. */
-    public Redefinition detachingIfDropped() {
-        if (!key.kind().equals("partition") || definition != null || make != null) {
-            return this;
-        }
-        String block = new Scope().with("partition", Sql.literal(key.name())).render("shard/changes#detach");
-        return new Redefinition(amendment, inOldStore, key, root, null, "DO " + Sql.literal(block) + ";", isNew);
+    public boolean isOfAPartition() {
+        return key.kind().equals("partition");
+    }
+
+    /** It was dropped, detached or renamed. */
+    public boolean losesPartition() {
+        return isOfAPartition() && definition == null && make == null;
+    }
+
+    /** The note that this partition had never held a row when it was amended, and so is no earlier one under a new name. */
+    public Redefinition emptyStart() {
+        return new Redefinition(
+                amendment, inOldStore, new FactKey(key.holder(), "empty start of", key.name()), root, null, "", false);
     }
 
     /** For a table that is made in the same transaction, where an index or a check takes no time. A foreign key would meet records in any order. */

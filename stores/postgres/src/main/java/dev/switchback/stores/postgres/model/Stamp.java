@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * What a shard's functions were made by and for. It is the comment on their schema, so it comes and goes with them.
  *
  * @param amendment the last one that they take in, or 0
- * @param rulesOwed a move's new store has yet to be given that amendment's indexes and constraints
+ * @param rulesOwed a move's new store, or an old one on an earlier disk, has yet to be given that amendment's indexes and constraints
  * @param valuesOwed some records have yet to take their added columns' values to the other layout
  */
 public record Stamp(int format, int amendment, boolean rulesOwed, boolean valuesOwed) {
@@ -50,11 +50,11 @@ public record Stamp(int format, int amendment, boolean rulesOwed, boolean values
         return stamp;
     }
 
-    public static Stamp of(@Nullable Amendment amendment, boolean inNewStore) {
+    public static Stamp of(@Nullable Amendment amendment, boolean mayLackRules) {
         return new Stamp(
                 FORMAT,
                 numberOf(amendment),
-                inNewStore && !Alteration.of(amendment).carried().isEmpty(),
+                mayLackRules && !Alteration.of(amendment).carried().isEmpty(),
                 false);
     }
 

@@ -19,10 +19,7 @@ record LostPartitions(Session session, List<String> names) {
         return new LostPartitions(
                 session,
                 alteration.redefinitions().stream()
-                        .filter(each -> !each.inOldStore()
-                                && each.key().kind().equals("partition")
-                                && each.definition() == null
-                                && each.make() == null)
+                        .filter(each -> !each.inOldStore() && each.losesPartition())
                         .map(each -> each.key().name())
                         .toList());
     }

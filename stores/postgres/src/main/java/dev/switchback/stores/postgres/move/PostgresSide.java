@@ -171,6 +171,9 @@ public record PostgresSide(
     public void addRules(DatasetOrders orders, LockAttempt attempt) {
         Amendment amendment = asOrdered(orders).amendment();
         Stamp owing = new Stamp(Stamp.FORMAT, Stamp.numberOf(amendment), true, false);
+        if (Alteration.of(amendment).carried().isEmpty()) {
+            return;
+        }
         Builder.alone(site.server(), site.names(), session -> {
             if (!Stamp.read(session, site.names()).equals(owing)) {
                 return "";

@@ -64,15 +64,38 @@ final class RedefinitionSurvey {
     /** With the earlier amendments' too, for a shard that was restored or has yet to be amended. */
     List<Redefinition> all() {
         List<Redefinition> before = Alteration.of(request.earlier()).redefinitions();
-        return Stream.concat(
-                        before.stream().filter(earlier -> fresh.stream().noneMatch(earlier::isInPlaceOf)),
+        List<Redefinition> partitions =
+                fresh.stream().filter(Redefinition::isOfAPartition).toList();
+        List<Redefinition> outdated = Stream.concat(
+                        fresh.stream(),
+                        partitions.stream().filter(each -> !startsEmpty(each)).map(Redefinition::emptyStart))
+                .toList();
+        return Stream.of(
+                        before.stream().filter(earlier -> outdated.stream().noneMatch(earlier::isInPlaceOf)),
+                        // A shard may be taking one that an earlier amendment brought just now, and then filling it.
+                        partitions.stream()
+                                .filter(each -> startsEmpty(each)
+                                        && before.stream()
+                                                .filter(each::isInPlaceOf)
+                                                .allMatch(Redefinition::losesPartition))
+                                .map(Redefinition::emptyStart),
                         fresh.stream()
                                 .map(each -> before.stream()
                                         .filter(each::isInPlaceOf)
                                         .findAny()
                                         .map(each::following)
                                         .orElse(each)))
+                .flatMap(part -> part)
                 .toList();
+    }
+
+    private boolean startsEmpty(Redefinition partition) {
+        return request.move() != null
+                && !had(partition.inOldStore(), partition.key())
+                && shards.stream()
+                        .flatMap(shard -> shard.changes().stream())
+                        .filter(change -> change.key().equals(partition.key()))
+                        .allMatch(Redefined::emptyPartition);
     }
 
     /** The rules of a move that have changed under their names. The new store drops them, and must then be given them again. */

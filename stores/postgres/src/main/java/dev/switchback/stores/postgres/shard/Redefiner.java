@@ -38,7 +38,7 @@ public record Redefiner(Names names, List<Redefinition> wanted) {
     /** The new layout gets its indexes late, and a setting that names one is given again at contract. */
     private static final String NO_SUCH_INDEX = "42704";
 
-    private record Held(
+    record Held(
             String holder,
             String kind,
             String name,
@@ -59,12 +59,6 @@ public record Redefiner(Names names, List<Redefinition> wanted) {
                         .toList());
     }
 
-    /** For carrying out a move's amendment, which is made only once every shard has dropped a partition. */
-    Redefiner detachingDroppedPartitions() {
-        return new Redefiner(
-                names, wanted.stream().map(Redefinition::detachingIfDropped).toList());
-    }
-
     void giveObjects(Site site, Installed installed) {
         if (wanted.stream().anyMatch(Redefiner::comesFirst)) {
             site.stepFrom(installed, List.of(), LockMode.WRITERS, session -> {
@@ -74,10 +68,14 @@ public record Redefiner(Names names, List<Redefinition> wanted) {
         }
     }
 
-    void giveTheRest(Site site, Installed installed, LockAttempt attempt) {
+    void giveTheRest(Site site, Installed installed, LockAttempt attempt, boolean inAMove) {
         if (!wanted.stream().allMatch(Redefiner::comesFirst)) {
             site.stepFrom(installed, installed.tables(), LockMode.EVERYONE, session -> {
-                give(session, each -> !comesFirst(each), site.lock(installed.tables(), LockMode.EVERYONE, attempt));
+                String lock = site.lock(installed.tables(), LockMode.EVERYONE, attempt);
+                if (inAMove && Facts.areKept(session, names)) {
+                    new StalePartitions(session, names, wanted).setAside(lock);
+                }
+                give(session, each -> !comesFirst(each), lock);
                 session.commit("");
             });
         }
@@ -104,22 +102,26 @@ public record Redefiner(Names names, List<Redefinition> wanted) {
         if (!Facts.areKept(session, names)) {
             throw StoreException.notReady("the functions of an earlier release have yet to be replaced");
         }
-        Map<FactKey, Held> before = held(session);
+        Map<FactKey, Held> before = held(session, names);
         Set<String> newPartitions = wanted.stream()
                 .filter(each -> each.key().kind().equals("partition")
                         && each.definition() != null
                         && !before.containsKey(each.key()))
                 .map(each -> each.key().name())
                 .collect(Collectors.toSet());
+        Set<String> lostPartitions = wanted.stream()
+                .filter(Redefinition::losesPartition)
+                .map(each -> each.key().name())
+                .collect(Collectors.toSet());
         List<Redefinition> due = wanted.stream()
                 .filter(now)
+                .filter(each -> !lostPartitions.contains(each.key().holder()))
                 .map(each -> newPartitions.contains(each.key().holder()) ? each.builtAtOnce() : each)
                 .filter(each -> !before.containsKey(each.key())
                         || before.get(each.key()).amendment() < each.amendment())
                 .toList();
-        List<Redefinition> toMake = due.stream()
-                .filter(each -> mustMake(each, before.get(each.key())))
-                .toList();
+        List<Redefinition> toMake =
+                due.stream().filter(each -> mustMake(each, before)).toList();
         if (toMake.stream().anyMatch(each -> !NEED_NO_LOCK.contains(each.key().kind()))) {
             session.execute(lock);
         }
@@ -138,7 +140,7 @@ public record Redefiner(Names names, List<Redefinition> wanted) {
         }
         session.execute("SET LOCAL check_function_bodies = on;" + new Trust(names).bindGuards());
         if (!toCompare.isEmpty()) {
-            Map<FactKey, Held> after = held(session);
+            Map<FactKey, Held> after = held(session, names);
             toCompare.forEach(each -> requireEqual(each, after.get(each.key())));
         }
         Facts.agree(
@@ -160,14 +162,15 @@ public record Redefiner(Names names, List<Redefinition> wanted) {
         Set<String> holders = made.stream().map(each -> each.key().holder()).collect(Collectors.toSet());
         return holders.isEmpty()
                 ? Stream.empty()
-                : held(session).values().stream()
+                : held(session, names).values().stream()
                         .filter(now -> now.altered() && now.definition() == null && holders.contains(now.holder()))
                         .map(Held::key)
                         .filter(key ->
                                 before.containsKey(key) && !before.get(key).altered());
     }
 
-    private static boolean mustMake(Redefinition each, @Nullable Held held) {
+    private static boolean mustMake(Redefinition each, Map<FactKey, Held> before) {
+        Held held = before.get(each.key());
         if (each.make() == null || each.make().isEmpty()) {
             return false;
         }
@@ -175,13 +178,19 @@ public record Redefiner(Names names, List<Redefinition> wanted) {
             // The shard where a trigger was made has it without its guard.
             return each.key().kind().equals("trigger");
         }
-        if (held != null && held.altered()) {
+        if (held != null && held.altered() && !isOfAnAddedColumn(each.key(), before)) {
             throw ProblemException.refused(
                     "schema_changed",
                     each.key().label() + " has been altered again since amend looked at it",
                     "run amend again");
         }
         return true;
+    }
+
+    /** A shard that has missed several amendments has just been given the column as the first of them had it. */
+    private static boolean isOfAnAddedColumn(FactKey key, Map<FactKey, Held> before) {
+        Held column = before.get(new FactKey(key.holder(), "column", key.name()));
+        return key.isOfAColumn() && column != null && column.altered();
     }
 
     /** The other store may use a function or a type of that name for something else, which must be neither written over nor taken for ours. */
@@ -266,7 +275,7 @@ public record Redefiner(Names names, List<Redefinition> wanted) {
                 "make the same change on every shard of both layouts and run amend again, or undo it");
     }
 
-    private Map<FactKey, Held> held(Session session) {
+    static Map<FactKey, Held> held(Session session, Names names) {
         return session.records(names.scope().render("shard/changes#held"), Held.class).stream()
                 .collect(Collectors.toMap(Held::key, each -> each, (first, _) -> first));
     }

@@ -74,8 +74,7 @@ public record Refit(
             }
             missing = missingColumns(session);
         }
-        Redefiner asAmended = Redefiner.of(site.names(), Alteration.of(amendment), isInOldStore());
-        Redefiner redefiner = move == null ? asAmended : asAmended.detachingDroppedPartitions();
+        Redefiner redefiner = Redefiner.of(site.names(), Alteration.of(amendment), isInOldStore());
         if (stamp.lacks(amendment)) {
             redefiner.giveObjects(site, installed);
         }
@@ -90,7 +89,7 @@ public record Refit(
             });
         }
         if (stamp.lacks(amendment)) {
-            redefiner.giveTheRest(site, installed, attempt);
+            redefiner.giveTheRest(site, installed, attempt, move != null);
             Carry carry;
             try (Session session = site.server().background()) {
                 if (!site.beginFrom(installed, session)) {
@@ -135,6 +134,9 @@ public record Refit(
             new Arrivals(blueprint).owe(session);
         }
         String owed = OwedValues.takeOver(session, blueprint, code);
+        // An old shard lacks one only on a disk from before it.
+        boolean mayLackRules =
+                !isInOldStore() || Alteration.of(amendment).carried().stream().anyMatch(rule -> !rule.isIn(session));
         List<String> locked = Stream.concat(
                         installed.tables().stream(), Stream.of(site.names().state() + ".versions"))
                 .toList();
@@ -142,9 +144,7 @@ public record Refit(
                 + code.activate(blueprint)
                 + carry
                 + owed
-                + Stamp.of(amendment, !isInOldStore())
-                        .owingValues(!owed.isEmpty())
-                        .statements(site.names())
+                + Stamp.of(amendment, mayLackRules).owingValues(!owed.isEmpty()).statements(site.names())
                 + KeptAmendment.statement(move, site.names())
                 + code.dropOld()
                 + code.seal());

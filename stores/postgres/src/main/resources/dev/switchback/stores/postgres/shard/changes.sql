@@ -40,7 +40,8 @@ CREATE TABLE ${code}.carried (holder text, kind text, name text, amendment integ
 -- An enum's statement goes by labels, and so would take a label that was renamed and then added again for one that has stayed.
 -- The oldest values tell. Their renames come first, for a disk from before both. But a dump makes all values anew, in one transaction
 -- and in their order, and then none is older than one that was added before it.
-SELECT holder, kind, name, root, was, now, coalesce(CASE WHEN NOT dumped THEN renames END, '') || make AS make, unmake, unsettled, renames IS NOT NULL AS added_and_renamed
+SELECT holder, kind, name, root, was, now, coalesce(CASE WHEN NOT dumped THEN renames END, '') || make AS make, unmake, unsettled, renames IS NOT NULL AS added_and_renamed,
+       CASE WHEN kind = 'partition' AND now IS NOT NULL THEN (SELECT sum(pg_relation_size(relid)) = 0 FROM pg_partition_tree(to_regclass(name))) END IS TRUE AS empty_partition
 FROM ${code}.changed_definitions,
 LATERAL (SELECT CASE WHEN kind = 'type' AND was LIKE '{%' THEN was::text[] END, CASE WHEN kind = 'type' AND now LIKE '{%' THEN now::text[] END) labels(earlier, later),
 LATERAL (SELECT 'DO ' || quote_literal(
@@ -116,11 +117,6 @@ WHERE kind = 'column' AND (SELECT expansion IS NULL FROM ${state}.state) AND to_
 -- An amendment may have brought these before their index was built, and the design may hold earlier ones.
 SELECT make FROM ${code}.carried
 WHERE (kind = 'option of' OR kind = 'setting' AND name IN ('cluster', 'replica identity')) AND make <> '' AND NOT (SELECT is_old FROM ${move}.move)
-
--- name: detach
-BEGIN
-  EXECUTE (SELECT format('ALTER TABLE %s DETACH PARTITION %s', inhparent::regclass, inhrelid::regclass) FROM pg_inherits WHERE inhrelid = ${partition}::regclass);
-END
 
 -- name: if_it_still_fits
 BEGIN ${statement} EXCEPTION WHEN undefined_object OR undefined_table OR undefined_column OR wrong_object_type OR feature_not_supported THEN NULL; END

@@ -1,0 +1,139 @@
+package dev.switchback.stores.postgres;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.switchback.protocol.Json;
+import dev.switchback.protocol.data.Operation;
+import java.sql.SQLException;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** A move's store comes back on a disk from before some amendments, whose names may have meant other things then. */
+class MissedAmendmentsTest {
+    private static final String EARLY = "CREATE TABLE early PARTITION OF logs FOR VALUES FROM (0) TO (10);";
+    private static final String LOGS =
+            "CREATE TABLE logs (id integer PRIMARY KEY) PARTITION BY RANGE (id);" + EARLY + """
+            CREATE TABLE late PARTITION OF logs FOR VALUES FROM (10) TO (20);
+            INSERT INTO logs VALUES (1), (11);""";
+    private static final String UNIQUE_RULES =
+            "SELECT conname FROM pg_constraint WHERE conrelid = 'badges'::regclass AND contype = 'u' ORDER BY 1";
+
+    @Test
+    void aPartitionThatWasRenamedIsNotTakenForDropped() throws SQLException {
+        try (MoveRig rig = logs()) {
+            Database.Backup backup = rig.backUp(rig.old);
+            amendBoth(rig, "ALTER TABLE early RENAME TO filled");
+            amendBoth(rig, "ALTER TABLE filled RENAME TO sealed");
+
+            rig.restore(backup).awaitWaiting("may be the same table");
+
+            assertThat(rig.old.texts("SELECT id FROM logs ORDER BY id")).containsExactly("1", "11");
+            rig.old.alter("ALTER TABLE early RENAME TO sealed");
+            assertThat(rig.fill().verify().faults()).isEmpty();
+            assertThat(rig.records()).hasSize(2);
+        }
+    }
+
+    @Test
+    void aPartitionThatWasMadeAgainDoesNotBringBackItsRecords() throws SQLException {
+        try (MoveRig rig = logs()) {
+            Database.Backup backup = rig.backUp(rig.old);
+            amendBoth(rig, "DROP TABLE early");
+            rig.old.alter(EARLY);
+            Rig.served(rig.amend().send(Operation.Kind.PUT, "5", "{}"));
+
+            assertThat(rig.restore(backup).verify().faults()).isEmpty();
+
+            assertThat(rig.records()).containsOnlyKeys(List.of(List.of("5"), List.of("11")));
+            String aside = rig.old
+                    .texts("SELECT oid::regclass FROM pg_class WHERE relname = 'early' AND NOT relispartition")
+                    .getFirst();
+            assertThat(rig.old.texts("TABLE " + aside)).containsExactly("1");
+            assertThat(rig.detach().attachAgain().fill().verify().faults()).isEmpty();
+        }
+    }
+
+    @Test
+    void aPartitionThatWasAttachedAgainKeepsItsRecords() throws SQLException {
+        try (MoveRig rig = logs()) {
+            Database.Backup backup = rig.backUp(rig.old);
+            amendBoth(rig, "ALTER TABLE logs DETACH PARTITION early");
+            amendBoth(rig, "ALTER TABLE logs ATTACH PARTITION early FOR VALUES FROM (0) TO (10)");
+
+            assertThat(rig.restore(backup).verify().faults()).isEmpty();
+            assertThat(rig.records()).hasSize(2);
+        }
+    }
+
+    @Test
+    void partitionsThatReferToEachOtherGoTogether() throws SQLException {
+        try (MoveRig rig = new MoveRig(LOGS + """
+                CREATE TABLE notes (id integer PRIMARY KEY REFERENCES logs) PARTITION BY RANGE (id);
+                CREATE TABLE old_notes PARTITION OF notes FOR VALUES FROM (0) TO (10);
+                CREATE TABLE new_notes PARTITION OF notes FOR VALUES FROM (10) TO (20);
+                INSERT INTO notes VALUES (1), (11)""", Json.MAPPER.readTree("{\"logs\": [\"id\"], \"notes\": [\"id\"]}"))) {
+            Database.Backup backup = rig.start().fill().backUp(rig.old);
+            amendBoth(rig, "DROP TABLE old_notes; ALTER TABLE logs DETACH PARTITION early; DROP TABLE early");
+
+            assertThat(rig.restore(backup).verify().faults()).isEmpty();
+            assertThat(rig.records()).containsOnlyKeys(List.of(List.of("11")));
+        }
+    }
+
+    @Test
+    void anAddedColumnGetsItsFirstDefaultAsValueAndThenItsLatest() throws SQLException {
+        try (MoveRig rig = logs()) {
+            Database.Backup backup = rig.backUp(rig.old);
+            rig.old.alter("ALTER TABLE logs ADD days integer DEFAULT 25");
+            rig.amend().old.alter("ALTER TABLE logs ALTER days SET DEFAULT 30");
+
+            assertThat(rig.amend().restore(backup).verify().faults()).isEmpty();
+
+            Rig.served(rig.send(Operation.Kind.PUT, "5", "{}"));
+            assertThat(rig.old.texts("SELECT days FROM logs ORDER BY id")).containsExactly("25", "30", "25");
+        }
+    }
+
+    @Test
+    void aRuleThatTookAnothersPlaceIsBuiltInTheOldStoreToo() throws SQLException {
+        try (MoveRig rig = badges()) {
+            Database.Backup backup = rig.backUp(rig.old);
+            rig.old.alter("ALTER TABLE badges RENAME CONSTRAINT first TO second");
+
+            assertThat(rig.amend().restore(backup).verify().faults()).isEmpty();
+            assertThat(rig.old.texts(UNIQUE_RULES)).containsExactly("second");
+        }
+    }
+
+    @Test
+    void aRuleThatTheDisksRowsBreakIsBuiltOnceTheyHaveCaughtUp() throws SQLException {
+        try (MoveRig rig = badges()) {
+            Database.Backup backup = rig.backUp(rig.old);
+            Rig.served(rig.send(Operation.Kind.PATCH, "2", "{\"desk\": 2}"));
+            rig.old.alter("ALTER TABLE badges ADD CONSTRAINT own_desk UNIQUE (desk)");
+
+            assertThat(rig.amend().restore(backup).verify().faults()).isEmpty();
+            assertThat(rig.old.texts(UNIQUE_RULES)).containsExactly("first", "own_desk");
+        }
+    }
+
+    private static MoveRig badges() throws SQLException {
+        return new MoveRig("""
+                CREATE TABLE badges (id integer PRIMARY KEY, code integer CONSTRAINT first UNIQUE, desk integer);
+                INSERT INTO badges VALUES (1, 1, 1), (2, 2, 1)""", Json.MAPPER.readTree("{\"badges\": [\"id\"]}"))
+                .start()
+                .fill();
+    }
+
+    private static MoveRig logs() throws SQLException {
+        return new MoveRig(LOGS, Json.MAPPER.readTree("{\"logs\": [\"id\"]}"))
+                .start()
+                .fill();
+    }
+
+    private static void amendBoth(MoveRig rig, String change) throws SQLException {
+        rig.old.alter(change);
+        rig.next.getFirst().alter(change);
+        rig.amend();
+    }
+}
