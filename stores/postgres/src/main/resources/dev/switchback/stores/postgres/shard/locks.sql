@@ -10,12 +10,15 @@ LOCK TABLE ${tables} IN SHARE UPDATE EXCLUSIVE MODE;
 SELECT pg_advisory_xact_lock(${structureLock});
 
 -- name: sequences
--- LOCK takes no sequence, and this changes nothing.
+-- LOCK takes no sequence, and this changes nothing. They share one wait, or a transaction that waits for an earlier one and holds a
+-- later one would become a deadlock's victim.
 DECLARE
   _s record;
+  _until timestamptz := clock_timestamp() + current_setting('lock_timeout')::interval;
 BEGIN
   FOR _s IN SELECT seqrelid::regclass AS id, seqcache FROM unnest(${sequences}) name JOIN pg_sequence ON seqrelid = to_regclass(name)
             JOIN pg_class c ON c.oid = seqrelid AND pg_has_role(relowner, 'USAGE') LOOP
+    PERFORM set_config('lock_timeout', greatest(1, ceil(1000 * extract(epoch FROM _until - clock_timestamp())))::text, true);
     EXECUTE format('ALTER SEQUENCE %s CACHE %s', _s.id, _s.seqcache);
   END LOOP;
 END
