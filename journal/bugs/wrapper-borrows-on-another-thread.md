@@ -18,7 +18,7 @@ Three classes that lend alike to every thread keep the other way: HikariCP's, DB
 `PooledSessionsTest.aPoolSeesItsBorrowersThreadLocals`, seen to fail before. `FollowingTest.soIsOneWhosePoolIsAskedOnTheCallersThread` shows that a detach is still followed. No test has DBCP.
 
 ## Cost
-With any other class, a caller that is logging in to a server that hangs, or whose pool is testing a connection to it, waits for that timeout before it follows a detach. A right tenant comes first.
+With any other class, a caller that is logging in to a server that hangs, or whose pool is testing a connection to it, waits for that timeout before it follows a detach. A right tenant comes first. [A later fix](traced-pool-waited-for-hung-store.md) spares most callers that wait.
 
 ## What failed on the way
 The first fix took each loan on a new thread, which inherits an `InheritableThreadLocal` only. Java gives no way to hand a plain one over.

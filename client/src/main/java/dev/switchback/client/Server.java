@@ -3,8 +3,8 @@ package dev.switchback.client;
 import java.sql.SQLException;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.atomic.AtomicInteger;
 import javax.sql.DataSource;
 import org.jspecify.annotations.Nullable;
@@ -13,17 +13,12 @@ import org.jspecify.annotations.Nullable;
 final class Server {
     private static final int MOST_ABANDONED = 32;
 
-    /** These lend alike to every thread. Any other class, a subclass too, may choose a tenant by its caller's thread-locals. */
-    private static final Set<String> BLIND_TO_THE_CALLER = Set.of(
-            "com.zaxxer.hikari.HikariDataSource",
-            "org.apache.commons.dbcp2.BasicDataSource",
-            "org.postgresql.ds.PGSimpleDataSource");
-
     private final String store;
     private final DataSource source;
     private final AtomicInteger abandoned = new AtomicInteger();
     private volatile @Nullable Map<String, @Nullable String> poolSettings;
     private volatile boolean awaitsStandbys;
+    private volatile long lentNanos = System.nanoTime() - Watch.INTERVAL.toNanos();
 
     Server(String store, DataSource source) {
         this.store = store;
@@ -57,27 +52,67 @@ final class Server {
 
     /** On another thread where that is safe, because a pool may wait long for a server that is gone. This one is otherwise interrupted. */
     CompletableFuture<Session> connect(RouteCache routes, Watch.InVain inVain) {
+        if (KnownSources.isBlindToTheCaller(source)) {
+            return borrowInBackground(source);
+        }
         CompletableFuture<Session> session = new CompletableFuture<>();
-        if (!BLIND_TO_THE_CALLER.contains(source.getClass().getName())) {
-            Watch watch = new Watch(Thread.currentThread()::interrupt, routes, inVain);
-            try (watch) {
-                borrow(session);
-            } finally {
-                if (watch.hasCut()) {
-                    Thread.interrupted();
-                }
+        Watch watch = new Watch(Thread.currentThread()::interrupt, routes, inVain);
+        try (watch) {
+            if (awaitPoolBehind()) {
+                borrow(source, session);
+            } else {
+                session.completeExceptionally(SqlFailures.noStore("it has not taken a connection", null));
             }
-        } else if (abandoned.get() >= MOST_ABANDONED) {
-            session.completeExceptionally(SqlFailures.noStore("earlier attempts to connect have not ended", null));
-        } else {
-            Background.CALLS.execute(() -> borrow(session));
+        } finally {
+            if (watch.hasCut()) {
+                Thread.interrupted();
+            }
         }
         return session;
     }
 
-    private void borrow(CompletableFuture<Session> session) {
+    /**
+     * A pool tests its idle connections one by one, and no interrupt ends that if the server hangs. So another thread goes
+     * first, unless a loan has just been made. False if this one should keep out.
+     */
+    private boolean awaitPoolBehind() {
+        DataSource pool = System.nanoTime() - lentNanos < Watch.INTERVAL.toNanos()
+                ? null
+                : KnownSources.poolBehind(source).orElse(null);
+        if (pool == null) {
+            return true;
+        }
+        if (abandoned.get() >= MOST_ABANDONED) {
+            return false;
+        }
+        CompletableFuture<Session> trial = borrowInBackground(pool);
         try {
-            session.complete(new Session(this, source.getConnection()));
+            trial.get().close(() -> {});
+        } catch (ExecutionException refused) {
+            // The caller's own try tells why, or does better.
+        } catch (InterruptedException interrupted) {
+            abandon(trial);
+            Thread.currentThread().interrupt();
+            return false;
+        }
+        return true;
+    }
+
+    private CompletableFuture<Session> borrowInBackground(DataSource lender) {
+        CompletableFuture<Session> session = new CompletableFuture<>();
+        if (abandoned.get() >= MOST_ABANDONED) {
+            session.completeExceptionally(SqlFailures.noStore("earlier attempts to connect have not ended", null));
+        } else {
+            Background.CALLS.execute(() -> borrow(lender, session));
+        }
+        return session;
+    }
+
+    private void borrow(DataSource lender, CompletableFuture<Session> session) {
+        try {
+            Session loan = new Session(this, lender.getConnection());
+            lentNanos = System.nanoTime();
+            session.complete(loan);
         } catch (SQLException | RuntimeException failed) {
             session.completeExceptionally(failed);
         }

@@ -1,14 +1,17 @@
 package dev.switchback.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.zaxxer.hikari.HikariDataSource;
+import java.lang.reflect.Proxy;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Stream;
 import javax.sql.DataSource;
 import org.junit.jupiter.api.AfterEach;
@@ -306,6 +309,36 @@ class PooledSessionsTest extends SqlFixture {
                 assertThat(one(source, "SHOW app.tenant")).isEqualTo(who);
             }
         }
+    }
+
+    @Test
+    void theCallersThreadStaysOutOfAWrappedPoolUntilThatLends() throws SQLException {
+        List<Thread> borrowers = new CopyOnWriteArrayList<>();
+        DataSource traced = (DataSource) Proxy.newProxyInstance(
+                getClass().getClassLoader(), new Class<?>[] {DataSource.class}, (_, method, values) -> {
+                    if (method.getName().equals("getConnection")) {
+                        borrowers.add(Thread.currentThread());
+                    }
+                    return method.invoke(oldPool, values);
+                });
+        DataSource impatient = builder()
+                .patience(Duration.ofMillis(300))
+                .store("main", List.of(traced))
+                .build();
+
+        try (Connection _ = oldPool.getConnection()) {
+            assertThatThrownBy(() -> one(impatient, "SELECT 1"))
+                    .isInstanceOfSatisfying(
+                            SQLException.class,
+                            failed -> assertThat(failed.getSQLState()).isEqualTo("08001"));
+            assertThat(borrowers).isEmpty();
+        }
+        DataSource patient = builder()
+                .patience(Duration.ofSeconds(20))
+                .store("main", List.of(traced))
+                .build();
+        assertThat(one(patient, "SELECT 1")).isEqualTo("1");
+        assertThat(borrowers).containsOnly(Thread.currentThread());
     }
 
     private static void run(Connection connection, String sql) throws SQLException {
