@@ -21,7 +21,7 @@ Its filter is kept there, a search gets an error with that name, a write cannot 
 In `AliasesTest`, `anAliasFollowsARollbackToAnotherMappingIfItShowsAsMuchThere` and `anAliasThatCannotFollowOutlastsItsLayoutAndFails`. Each failed without its fix.
 
 ## Cost
-Such an alias adds three to nine refreshes and counts to a rollback. Not measured. The closed index is the operator's to delete. If the cluster makes no index, the drop waits with `alias_does_not_fit`.
+Such an alias adds three to nine refreshes and counts to a rollback. Not measured. The closed index is the operator's to delete. A cluster that makes no index [gets another way](stranded-alias-barred-a-drop.md).
 
 ## What failed on the way
 Rejected on paper: moving every alias, which would have a negative filter show what it hides; and holding the drop until the alias is removed, which would stop a rollback.

@@ -5,10 +5,13 @@ import dev.switchback.protocol.ProblemException;
 import dev.switchback.protocol.search.AliasCodes;
 import dev.switchback.protocol.search.IndexLayout;
 import dev.switchback.stores.api.StoreException;
+import dev.switchback.stores.opensearch.Indexes.Held;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeSet;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /** The aliases, and the stable alias's filter, that could not follow to the serving layout. They are kept, and their searches fail. */
@@ -30,31 +33,59 @@ record StrandedAliases(Cluster cluster, Indexes indexes, IndexLayout layout) {
         try {
             new DeadEnd(cluster, indexes, Indexes.ownAlias(layout) + DROPPED).give(aliases, index);
         } catch (StoreException e) {
-            throw DeadEnd.wasRefused(e)
-                    ? ProblemException.refused(
-                            AliasCodes.DOES_NOT_FIT,
-                            "the aliases " + String.join(", ", stranded.keySet()) + " cannot leave "
-                                    + layout.concreteIndex() + ", and no index can be made to keep them: "
-                                    + e.getMessage(),
-                            "remove them")
-                    : e;
+            if (!DeadEnd.wasRefused(e)) {
+                throw e;
+            }
+            veilOn(
+                    serving()
+                            .orElseThrow(() -> ProblemException.refused(
+                                    AliasCodes.DOES_NOT_FIT,
+                                    "the aliases " + String.join(", ", stranded.keySet()) + " cannot leave "
+                                            + layout.concreteIndex() + ", and no index can be made to keep them: "
+                                            + e.getMessage(),
+                                    "remove them")),
+                    stranded);
         }
+    }
+
+    private Optional<Held> serving() {
+        return indexes.layouts(layout.plan().index()).stream()
+                .filter(held -> held.id() != layout.id().value()
+                        && held.has(layout.plan().alias()))
+                .findFirst();
+    }
+
+    /** A full cluster makes no index, and dropping the layout is what gives it room. */
+    private void veilOn(Held serving, Map<String, JsonNode> stranded) {
+        ArrayNode actions = Reply.JSON.createArrayNode();
+        stranded.forEach((alias, definition) -> Indexes.add(
+                actions,
+                serving.name(),
+                alias,
+                Veil.unsuited(layout.id().value())
+                        .over(Veil.SHUT.liftedFrom(definition), cluster, serving.name())
+                        .put(Indexes.WRITABLE, false)
+                        .retain("filter", "is_hidden", Indexes.WRITABLE)));
+        indexes.applyDespiteBlocks(actions, List.of(serving));
     }
 
     /** Names some, for the layout that serves. */
     Optional<Blocker> notice() {
-        String stable = layout.plan().alias();
-        JsonNode definition = indexes.describe(layout.concreteIndex())
-                .path(layout.concreteIndex())
-                .path("aliases")
-                .path(stable);
+        JsonNode index = indexes.describe(layout.concreteIndex()).path(layout.concreteIndex());
+        return Indexes.teamsAliases(layout.plan().index(), index).entrySet().stream()
+                .flatMap(alias -> veiled(alias.getKey(), alias.getValue()).stream())
+                .findFirst()
+                .or(this::ofDroppedLayouts);
+    }
+
+    private Optional<Blocker> veiled(String alias, JsonNode definition) {
         return Veil.unsuitedFilterIn(definition)
                 .map(filter -> Blocker.of(
                         CODE,
-                        "the alias " + stable + " shows nothing, because its filter does not suit "
+                        "the alias " + alias + " shows nothing, because its filter does not suit "
                                 + layout.concreteIndex() + ": " + filter,
-                        "give the alias another filter, or cut over again"))
-                .or(this::ofDroppedLayouts);
+                        "give the alias another filter"
+                                + (alias.equals(layout.plan().alias()) ? ", or cut over again" : ", or remove it")));
     }
 
     private Optional<Blocker> ofDroppedLayouts() {

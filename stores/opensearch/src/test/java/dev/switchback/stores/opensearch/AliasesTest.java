@@ -264,6 +264,26 @@ class AliasesTest extends OnAServer {
     }
 
     @Test
+    void onAClusterThatMakesNoIndexItIsKeptOnTheServingLayoutAndShowsNothing() {
+        IndexLayout old = adopted("swarm", "'swarm':{}", "swarm");
+        IndexLayout rebuilt = filled(layout(building("swarm", "{}", "{'properties':{'jobs':{'type':'nested'}}}"), 2));
+        behind.call(
+                "PUT", "/swarm-2/_alias/swarm_busy", "{'filter':{'nested':{'path':'jobs','query':{'match_all':{}}}}}");
+        behind.call("PUT", "/_cluster/settings", "{'persistent':{'cluster.blocks.create_index':true}}");
+        try {
+            store.drop(rebuilt);
+        } finally {
+            behind.call("PUT", "/_cluster/settings", "{'persistent':{'cluster.blocks.create_index':null}}");
+        }
+        pointAlias(store, old);
+
+        assertThat(behind.attempt("GET", "/swarm-2", "").status()).isEqualTo(404);
+        assertThat(behind.attempt("GET", "/swarm_busy/_search", "").text()).contains("does not suit");
+        assertThat(store.failingAliases(old).orElseThrow().message()).contains("swarm_busy", "jobs");
+        assertThat(behind.visible("swarm")).containsExactlyInAnyOrder("r", "b");
+    }
+
+    @Test
     void anAliasThatItsTeamIsStillChangingIsLeftAlone() {
         IndexLayout layout = adopted("lodge", "'lodge':{}", "lodge");
         behind.call("PUT", "/lodge_v1/_alias/lodge_own", "");
