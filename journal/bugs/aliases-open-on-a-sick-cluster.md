@@ -26,4 +26,4 @@ A veil is a script, which runs only for a document that the query matches. A sea
 had its aliases before it was closed, with only a read block, which OpenSearch lifts. It is now closed first. No test holds that moment.
 The index that keeps a dropped layout's aliases still gets them as it is made: on a closed one, OpenSearch answered 500 to a filter.
 
-Still open, as `client-trial-alias-answers-while-suspended`: the aliases of a suspended layout that does not serve are not shut. Nothing was tried.
+The aliases of a layout that does not serve are [another bug](trial-alias-answers-while-suspended.md).

@@ -93,7 +93,7 @@ final class AgentCall implements Channel.Receiver {
         timer = link.all().vertx().setTimer(left.toMillis(), _ -> {
             if (search
                     && System.nanoTime() - sentNanos
-                            < SearchRequest.STORE_LIMIT.plus(timeout).toNanos()) {
+                            < SearchRequest.ALL_RUNS_LIMIT.plus(timeout).toNanos()) {
                 awaitSlowSearch();
             } else {
                 expire();

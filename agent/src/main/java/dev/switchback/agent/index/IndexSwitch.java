@@ -37,6 +37,7 @@ final class IndexSwitch {
     private final Index index;
     private final Feed fence;
     private final AliasGuard guard;
+    private final SideAliasGuard sideGuard;
     private final Set<LayoutId> removed = ConcurrentHashMap.newKeySet();
     private volatile @Nullable Route serving;
     private volatile boolean underWay;
@@ -46,6 +47,7 @@ final class IndexSwitch {
 
     IndexSwitch(Index index, Function<LayoutId, IndexWatch.Standing> standing) {
         this.guard = new AliasGuard(index, standing);
+        this.sideGuard = new SideAliasGuard(index);
         this.index = index;
         this.fence = index.feed(0);
     }
@@ -85,6 +87,7 @@ final class IndexSwitch {
         // First, since the switch may wait long for its target.
         index.layout(found.serving())
                 .ifPresent(layout -> guard.tend(layout, found.barred().contains(layout.id())));
+        sideGuard.tend(found);
         if (underWay) {
             reopen(found, wanted);
             if (found.barred().contains(target.id())) {

@@ -19,9 +19,11 @@ import dev.switchback.stores.api.Feed;
 import dev.switchback.stores.api.SearchStore;
 import dev.switchback.stores.api.StoreException;
 import java.lang.reflect.Proxy;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicReference;
@@ -117,6 +119,41 @@ public class IndexOutageTest {
             switcher.switchSearches();
             Thread.sleep(1);
         }
+    }
+
+    @Test
+    @Timeout(30)
+    void thoseOfALayoutThatDoesNotServeFailWhileItIsSuspended() throws InterruptedException {
+        AtomicReference<List<LayoutId>> barred = new AtomicReference<>(List.of(OLD));
+        Set<LayoutId> shut = new HashSet<>();
+        Feed feed = fake(
+                Feed.class,
+                Map.of("fence", _ -> new Feed.Fence(WANTED.epoch(), WANTED.epoch(), 3, true, NEW.id(), barred.get())));
+        SearchStore store = fake(
+                SearchStore.class,
+                Map.of(
+                        "runs", _ -> new SearchStore.Runs(Map.of()),
+                        "dropUnfinished", _ -> true,
+                        "pointAlias", _ -> true,
+                        "failingAliases", _ -> Optional.empty(),
+                        "shutSideAliases", values -> shut.add(((IndexLayout) values[0]).id()),
+                        "openSideAliases", values -> shut.remove(((IndexLayout) values[0]).id())));
+        IndexSwitch switcher = new IndexSwitch(
+                index(
+                        feed,
+                        store,
+                        SearchesTest.layout("old", OLD.value()),
+                        SearchesTest.layout("new", NEW.id().value())),
+                _ -> Standing.UNSURE);
+
+        while (shut.isEmpty()) {
+            switcher.switchSearches();
+            Thread.sleep(1);
+        }
+        assertThat(shut).containsExactly(OLD);
+        barred.set(List.of());
+        switcher.switchSearches();
+        assertThat(shut).isEmpty();
     }
 
     /** Those of a new agent, whose layouts stand so in one round after another. A call that repeats the last is left out. */

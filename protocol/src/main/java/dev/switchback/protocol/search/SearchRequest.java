@@ -23,5 +23,8 @@ public record SearchRequest(
     /** How long the store may take over one. */
     public static final Duration STORE_LIMIT = Duration.ofSeconds(30);
 
+    /** How long it may take over all runs of one, which is run again if a switch overtakes it. */
+    public static final Duration ALL_RUNS_LIMIT = STORE_LIMIT.multipliedBy(2);
+
     public static final String PATH = "/v1/search";
 }

@@ -235,6 +235,15 @@ public interface SearchStore {
     /** False if they stay shut, because the stable alias is not on this layout. */
     boolean openAliases(IndexLayout layout);
 
+    /**
+     * Has the aliases of a layout that lacks the stable alias fail, until {@link #openSideAliases} or the layout's end. One
+     * that has left the layout since the last call answers again.
+     */
+    void shutSideAliases(IndexLayout layout);
+
+    /** It leaves shut what {@link #shutAliases} has shut. */
+    void openSideAliases(IndexLayout layout);
+
     /** For the serving layout. Names aliases that fail because they, or their filters, could not follow to it. */
     Optional<Blocker> failingAliases(IndexLayout layout);
 

@@ -19,13 +19,43 @@ record AliasShutter(Cluster cluster, Indexes indexes, String index) {
 
     /** To be called again and again, since an alias may be added, or the index opened, meanwhile. */
     void shut(IndexLayout layout) {
+        shut(layout, describe(layout), new DeadEnd(cluster, indexes, name()));
+    }
+
+    /** A layout that does not serve has a dead end of its own, since the two are suspended and resumed apart. */
+    void shutSide(IndexLayout layout) {
+        Held held = describe(layout);
+        DeadEnd deadEnd = sideOf(layout);
+        deadEnd.keepOnly(aliasesOf(held).keySet());
+        if (!held.has(layout.plan().alias())) {
+            shut(layout, held, deadEnd);
+        }
+    }
+
+    void openSide(IndexLayout layout) {
+        removeSide(layout);
+        Held held = describe(layout);
+        if (!held.has(layout.plan().alias())) {
+            redefine(held, Veil.SHUT::liftedFrom);
+        }
+    }
+
+    void removeSide(IndexLayout layout) {
+        sideOf(layout).remove();
+    }
+
+    private DeadEnd sideOf(IndexLayout layout) {
+        return new DeadEnd(cluster, indexes, Indexes.ownAlias(layout) + ".is-suspended");
+    }
+
+    private void shut(IndexLayout layout, Held held, DeadEnd deadEnd) {
         ObjectNode aliases = Reply.JSON.createObjectNode();
         // All the indexes of an alias must agree on that.
-        aliasesOf(describe(layout))
+        aliasesOf(held)
                 .forEach((alias, definition) ->
                         aliases.set(alias, definition.asObject().deepCopy().retain("is_hidden")));
         try {
-            new DeadEnd(cluster, indexes, name()).give(aliases, Reply.JSON.missingNode());
+            deadEnd.give(aliases, Reply.JSON.missingNode());
         } catch (StoreException e) {
             if (!DeadEnd.wasRefused(e)) {
                 throw e;
@@ -54,9 +84,7 @@ record AliasShutter(Cluster cluster, Indexes indexes, String index) {
 
     private void open(Held layout) {
         redefine(layout, Veil.SHUT::liftedFrom);
-        if (!indexes.describe(name()).isEmpty()) {
-            indexes.remove(name());
-        }
+        new DeadEnd(cluster, indexes, name()).remove();
     }
 
     private void redefine(Held layout, UnaryOperator<JsonNode> change) {

@@ -1,6 +1,7 @@
 package dev.switchback.stores.opensearch;
 
 import dev.switchback.stores.api.StoreException;
+import java.util.Set;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -31,6 +32,20 @@ record DeadEnd(Cluster cluster, Indexes indexes, String name) {
         aliases.remove(found.path("aliases").propertyNames())
                 .forEachEntry((alias, definition) -> Indexes.add(actions, name, alias, definition.asObject()));
         indexes.apply(actions);
+    }
+
+    void keepOnly(Set<String> aliases) {
+        ArrayNode actions = Reply.JSON.createArrayNode();
+        indexes.describe(name).path(name).path("aliases").propertyNames().stream()
+                .filter(alias -> !aliases.contains(alias))
+                .forEach(alias -> Indexes.remove(actions, name, alias));
+        indexes.apply(actions);
+    }
+
+    void remove() {
+        if (!indexes.describe(name).isEmpty()) {
+            indexes.remove(name);
+        }
     }
 
     /** Whether the cluster has said that it will not make or change one. */

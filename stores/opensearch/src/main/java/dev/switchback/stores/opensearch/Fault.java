@@ -33,6 +33,7 @@ record Fault(int status, JsonNode error) {
             "|",
             "(aggregation_(execution|initialization)|invalid_aggregation_path|illegal_argument|class_cast|number_format"
                     + "|unsupported_operation|query_shard|script)_exception",
+            "exception: Missing value for field",
             "illegal_state_exception: .*(collapse|position data)"));
 
     /** The parts of a rejection that name fields and limits, and no value. */

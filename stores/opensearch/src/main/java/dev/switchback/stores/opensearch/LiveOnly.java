@@ -35,7 +35,11 @@ final class LiveOnly {
             "post_filter",
             "rescore_query");
     private static final Set<String> RUN_SCRIPTS = Set.of("script", "script_score", "function_score", "terms_set");
-    private static final Set<String> SCRIPTS = Set.of("script", "minimum_should_match_script");
+
+    /** Like a script, it fails on a document that lacks its field. */
+    private static final String BY_FIELD = "field_value_factor";
+
+    private static final Set<String> SCRIPTS = Set.of("script", "minimum_should_match_script", BY_FIELD);
     private static final Set<String> COUNT_A_BACKGROUND = Set.of("significant_terms", "significant_text");
 
     private record Addition(int at, String text) {}
@@ -49,7 +53,7 @@ final class LiveOnly {
 
     /** A body that is no JSON stays as it is, for OpenSearch to say what is wrong. */
     static String search(String body) {
-        if (!body.contains("script") && !body.contains("significant_")) {
+        if (!body.contains("script") && !body.contains(BY_FIELD) && !body.contains("significant_")) {
             return body;
         }
         try (JsonParser parser = Reply.JSON.createParser(body)) {

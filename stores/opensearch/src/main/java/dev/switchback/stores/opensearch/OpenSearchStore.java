@@ -215,12 +215,23 @@ final class OpenSearchStore implements SearchStore {
     }
 
     @Override
+    public void shutSideAliases(IndexLayout layout) {
+        shutter(layout).shutSide(layout);
+    }
+
+    @Override
+    public void openSideAliases(IndexLayout layout) {
+        shutter(layout).openSide(layout);
+    }
+
+    @Override
     public Optional<Blocker> failingAliases(IndexLayout layout) {
         return new StrandedAliases(cluster, indexes, layout).notice();
     }
 
     @Override
     public void drop(IndexLayout layout) {
+        shutter(layout).removeSide(layout);
         if (aliases(layout).rescue(layout)) {
             new StrandedAliases(cluster, indexes, layout).keep();
         } else {
@@ -232,6 +243,7 @@ final class OpenSearchStore implements SearchStore {
 
     @Override
     public void leave(IndexLayout layout) {
+        shutter(layout).removeSide(layout);
         boolean superseded = aliases(layout).handOver(layout);
         if (!superseded) {
             shutter(layout).open(layout);

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.switchback.protocol.search.IndexLayout;
 import dev.switchback.stores.api.Doors;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class AliasShutterTest extends OnAServer {
@@ -116,6 +117,42 @@ class AliasShutterTest extends OnAServer {
         } finally {
             behind.call("PUT", "/_cluster/settings", "{'persistent':{'cluster.blocks.create_index':null}}");
         }
+    }
+
+    @Test
+    void thoseOfALayoutThatDoesNotServeAreShutByThemselves() {
+        IndexLayout serving = created("annex");
+        IndexLayout tried = layout("annex", 2);
+        store.create(tried, () -> true);
+        pointAlias(store, serving);
+        behind.call("PUT", "/annex-2/_alias/annex_trial", "");
+        behind.call("PUT", "/annex-2/_alias/annex_moved", "");
+
+        store.shutSideAliases(tried);
+        store.shutSideAliases(serving);
+        store.openAliases(serving);
+        assertThat(statuses("annex", "annex_trial", "annex_moved")).containsExactly(200, 400, 400);
+
+        behind.call("DELETE", "/annex-2/_alias/annex_moved", "");
+        behind.call("PUT", "/annex-1/_alias/annex_moved", "");
+        store.shutSideAliases(tried);
+        assertThat(statuses("annex_trial", "annex_moved")).containsExactly(400, 200);
+
+        store.shutAliases(serving);
+        store.openSideAliases(serving);
+        store.openSideAliases(tried);
+        assertThat(statuses("annex", "annex_trial")).containsExactly(400, 200);
+
+        store.shutSideAliases(tried);
+        store.drop(tried);
+        assertThat(behind.indexes("annex_trial")).containsExactly("annex-1");
+    }
+
+    private static List<Integer> statuses(String... aliases) {
+        return Stream.of(aliases)
+                .map(alias ->
+                        behind.attempt("GET", "/" + alias + "/_search", "").status())
+                .toList();
     }
 
     @Test

@@ -56,6 +56,8 @@ class LiveOnlyTest extends OnAServer {
                         + ",{'script_score':{'query':{'match_all':{}},'script':{'source':'doc.age.value'},'min_score':9}}]}}",
                 "'query':{'bool':{'should':[" + TERM
                         + ",{'function_score':{'script_score':{'script':'doc.age.value'}}}]}}",
+                "'query':{'bool':{'should':[" + TERM
+                        + ",{'function_score':{'field_value_factor':{'field':'age'},'min_score':30}}]}}",
                 "'query':{'terms_set':{'team':{'terms':['t1','é😀'],'minimum_should_match_script':{'source':'doc.age.value % 2'}}}}",
                 "'query':" + TERM + ",'aggs':{'odd':{'significant_terms':{'field':'team'}}}",
                 "'query':" + TERM

@@ -85,6 +85,7 @@ class SearchBodyTest extends OnAServer {
                 "{'aggs':{'a':{'terms':{'field':'team','order':{'absent':'desc'}}}}}",
                 "{'aggs':{'a':{'terms':{'field':'team'}},'b':{'max_bucket':{'buckets_path':'a>absent'}}}}",
                 "{'collapse':{'field':'team'}}",
+                "{'query':{'function_score':{'field_value_factor':{'field':'age'}}},'min_score':1}",
                 "{'query':{'span_term':{'team':'red'}}}")) {
             assertThat(search(layout, mistake).status()).as(mistake).isEqualTo(400);
         }

@@ -1,0 +1,59 @@
+package dev.switchback.agent.index;
+
+import dev.switchback.protocol.LayoutId;
+import dev.switchback.protocol.search.IndexLayout;
+import dev.switchback.stores.api.Feed;
+import dev.switchback.stores.api.StoreException;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Has the aliases of a layout that does not serve, such as one to try a rebuild, fail while it is suspended. */
+final class SideAliasGuard {
+
+    private static final Logger LOG = LoggerFactory.getLogger(SideAliasGuard.class);
+    private static final Duration SHUT_INTERVAL = Duration.ofSeconds(2);
+
+    /** A slow agent may have shut them late. */
+    private static final Duration OPEN_INTERVAL = Duration.ofSeconds(30);
+
+    private record Done(boolean shut, long dueAgainNanos) {}
+
+    private final Index index;
+    private final Map<LayoutId, Done> last = new HashMap<>();
+
+    SideAliasGuard(Index index) {
+        this.index = index;
+    }
+
+    /** It is not tried on a cluster that may hang, and its failure stops no switch. */
+    void tend(Feed.Fence fence) {
+        last.keySet().removeIf(id -> index.layout(id).isEmpty());
+        index.layouts().forEach(layout -> tend(layout, fence.barred().contains(layout.id())));
+    }
+
+    private void tend(IndexLayout layout, boolean shut) {
+        Done done = last.get(layout.id());
+        if (done != null && done.shut() == shut && System.nanoTime() - done.dueAgainNanos() < 0) {
+            return;
+        }
+        index.pulse(layout).beat();
+        if (!index.pulse(layout).reachesCluster()) {
+            return;
+        }
+        Duration pause = SHUT_INTERVAL;
+        try {
+            if (shut) {
+                index.store().shutSideAliases(layout);
+            } else {
+                index.store().openSideAliases(layout);
+                pause = OPEN_INTERVAL;
+            }
+        } catch (StoreException e) {
+            LOG.debug("the aliases of {} stay as they are for now", layout.concreteIndex(), e);
+        }
+        last.put(layout.id(), new Done(shut, System.nanoTime() + pause.toNanos()));
+    }
+}
