@@ -20,5 +20,5 @@ What belongs to a column that the shard has yet to agree on does not count as al
 None.
 
 ## What failed on the way
-The check's other two forms are not fixed. With `grant` the disk lacks a role, which is not ours to make. With `partition` its `DEFAULT` partition has a row
-in the range of a partition that it must be given. In both the link stays closed and `status` gives the server's error.
+With `grant` the check still fails: the disk lacks a role, which is not ours to make. The link stays closed, and `status` names the role.
+With `partition` it passed in one run, though this fix does not touch that case.
