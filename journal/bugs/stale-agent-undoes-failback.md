@@ -25,3 +25,6 @@ One call from each agent after a recovery, and none at a `readdress`. `history` 
 
 ## What failed on the way
 Keeping the word's time in the state would have raised the log's format. Recording only that somebody had agreed passes the check, and still loses when the stale agent is first.
+
+The fix first changed the shape of a field that orders already had. A tester of fixes (a model) upgraded from ca330954, which is no release, and its agents then failed at
+every watch (`operator-upgrade-deafens-agents`). The new shape has another name, which those agents ignore.

@@ -1,5 +1,5 @@
 # The triggers that stand in for a move's keys and checks did other things than those
-Status: fixed, one case by a refusal. Checks: `core-unenforced-key-cascades` `core-late-check-judges-otherwise` `core-long-cascade-refused` `core-cascade-skips-guarded-trigger`
+Status: fixed, one case by a refusal. Checks: `core-unenforced-key-cascades` `core-late-check-judges-otherwise` `core-long-cascade-refused` `core-cascade-skips-guarded-trigger` `core-late-not-null-closes-readmit`
 
 ## Who found it
 An independent tester (a model) of the core.
@@ -20,6 +20,9 @@ column is null in `NEW`, and a trigger's statement nests where the server's own 
 - In a table with a generated column, the check reads the stored row.
 - Past a depth of 16 an action leaves its rows in a table, and the outermost one works through them (move_actions.sql).
 - `plan` refuses an `AFTER` trigger whose function reads `pg_trigger_depth()`, on a table that such an action writes. A move that is running is not checked.
+
+PostgreSQL 18's `NOT NULL ... NOT VALID` was taken for a foreign key, so a readmit during contract added it, and waited for every reader. It now has a check's stand-in, and so gives `23514` until
+the move has ended. `LateRulesTest.norDoesItForANotNullThatIsNotValid` failed on 18 before.
 
 ## Test
 `KeyActionsTest`, `LateRulesTest.aCheckSeesAGeneratedColumn...` and a case of moves.yaml. The first two classes run on 18 too, where all three tests failed without the fix.

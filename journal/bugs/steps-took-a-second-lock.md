@@ -28,5 +28,5 @@ None that is known: the end always waited for readers. Taking a sequence's lock 
 ## What failed on the way
 With no pause between `nextval` and the insert, `start` got through in 5 s, so the first script showed nothing. Whether any of this explains the stalls on a busy machine is not known.
 
-Each sequence at first had a wait of its own. With eight of them, a tester's inserts became a deadlock's victims (`links-sequence-locks-make-deadlock-victims`). They now share one.
+Each sequence at first had a wait of its own. With eight of them, a tester's inserts became a deadlock's victims (`links-sequence-locks-make-deadlock-victims`). They now share one; without that, `DeadlockVictimTest.aTransactionHoldsALaterSequenceAndWaitsForAnEarlierOne` fails.
 Only that script shows it: the project has no test of its own.

@@ -56,7 +56,7 @@ class RecoveryTest {
                 scenario.pass(Duration.ofHours(1)).run(new Command.Readdress("main-0", "postgresql://lost/db")).state);
         assertThat(HeldAddresses.before(latest, stale)).isEmpty();
         assertThat(Addresses.forgotten(
-                        scenario.state, new HeldAddresses(stale.past(), Map.of("main-1", "postgresql://early/db"))))
+                        scenario.state, new HeldAddresses(stale.changes(), Map.of("main-1", "postgresql://early/db"))))
                 .isEmpty();
 
         Orders restored = Addresses.orders(restore(scenario, backup).state);

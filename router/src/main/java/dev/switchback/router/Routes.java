@@ -117,7 +117,7 @@ final class Routes {
         Map<String, DatasetRoutes> datasets = new HashMap<>(table.datasets());
         datasets.put(dataset, new DatasetRoutes(routes.epoch(), routes.slicing(), routes.layouts(), shards, shapedAt));
         table = new RoutingTable(
-                table.revision(), datasets, table.services(), table.indexes(), table.tokens(), table.past());
+                table.revision(), datasets, table.services(), table.indexes(), table.tokens(), table.changes());
         aheadOfControllers = true;
     }
 }

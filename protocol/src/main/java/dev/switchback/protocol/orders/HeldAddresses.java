@@ -16,15 +16,15 @@ public record HeldAddresses(Past past, Map<String, String> urls) {
 
     /** Present if the offered orders come after a recovery that the held ones do not. */
     public static Optional<HeldAddresses> before(Orders offered, Orders held) {
-        if (held.past() == null
-                || held.past().changedAt().isEmpty()
+        if (held.changes() == null
+                || held.changes().changedAt().isEmpty()
                 || offered.revision() <= held.revision()
-                || !Past.isRecoveryBetween(held.past(), offered.past())) {
+                || !Past.isRecoveryBetween(held.changes(), offered.changes())) {
             return Optional.empty();
         }
         Map<String, String> urls = urlsOf(held);
-        urls.keySet().retainAll(held.past().changedAt().keySet());
-        return Optional.of(new HeldAddresses(held.past(), urls));
+        urls.keySet().retainAll(held.changes().changedAt().keySet());
+        return Optional.of(new HeldAddresses(held.changes(), urls));
     }
 
     private static Map<String, String> urlsOf(Orders orders) {

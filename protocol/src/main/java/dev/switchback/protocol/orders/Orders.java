@@ -9,13 +9,13 @@ import org.jspecify.annotations.Nullable;
  * The desired state of every dataset, the same for all agents.
  *
  * @param revision grows with each change, and is the same on every controller
- * @param past an earlier release gives none
+ * @param changes an earlier release gives none
  */
 public record Orders(
         long revision,
         List<DatasetOrders> datasets,
         List<IndexOrders> indexes,
-        @Nullable Past past) {
+        @Nullable Past changes) {
     public Orders(long revision, List<DatasetOrders> datasets, List<IndexOrders> indexes) {
         this(revision, datasets, indexes, null);
     }

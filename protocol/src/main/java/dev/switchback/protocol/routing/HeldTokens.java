@@ -18,7 +18,7 @@ public record HeldTokens(Past past, List<Token> tokens) {
 
     /** A table from an old backup takes nothing away, since a better backup may be restored next. */
     public HeldTokens with(RoutingTable table) {
-        Past offered = table.past();
+        Past offered = table.changes();
         if (offered == null) {
             return this;
         }
@@ -38,6 +38,6 @@ public record HeldTokens(Past past, List<Token> tokens) {
 
     public Optional<HeldTokens> toTellBefore(RoutingTable offered) {
         return Optional.of(this)
-                .filter(held -> !past.changedAt().isEmpty() && Past.isRecoveryBetween(past, offered.past()));
+                .filter(held -> !past.changedAt().isEmpty() && Past.isRecoveryBetween(past, offered.changes()));
     }
 }

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * All that a router needs.
  *
  * @param revision grows with each change, and is the same on every controller
- * @param past an earlier release gives none
+ * @param changes an earlier release gives none
  */
 public record RoutingTable(
         long revision,
@@ -21,7 +21,7 @@ public record RoutingTable(
         Map<String, ServiceSpec> services,
         Map<String, IndexRoutes> indexes,
         List<Token> tokens,
-        @Nullable Past past) {
+        @Nullable Past changes) {
     /** A controller of the first release leaves {@code services}, {@code indexes} and {@code tokens} out. */
     public RoutingTable {
         services = Objects.requireNonNullElse(services, Map.of());

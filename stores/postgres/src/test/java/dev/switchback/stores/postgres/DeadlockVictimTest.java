@@ -94,6 +94,35 @@ class DeadlockVictimTest {
         assertGaveWay(step);
     }
 
+    @Test
+    void aTransactionHoldsALaterSequenceAndWaitsForAnEarlierOne() throws Exception {
+        rig.database.alter(
+                "CREATE SEQUENCE early; CREATE SEQUENCE late; GRANT USAGE ON SEQUENCE early, late TO PUBLIC");
+        rig.database.write("BEGIN; SELECT nextval('early')");
+        Database.execute(application, "SELECT nextval('late')");
+        Site site = rig.site();
+        List<String> tables = List.of("first");
+        String lock = site.lock(
+                tables, List.of("early", "late"), Site.LockMode.WRITERS, new LockAttempt(2, Duration.ofMillis(800)));
+        Future<?> step = inBackground(new FutureTask<>(
+                () -> site.step(
+                        tables,
+                        Site.LockMode.WRITERS,
+                        session -> session.begin("").commit(lock)),
+                true));
+        await(step, "SELECT 1 " + WAITING + "'ShareRowExclusiveLock'");
+        Future<?> transaction = inBackground(new FutureTask<>(() -> {
+            Database.execute(application, "SELECT nextval('early'); COMMIT");
+            return true;
+        }));
+        await(step, "SELECT 1 " + WAITING + "'RowExclusiveLock' AND waitstart < clock_timestamp() - interval '400 ms'");
+
+        rig.database.write("COMMIT");
+
+        transaction.get();
+        assertGaveWay(step);
+    }
+
     /** A slow machine can only make the step's wait longer. */
     @Test
     void aWaitingReaderDoesNotCutShortAStepThatStopsOnlyWriters() throws Exception {

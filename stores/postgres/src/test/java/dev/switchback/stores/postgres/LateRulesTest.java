@@ -117,6 +117,26 @@ class LateRulesTest {
         }
     }
 
+    @Test
+    void norDoesItForANotNullThatIsNotValid() throws SQLException {
+        rig = new MoveRig("""
+                CREATE TABLE pay (id integer PRIMARY KEY, "Gross" integer);
+                DO $$ BEGIN
+                  EXECUTE format('ALTER TABLE pay ADD CONSTRAINT known %s NOT VALID',
+                    CASE WHEN current_setting('server_version_num')::integer >= 180000 THEN 'NOT NULL "Gross"' ELSE 'CHECK ("Gross" IS NOT NULL)' END);
+                END $$""", Json.MAPPER.readTree("{\"pay\": [\"id\"]}"));
+        next = rig.start().fill().cutOver().next.getFirst();
+        try (Connection report = next.connectApplication()) {
+            Database.execute(report, "BEGIN; SELECT FROM pay");
+            rig.forgetTheOldRun();
+            rig.beginContract().readmit().awaitFacts(facts -> facts.move().alone());
+
+            assertThatThrownBy(() -> next.write("INSERT INTO pay VALUES (2, NULL)"))
+                    .hasMessageContaining("known");
+            next.write("INSERT INTO pay VALUES (3, 1)");
+        }
+    }
+
     private void requireRules() {
         assertThatThrownBy(() -> next.write("INSERT INTO people VALUES (9, -1, 1)"))
                 .hasFieldOrPropertyWithValue("SQLState", "23503");

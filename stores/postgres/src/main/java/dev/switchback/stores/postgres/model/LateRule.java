@@ -20,6 +20,7 @@ public record LateRule(String table, String name, String definition, String stat
     private static final Pattern STATEMENT =
             Pattern.compile("(?m)^ALTER TABLE (%1$s) ADD CONSTRAINT (%1$s)(%2$s)".formatted(NAME, TO_ITS_END));
     private static final Pattern CHECK = Pattern.compile("(?s) CHECK (\\(.*\\))[^)]*");
+    private static final Pattern NOT_NULL = Pattern.compile("(?s) NOT NULL (%s) .*".formatted(NAME));
 
     public static List<LateRule> of(Transplant transplant) {
         return STATEMENT
@@ -40,6 +41,11 @@ public record LateRule(String table, String name, String definition, String stat
 
     /** Empty for a foreign key. */
     public Optional<String> condition() {
+        Matcher notNull = NOT_NULL.matcher(definition);
+        if (notNull.matches()) {
+            // IS NOT NULL would also judge a composite's fields.
+            return Optional.of("(num_nulls(" + notNull.group(1) + ") = 0)");
+        }
         Matcher check = CHECK.matcher(definition);
         return check.matches() ? Optional.of(check.group(1)) : Optional.empty();
     }
