@@ -20,7 +20,7 @@ M is an untrue manual, and N has no known fix. A bug with no row was found later
 | L7 | [The advised repair overwrote the only copy of a load](repair-takes-stale-side.md) | fixed |
 | L8 | [A move's removal dropped a function that another dataset used, or stuck on its type](rollback-drops-shared-objects.md) | fixed |
 | L8 | [A sequence that came into use during a move gave out its numbers twice](amended-sequence-repeats.md) | fixed |
-| L9 | [A routed write that cascaded into a moving dataset was acknowledged with one copy](cascade-into-moving-dataset-not-settled.md) | fixed for routed writes |
+| L9 | [A write that cascaded into a moving dataset was acknowledged with one copy](cascade-into-moving-dataset-not-settled.md) | fixed |
 | L9 | [Carrying a write to the other store deleted other rows, or never ended](landing-had-side-effects.md) | fixed |
 | L10 | [After a move's cutover, a transaction was kept in part, and a write was judged by a later one](transaction-settled-in-parts.md) | fixed |
 | L11 | [A detach while the old server was down left only a way on that lost writes](detach-while-old-server-down.md) | partly fixed |
@@ -49,7 +49,7 @@ M is an untrue manual, and N has no known fix. A bug with no row was found later
 | L17 | [A column that is added during a migration has one copy until amend](added-column-has-one-copy.md) | partly fixed |
 | L17 | [A write through the other layout replaced rows that were loaded past our triggers](load-replaced-by-other-layout.md) | partly fixed |
 | L17 | [An upgrade left the earlier functions, and their bugs, where a table had been altered](upgrade-waited-for-amend.md) | partly fixed |
-| L17 | [Renumbering a record's rows deleted or repointed another table's](renumbering-broke-references.md) | partly fixed |
+| L17 | [Renumbering a record's rows deleted or repointed another table's](renumbering-broke-references.md) | fixed |
 | L17 | [Suspected: an ETag used twice after a crash with `synchronous_commit = off`](etag-after-asynchronous-commit.md) | does not happen |
 | L17 | [The wrapper could miss a COMMIT in SQL text](wrapper-misses-commit-behind-backslash.md) | fixed |
 | L17 | [Under another lc_messages, a PANIC at commit could be taken for a refusal](panic-taken-for-refusal.md) | fixed |
@@ -74,7 +74,6 @@ M is an untrue manual, and N has no known fix. A bug with no row was found later
 | R7 | [A move's old tables answered stale reads while contract waited to drop them](old-store-stale-at-contract.md) | fixed for roles that read by a grant |
 | R8 | [The console acted on what it had not shown](console-acts-on-what-it-did-not-show.md) | fixed |
 | R8 | [The console said what was untrue](console-says-what-is-untrue.md) | fixed |
-| R9 | [A write whose document the index rejects is acknowledged, and searches do not find it](rejected-document-acknowledged.md) | open |
 | R9 | [An index raised alarms that needed an operator](index-false-alarms.md) | partly fixed |
 | R9 | [An index's aliases, and its old indexes, answered with the wrong documents](aliases-answered-from-the-wrong-documents.md) | fixed |
 | R9 | [Some faults of a search cluster could go unnoticed](search-cluster-faults-of-other-kinds.md) | partly fixed |
@@ -101,7 +100,7 @@ M is an untrue manual, and N has no known fix. A bug with no row was found later
 | H5 | [Controllers on empty folders retired every router](empty-controllers-retire-routers.md) | partly fixed |
 | H6 | [A restored old store was never readmitted if records of two links had swapped a unique value](swap-across-links-stopped-readmit.md) | fixed |
 | H6 | [A row on the wrong shard stopped a merge, and `status` blamed a lock](misplaced-row-stops-merge.md) | fixed |
-| H6 | [One byte that is not UTF-8 stopped a whole link](foreign-byte-stops-link.md) | fixed |
+| H6 | [One byte that is not UTF-8 stopped a whole link](foreign-byte-stops-link.md) | fixed but for keys |
 | H6 | [One locked row in the old store stopped every write of a link](locked-row-stopped-link.md) | fixed |
 | H6 | [Wrapped transactions filled a pooler's pool, and starved the courier that they waited for](shared-pool-starves-courier.md) | fixed |
 | H7 | [A copy that had filled the disk could not be rolled back](full-disk-bars-rollback.md) | fixed for migrations that this release starts |
@@ -126,65 +125,92 @@ M is an untrue manual, and N has no known fix. A bug with no row was found later
 | N5 | [Nothing said that a suspension's writes may have been lost](suspended-writes-lost-in-silence.md) | fixed |
 |  | [A CallableStatement failed for good after a handoff or an error](wrapper-forgets-out-parameters.md) | fixed |
 |  | [A body that broke off after `Upgrade: h2c` was passed on as whole](upgrade-cuts-a-body.md) | fixed |
+|  | [A connection that was reset held a node's event loop up](reset-connection-held-a-node-up.md) | fixed |
 |  | [A cutover brought back a search pipeline that had been replaced](replaced-search-pipeline-came-back.md) | fixed |
-|  | [A database that is put back in a later one's place is trusted](database-put-back-is-trusted.md) | open |
+|  | [A database that was put back in a later one's place was trusted](database-put-back-is-trusted.md) | fixed |
 |  | [A delete landed ahead of an earlier write, and its cascade took rows that the write had saved](landing-out-of-order.md) | fixed |
+|  | [A disk from before a column and its second default was never readmitted](changed-default-bars-readmit.md) | partly fixed |
 |  | [A disk that still had a dropped partition was never readmitted](dropped-partition-bars-readmit.md) | fixed |
 |  | [A document that shows an integer's width was stale after a widening](document-showed-an-integers-width.md) | fixed |
+|  | [A filter on the stable alias, or a block, kept a rollback from ending](aliases-barred-a-rollback.md) | fixed |
 |  | [A large wrapped statement committed, and was told that its outcome was unknown](wrapper-gives-up-on-a-backlog.md) | fixed |
 |  | [A leader with a slow disk kept the lead, and nothing committed](slow-leader-disk.md) | fixed |
 |  | [A listing could not get past a link's range, a large record or a long key](listings-that-could-not-go-on.md) | fixed |
 |  | [A mistake in a query, which OpenSearch answers with 500, was called an outage](mistaken-search-called-an-outage.md) | fixed |
 |  | [A move's contract crashed PostgreSQL 18](contract-crashes-postgresql-18.md) | fixed before any release had it |
-|  | [A pool below the wrapper set a loan up for another tenant](wrapper-borrows-on-another-thread.md) | partly fixed |
+|  | [A move's design went on naming a partition that had gone](design-names-a-lost-partition.md) | fixed |
+|  | [A move's start and end were defeated by short, ordinary transactions](steps-took-a-second-lock.md) | fixed |
+|  | [A pool below the wrapper set a loan up for another tenant](wrapper-borrows-on-another-thread.md) | fixed |
 |  | [A publication's row filter on a layout's table failed every update](publication-fails-updates.md) | partly fixed |
 |  | [A query's script ran on tombstones, and failed the search](script-runs-on-tombstones.md) | fixed |
 |  | [A readmit held every writer while it restamped](readmit-restamps-under-lock.md) | fixed |
 |  | [A removal kept an added column on some shards and dropped it on others](rollback-leaves-shards-unlike.md) | fixed |
 |  | [A repair overwrote a good value with its rounded copy](repair-takes-a-rounded-copy.md) | fixed |
-|  | [A replaced new store sorted otherwise, and verification passed a missing row](replaced-store-sorts-otherwise.md) | partly fixed |
+|  | [A replaced new store sorted otherwise, and verification passed a missing row](replaced-store-sorts-otherwise.md) | fixed |
+|  | [A restore of the controllers retired every router that had been redeployed](restore-retires-moved-router.md) | fixed |
 |  | [A restore of the controllers sent traffic back to a former primary](restore-forgets-readdress.md) | partly fixed |
 |  | [A root row that gives no record was reset by a PATCH, and ended a listing](root-row-that-gives-no-record.md) | fixed |
 |  | [A routed write's trigger went by a write that was then undone](trigger-trusts-undone-write.md) | partly fixed |
+|  | [A row in a default partition kept a move from taking a new partition](default-partition-bars-amendment.md) | partly fixed |
 |  | [A search that took OpenSearch over 7 s always got 503](slow-search-never-answered.md) | fixed |
+|  | [A second restore revived a revoked token, and ended a good one](second-restore-mixes-up-tokens.md) | fixed |
 |  | [A sequence that stayed in a move's old store could run into the new store's ids](rules-weaken-at-contract.md) | partly fixed |
 |  | [A server that logs errors' parameters had one large record stop a link](logged-parameters-stop-link.md) | fixed |
 |  | [A setting that was made with quotes did not follow a cutover](wrapper-misses-quoted-setting.md) | fixed |
 |  | [A shard that was restored after contract kept a half-copied table for good](restore-after-contract-left-half-a-table.md) | fixed |
+|  | [A slow search that a cutover overtook got 503](slow-search-failed-at-cutover.md) | fixed |
 |  | [A stable alias came back without its team's filter](stable-alias-returned-unfiltered.md) | fixed |
-|  | [A stale layout's aliases answer again when an agent takes over](alias-reopens-at-takeover.md) | open |
+|  | [A stale layout's aliases answered again when an agent took over](alias-reopens-at-takeover.md) | fixed |
 |  | [A step could make a transaction that was already waiting a deadlock's victim](step-makes-deadlock-victim.md) | partly fixed |
 |  | [A stopping router cut a service's request off](sigterm-cut-a-request-off.md) | fixed |
 |  | [A store that missed two amendments of an enum never caught up](enum-amended-twice.md) | fixed |
-|  | [A swap of unique values is undone while the old table has an added column](swap-refused-beside-an-added-column.md) | open |
+|  | [A suspended layout's aliases went on answering if it was red, or the disk was full](aliases-open-on-a-sick-cluster.md) | fixed |
+|  | [A swap of unique values was undone while the old table had an added column](swap-refused-beside-an-added-column.md) | fixed |
 |  | [A transaction from before the copy found a replaced table empty](old-snapshot-finds-table-empty.md) | fixed on the primary |
 |  | [A trigger that writes another record missed it after a reshard, or failed during a canary](trigger-reached-another-record.md) | partly fixed |
 |  | [A value that a function failed on, with an unlisted code, suspended an index](one-error-code-stopped-an-index.md) | fixed |
 |  | [A wrapped connection that lost its session went on with an earlier tenant](wrapper-restores-earlier-setting.md) | fixed |
-|  | [A wrapped reader that has a transaction id does not wait for the standby](reader-with-an-id-not-confirmed.md) | open |
+|  | [A wrapped reader that had a transaction id did not wait for the standby](reader-with-an-id-not-confirmed.md) | fixed |
 |  | [A wrapped statement lacked the holdability that had just been set](wrapper-holdability.md) | fixed |
 |  | [A write could not be undone, because a later one had taken its unique value](undoing-met-a-later-write.md) | fixed |
 |  | [A write that was undone got 200](undone-write-acknowledged.md) | fixed |
+|  | [A write whose document the index rejects is acknowledged like any other](rejected-document-acknowledged.md) | open |
 |  | [A write's reply was read before the deferred triggers had run](reply-came-before-deferred-triggers.md) | fixed |
+|  | [A writer's own setting hid a changed key from a move's old store](setting-hid-a-changed-key.md) | fixed |
 |  | [Adopting an index could erase an inner field](adoption-missed-an-inner-field.md) | fixed |
 |  | [After a move's cutover, new ids had no partition](ids-leave-partitions.md) | fixed |
 |  | [After a restore in one transaction, rollback --all dropped the rows of a side table](restored-side-table-not-kept.md) | fixed |
+|  | [After a restore, an agent with old orders sent a shard back to a former primary](stale-agent-undoes-failback.md) | fixed |
 |  | [After an agent's restart, `cutover` no longer called off a rollback that waited for a suspended layout](waiting-rollback-not-called-off.md) | fixed |
+|  | [An alias on a suspended layout that does not serve went on answering](trial-alias-answers-while-suspended.md) | fixed |
 |  | [An alias showed what it had hidden once its field's parent became `nested`](alias-filter-under-nested.md) | fixed |
-|  | [An alias that was added after a cutover did not follow the rollback](alias-lost-in-rollback.md) | partly fixed |
-|  | [An emptied old store is not filled if two records refer to each other](refill-stops-at-mutual-keys.md) | open |
-|  | [An old store that is restored across a swap of unique values stays closed](restore-across-a-swap.md) | open |
+|  | [An alias that was added after a cutover did not follow the rollback, and was deleted](alias-lost-in-rollback.md) | fixed |
+|  | [An earlier disk's partitions were told by their names alone](stale-disk-partitions-by-name.md) | partly fixed |
+|  | [An emptied old store was not filled if two records referred to each other](refill-stops-at-mutual-keys.md) | fixed |
+|  | [An old store on an earlier disk lost a rule and never got its successor](stale-disk-lacks-added-rule.md) | fixed |
+|  | [An old store that was restored across a swap of unique values stayed closed](restore-across-a-swap.md) | partly fixed |
 |  | [Columns added in different orders stopped a link for good](amend-columns-in-different-orders.md) | fixed |
 |  | [Contract's gate missed a nightly writer of the old layout, and a trigger that needs a table which goes](contract-gate-gaps.md) | partly fixed |
-|  | [DROP COLUMN ... CASCADE during a migration fails the table's writes, and `status` gave two dead ends](drop-column-cascade.md) | open |
+|  | [DROP COLUMN ... CASCADE during a migration failed the table's writes](drop-column-cascade.md) | fixed |
 |  | [During a move's contract, neither store enforced foreign keys between records or NOT VALID checks](contract-lets-rules-lapse.md) | fixed |
-|  | [ETags stand still when a record changes with no rewrite](versions-stand-still-without-rewrite.md) | open |
+|  | [ETags stood still when a record changed with no rewrite](versions-stand-still-without-rewrite.md) | partly fixed |
 |  | [Every wrapped commit needed the right to log a message](wrapper-needed-the-right-to-log.md) | fixed |
+|  | [Hiding tombstones undid a team's change of its alias](alias-change-overwritten.md) | partly fixed |
+|  | [No command led on if the old server was lost while contract waited](old-server-lost-during-contract.md) | fixed |
+|  | [On a full cluster, an alias that could not leave a layout kept it from being dropped](stranded-alias-barred-a-drop.md) | fixed |
+|  | [Some forms of an alias's filter hid the fields that it reads](alias-filter-forms-unread.md) | fixed |
+|  | [Some searches through a router met the witnesses](search-meets-witnesses.md) | partly fixed |
 |  | [Storing only a write's change broke four things](storing-only-the-change-broke-four-things.md) | fixed |
+|  | [The end of a move dropped the last copy of writes, if the surviving store had just been restored](move-end-drops-last-copy.md) | fixed |
 |  | [The lock of an index build was free for a moment](build-lock-free-for-a-moment.md) | fixed |
+|  | [The triggers that stand in for a move's keys and checks did other things than those](stand-ins-unlike-their-rules.md) | fixed |
+|  | [The wrapper refused `DEFERRABLE`, and lone writes on a read-only connection](wrapper-refused-what-the-driver-takes.md) | fixed |
+|  | [The wrapper took the end of a function's body for a commit](wrapper-refused-an-atomic-body.md) | fixed |
 |  | [Threads that shared a wrapped connection lost writes](wrapper-shared-by-threads.md) | fixed |
 |  | [Three more ways in which restored controllers lost an amendment](restore-forgets-more-amendments.md) | fixed |
 |  | [Three steps wait until an operator has removed a cause](steps-that-never-end.md) | open |
 |  | [With the driver's simple queries, any SET closed a wrapped connection](wrapper-simple-queries.md) | fixed |
+|  | [Wrapped SQL over a traced pool went on waiting for a store that hung and was detached](traced-pool-waited-for-hung-store.md) | partly fixed |
 |  | [`amend` took a renamed enum value for an added one](enum-label-used-again.md) | fixed |
 |  | [amend took the new store's own type or rule for the one that it was to carry](amend-takes-a-namesake.md) | fixed |
+|  | [rollback --all dropped the rows of a side table that one transaction had rewritten and altered](altered-side-table-not-kept.md) | fixed |

@@ -89,7 +89,8 @@ class AmendIT {
             // The load's history may have no version that a write did not make.
             await("the added fields have given every record a new version", () -> {
                 List<Version> now = versionOnEachShard();
-                return IntStream.range(0, Cluster.SHARDS).noneMatch(shard -> now.get(shard).equals(before.get(shard)));
+                return IntStream.range(0, Cluster.SHARDS)
+                        .noneMatch(shard -> now.get(shard).equals(before.get(shard)));
             });
             startLoad();
             start("--wait");

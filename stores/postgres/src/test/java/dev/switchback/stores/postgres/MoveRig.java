@@ -202,6 +202,15 @@ final class MoveRig implements AutoCloseable {
         return this;
     }
 
+    /** As the controllers note it: a link that is alone already takes no later epoch from a repeated order. */
+    private Epoch aloneAt() {
+        return new Epoch(reports.stream()
+                .flatMap(report -> report.facts().routes().stream())
+                .mapToLong(route -> route.epoch().value())
+                .min()
+                .orElseThrow());
+    }
+
     /** As an operator does who leaves the other store's tables. */
     MoveRig stopClearing() {
         leftovers = null;
@@ -211,7 +220,7 @@ final class MoveRig implements AutoCloseable {
     /** Returns before the new tables are dropped. */
     MoveRig commitRemoval() {
         detach();
-        leftovers = new Leftovers(move.store(), move.design(), added.id(), false, epoch);
+        leftovers = new Leftovers(move.store(), move.design(), added.id(), false, aloneAt());
         slicing = slicing.towards(null);
         stage = null;
         boots = null;
@@ -427,7 +436,7 @@ final class MoveRig implements AutoCloseable {
     /** Returns before the old tables are dropped. */
     MoveRig commitContract() {
         beginContract().awaitFacts(facts -> facts.move().alone());
-        leftovers = new Leftovers(store, move.design(), added.id(), true, epoch);
+        leftovers = new Leftovers(store, move.design(), added.id(), true, aloneAt());
         store = move.store();
         slicing = move.design().slicing();
         layout = added;
