@@ -28,3 +28,6 @@ Nor does the gate follow a statement in a string, a table after a comma, or a dr
 An independent tester (a model) found that a function with its own `search_path` barred contract for a namesake in another schema (`ddl-gate-mistakes-namesake-table`). That path now counts.
 
 `plan`'s search takes every word for a possible table. That suits a warning, but no flag skips a gate, and a column or a variable with a table's name would have barred contract.
+
+Going by a function's own search path let contract drop a table that a trigger needed, if that path had no spaces or named `$user` (`ddl-gate-misses-own-schema`, by a tester of fixes, a model).
+The path now clears a name only if it finds another table first. `ContractGateTest.aFunctionsOwnSearchPathMayBeSpelledWithoutSpaces` failed before that.

@@ -26,3 +26,6 @@ At first any field that was computed from such a variable counted. A tester's ch
 a fixed width. A field now counts by way of a variable only if it gets the value as it is, and a format only if the value is inside it (`whatIsOnlyComputedFromTheNumberDoesNotNarrowIt`).
 The same tester then had `nextval(...) % 4` cap it, also in a variable that is assigned again (`links-round-robin-caps-sequence`). A remainder now never counts.
 The fix's first tester (a model) saw `varchar(255)` refused as too narrow, and a sequence taken for its namesake in another schema. Only lengths up to 32 count now, and a name's schema does.
+
+Leaving out every statement with a remainder also hid `lpad(nextval(...)) || branch % 10`, whose numbers then repeated. A tester of fixes (a model) showed it (`links-check-digit-hides-cut-number`).
+Only a remainder of the sequence's value itself is now left out, and not under `lpad`. Two more cases of `aNumberOfFixedWidthNeedsASequenceThatKnowsIt` failed before that.

@@ -40,3 +40,6 @@ That let a trigger pass whose only field was in `NEW.state <> 'waiting'`, as a t
 
 A tester of `TriggerReach` got `coalesce(NEW.thread, NEW.id)` past it, and had a bare `CASE`, and rows picked by a subquery, refused (`links-reshard-trigger-misses-thread`,
 `links-reshard-refuses-own-record-trigger`). Every outcome of an expression must now be the row's own value. `TriggerReachTest` gained five bodies for these.
+
+Judging every outcome refused a variable that starts as 0 (`links-reshard-refuses-initialised-variable`, by a tester of fixes, a model), and took a `NULL` argument for the placement value.
+A blank beside a real value now counts for nothing, so a trigger that does mean record 0 there is missed. Both lists of `TriggerReachTest` have these cases, and both failed before.

@@ -92,6 +92,20 @@ class ContractGateTest {
     }
 
     @Test
+    void aFunctionsOwnSearchPathMayBeSpelledWithoutSpaces() throws SQLException {
+        try (Rig rig = new Rig(SCHEMA + """
+                SELECT set_config('search_path', 'audit,public', true);
+                CREATE FUNCTION stock() RETURNS integer LANGUAGE plpgsql SET search_path FROM CURRENT
+                AS $$ BEGIN RETURN (SELECT count(*) FROM items); END $$;
+                CREATE VIEW summary AS SELECT stock()""", TABLES).adopt().migrate(TO_GOODS)) {
+            assertThat(rig.mirror().contractBlockers())
+                    .singleElement()
+                    .asString()
+                    .contains("view summary");
+        }
+    }
+
+    @Test
     void aSequenceThatStaysNeverReachesTheIdsOfAMovesNewStore() throws SQLException {
         try (MoveRig rig = new MoveRig(SCHEMA, TABLES).start().fill().cutOver().contract()) {
             Database next = rig.next.getFirst();

@@ -24,7 +24,9 @@ class MovedBehaviourTest {
                 "ALTER TABLE things ALTER code SET DEFAULT 'A-' || lpad(nextval('counter')::text, 6, '0')",
                 "ALTER TABLE things ALTER code SET DEFAULT to_char(nextval('counter'), 'FM000000')",
                 "ALTER TABLE things ALTER code TYPE varchar(8), ALTER code SET DEFAULT 'A-' || nextval('counter')",
-                "NEW.code := right('000000' || nextval('public.counter'), 6)"
+                "NEW.code := right('000000' || nextval('public.counter'), 6)",
+                "NEW.code := lpad(nextval('counter')::text, 6, '0') || '-' || NEW.id % 10",
+                "NEW.code := lpad((nextval('counter') % 1000000)::text, 6, '0')"
             })
     void aNumberOfFixedWidthNeedsASequenceThatKnowsIt(String numbering) throws SQLException {
         try (PlanningRig rig = rig(numbering.startsWith("NEW") ? TRIGGER.formatted(numbering, "") : numbering)) {

@@ -16,6 +16,7 @@ class TriggerReachTest {
             CREATE TABLE things (id int PRIMARY KEY, boss int, total int);
             CREATE TABLE parts (id int PRIMARY KEY, thing_id int, donor int, price int);
             CREATE FUNCTION add_up(wanted int) RETURNS void LANGUAGE sql AS 'UPDATE things SET total = 0 WHERE id = wanted';
+            CREATE FUNCTION add(wanted int, amount int) RETURNS void LANGUAGE sql AS 'UPDATE things SET total = amount WHERE id = wanted';
             """;
 
     /** Every body begins by finding its own record. */
@@ -45,6 +46,8 @@ class TriggerReachTest {
                 UPDATE things SET total = 1 WHERE id = coalesce(NEW.donor, NEW.thing_id)
                 v := NEW.donor; IF v IS NULL THEN v := NEW.thing_id; END IF; UPDATE things SET total = 1 WHERE id = v
                 DELETE FROM parts WHERE id IN (SELECT id FROM parts WHERE price = NEW.price)
+                UPDATE things SET total = 1 WHERE id = 0
+                PERFORM add(NEW.donor, NULL)
                 PERFORM add_up(NEW.donor)""")).isEmpty();
     }
 
@@ -68,6 +71,9 @@ class TriggerReachTest {
                 INSERT INTO parts (id, thing_id) SELECT -id, thing_id FROM parts WHERE thing_id = NEW.thing_id
                 UPDATE things SET total = 1 WHERE id = CASE WHEN NEW.price = 0 THEN OLD.thing_id ELSE NEW.thing_id END AND total > 0
                 DELETE FROM parts WHERE id IN (SELECT id FROM parts WHERE thing_id = NEW.thing_id ORDER BY id OFFSET 5)
+                v := 0; v := NEW.thing_id; UPDATE things SET total = 1 WHERE id = v
+                UPDATE things SET total = 1 WHERE id = coalesce(NEW.thing_id, OLD.thing_id, 0)
+                PERFORM add(NEW.thing_id, NULL)
                 PERFORM add_up(NEW.thing_id)""")).isEmpty();
     }
 

@@ -40,6 +40,7 @@ final class TriggerReach {
         "when",
         ","
     };
+    private static final Set<String> BLANKS = Set.of("0", "''", "'{}'");
     private static final String[] BLOCK_STARTS = {"declare", "begin", "then", "else", "loop"};
 
     private final Collection<MappedTable> tables;
@@ -160,7 +161,8 @@ final class TriggerReach {
                                     .anyMatch(each -> leaves(new Call(
                                             each,
                                             part.at(open).inside().items().stream()
-                                                    .anyMatch(this::isOwn))))));
+                                                    .anyMatch(
+                                                            item -> !item.at(0).is("null") && isOwn(item)))))));
         }
 
         /** Tables that are tied only to each other are tied to nothing. */
@@ -260,7 +262,12 @@ final class TriggerReach {
                     .flatMap(Phrase::outcomes)
                     .filter(each -> !each.at(0).is("null"))
                     .toList();
-            return outcomes.stream().allMatch(outcome -> hasOwn(outcome, followed));
+            // Beside a real value, a blank one only stands in until that is known.
+            List<Phrase> real = outcomes.stream()
+                    .filter(each ->
+                            each.size() > 1 || !BLANKS.contains(each.at(0).text()))
+                    .toList();
+            return (real.isEmpty() ? outcomes : real).stream().allMatch(outcome -> hasOwn(outcome, followed));
         }
 
         private boolean hasOwn(Phrase expression, Set<String> followed) {

@@ -29,10 +29,11 @@ ORDER BY 1
 
 -- name: meant
 -- Those of these tables that one of the names means. A name without a schema means the table on the function's own search path, or else on ours.
+-- Any role may be that path's user.
 SELECT going FROM unnest(?::text[]) going JOIN pg_class c ON c.oid = to_regclass(going) JOIN pg_namespace n ON n.oid = c.relnamespace
 WHERE EXISTS (SELECT FROM unnest(?::text[]) name, parse_ident(name, false) parts, (SELECT ?::text) own(path)
-              WHERE parts = ARRAY[nspname, relname]::text[] OR parts = ARRAY[relname]::text[] AND CASE path WHEN '' THEN pg_table_is_visible(c.oid) ELSE c.oid = (
-                SELECT found.oid FROM string_to_table(path, ', ') WITH ORDINALITY listed(schema, place)
+              WHERE parts = ARRAY[nspname, relname]::text[] OR parts = ARRAY[relname]::text[] AND (coalesce(c.oid = (
+                SELECT found.oid FROM regexp_split_to_table(trim(path), '\s*,\s*') WITH ORDINALITY listed(schema, place)
                 JOIN pg_namespace s ON schema IN (quote_ident(s.nspname), s.nspname) JOIN pg_class found ON (found.relnamespace, found.relname) = (s.oid, c.relname)
-                ORDER BY place LIMIT 1) END)
+                ORDER BY place LIMIT 1), pg_table_is_visible(c.oid)) OR strpos(path, '$user') > 0 AND nspname IN (SELECT rolname FROM pg_roles)))
 ORDER BY 1

@@ -53,7 +53,8 @@ FROM (SELECT objid, refobjid, refobjsubid, true, NULL FROM pg_depend WHERE class
              steps = 0 OR regexp_replace(statement, '(?i)nextval\s*\([^()]*\)|\mnew\s*\.\s*("[^"]+"|\w+)|::\s*\w+|[-+]\s*\d+|\m(coalesce|select|into|strict)\M|[:=(),\s]', '', 'g') = '',
              statement
       FROM pg_trigger g JOIN pg_proc p ON p.oid = g.tgfoid AND NOT g.tgisinternal AND p.prosrc ~* 'nextval',
-           concat('%\s*\d+(?![\d$s])|\mmod\s*\(') folding,
+           -- The remainder of what goes in its gap, and of nothing else.
+           concat('\m%1$s[)\s]*(::\s*\w+[)\s]*)?%%\s*\d|\mmod\s*\([(\s]*%1$s') folding,
            LATERAL (
              WITH RECURSIVE written(part) AS (SELECT regexp_split_to_table(regexp_replace(p.prosrc, '--[^\n'']*\n', ' ', 'g'), '(?i);|\m(then|else|loop|begin|declare)\M')),
              variable(name, source) AS (
@@ -65,8 +66,9 @@ FROM (SELECT objid, refobjid, refobjsubid, true, NULL FROM pg_depend WHERE class
                UNION
                SELECT regexp_replace(statement, use, source, 'i'), steps + 1 FROM spelled, variable, concat('(?<![.''])\m', name, '\M') use
                WHERE steps < 3 AND statement ~* use AND statement !~* 'nextval'
-                 AND NOT EXISTS (SELECT FROM variable again WHERE again.name = variable.name AND again.source ~* folding))
-             SELECT statement, steps FROM spelled WHERE statement !~* folding) spelled,
+                 AND NOT EXISTS (SELECT FROM variable again WHERE again.name = variable.name AND again.source ~* format(folding, variable.name)))
+             SELECT statement, steps FROM spelled
+             WHERE statement !~* format(folding, 'nextval\s*\([^()]*\)') OR statement ~* '\m(lpad|rpad)\s*\(') spelled,
            regexp_match(statement, '(?i)\mnew\s*\.\s*("[^"]+"|[[:alpha:]_]\w*)\s*:?=|\minto\s+(?:strict\s+)?new\s*\.\s*("[^"]+"|[[:alpha:]_]\w*)') target,
            regexp_matches(statement, '(?i)\mnextval\s*\(\s*''(?:("[^"]+"|[[:alpha:]_]\w*)\.)?("[^"]+"|[[:alpha:]_]\w*)''', 'g') drawn,
            pg_attribute field, pg_class c
