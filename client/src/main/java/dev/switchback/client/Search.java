@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Search {
     // A store that the routes do not point to may be dead, and must not hold up the one that they do.
-    private static final Duration GLANCE = Duration.ofMillis(10);
+    static final Duration GLANCE = Duration.ofMillis(10);
     private static final Duration ROUTES_AGE_IN_A_MOVE = Duration.ofSeconds(1);
 
     private final Stores stores;

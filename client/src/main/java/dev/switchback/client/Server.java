@@ -58,7 +58,7 @@ final class Server {
         CompletableFuture<Session> session = new CompletableFuture<>();
         Watch watch = new Watch(Thread.currentThread()::interrupt, routes, inVain);
         try (watch) {
-            if (awaitPoolBehind()) {
+            if (awaitPoolBehind(routes.latest() == null)) {
                 borrow(source, session);
             } else {
                 session.completeExceptionally(SqlFailures.noStore("it has not taken a connection", null));
@@ -74,8 +74,10 @@ final class Server {
     /**
      * A pool tests its idle connections one by one, and no interrupt ends that if the server hangs. So another thread goes
      * first, unless a loan has just been made. False if this one should keep out.
+     *
+     * @param unsure whether there are no routes, so that this server may be one that is gone for good
      */
-    private boolean awaitPoolBehind() {
+    private boolean awaitPoolBehind(boolean unsure) {
         DataSource pool = System.nanoTime() - lentNanos < Watch.INTERVAL.toNanos()
                 ? null
                 : KnownSources.poolBehind(source).orElse(null);
@@ -86,6 +88,10 @@ final class Server {
             return false;
         }
         CompletableFuture<Session> trial = borrowInBackground(pool);
+        if (unsure && !Background.await(trial, Search.GLANCE)) {
+            abandon(trial);
+            return false;
+        }
         try {
             trial.get().close(() -> {});
         } catch (ExecutionException refused) {
