@@ -1,6 +1,6 @@
 # What the round of fixes cost
 
-"Before" is the third release, 06b7e546, and "after" is 029f6991. Later commits have not been measured. For each benchmark both ran three times, in turn and the release first, with no
+"Before" is the third release, 06b7e546, and "after" is 029f6991. For each benchmark both ran three times, in turn and the release first, with no
 run to warm up, on an AMD EPYC virtual machine of 32 cores that ran nothing else. Its host had other tenants. Every run is here, and each cell has its three in order.
 
 ## A split under load
@@ -75,6 +75,22 @@ microseconds say less than the ratios. Where the ranges overlap, three runs do n
 
 This is the cost of all the fixes together. It is smaller than the default run, so it does not compare with the figures in docs/benchmarks.md. Keys are drawn evenly and requests
 go one at a time. It does not measure a hot record, a rejected write, a batch, wrapped SQL, a bulk statement, an index, or a move that merges shards, and several fixes cost most there.
+
+### The later fixes
+
+The same command and method, from ca330954 to 4c5495ae. All six runs passed, on a quiet host. No request is dearer beyond the spread of its runs.
+
+| Request | Ratio at ca330954 | Ratio at 4c5495ae |
+|---|---|---|
+| `routed_write` | 3.04, 3.17, 3.15 | 3.15, 3.10, 2.99 |
+| `sql_write` | 2.23, 2.31, 2.23 | 2.21, 2.36, 2.10 |
+| `routed_read` | 2.37, 2.34, 2.39 | 2.36, 2.19, 2.27 |
+| `mirrored_write` | 6.45, 6.48, 6.62 | 6.76, 6.87, 6.23 |
+| `sql_mirrored_write` | 6.97, 7.27, 7.06 | 6.99, 6.74, 6.62 |
+| `cut_over_write` | 4.55, 6.18, 5.59 | 6.48, 6.42, 4.95 |
+| `cut_over_read` | 3.40, 3.55, 3.44 | 3.27, 3.49, 3.56 |
+| `moved_write` | 8.55, 8.60, 8.67 | 8.39, 8.55, 8.47 |
+| `cut_over_moved_write` | 11.45, 11.48, 11.83 | 11.66, 11.15, 10.95 |
 
 ### Earlier in the round
 

@@ -109,6 +109,7 @@ M is an untrue manual, and N has no known fix. A bug with no row was found later
 | H8 | [A NOT VALID check that old rows break stopped a plan](not-valid-check-stopped-a-plan.md) | fixed |
 | H8 | [Rows were stored in one fixed order, which valid records could break](rows-were-stored-in-one-fixed-order.md) | fixed |
 | H8 | [Two plain transactions deadlocked once their tables were adopted](adopted-tables-deadlock.md) | partly fixed |
+| H9 | [Requests stall for seconds on a busy machine](stalls-on-a-busy-machine.md) | open |
 | H9 | [`readdress` refused a server that `status` had just called unreachable](readdress-ahead-of-the-agents.md) | fixed |
 | H9 | [`readdress` was refused just after `status` had shown the server out of reach](readdress-refused-after-status.md) | fixed |
 | H10 | [A copy on many shards of one machine overloaded it](copy-on-many-shards-overloads.md) | partly fixed |
@@ -149,6 +150,7 @@ M is an untrue manual, and N has no known fix. A bug with no row was found later
 |  | [A replaced new store sorted otherwise, and verification passed a missing row](replaced-store-sorts-otherwise.md) | fixed |
 |  | [A restore of the controllers retired every router that had been redeployed](restore-retires-moved-router.md) | fixed |
 |  | [A restore of the controllers sent traffic back to a former primary](restore-forgets-readdress.md) | partly fixed |
+|  | [A restored old store stays closed if a rule was changed under its own name](restore-keeps-earlier-rule.md) | open |
 |  | [A root row that gives no record was reset by a PATCH, and ended a listing](root-row-that-gives-no-record.md) | fixed |
 |  | [A routed write's trigger went by a write that was then undone](trigger-trusts-undone-write.md) | partly fixed |
 |  | [A row in a default partition kept a move from taking a new partition](default-partition-bars-amendment.md) | partly fixed |
@@ -175,6 +177,7 @@ M is an untrue manual, and N has no known fix. A bug with no row was found later
 |  | [A write could not be undone, because a later one had taken its unique value](undoing-met-a-later-write.md) | fixed |
 |  | [A write that was undone got 200](undone-write-acknowledged.md) | fixed |
 |  | [A write whose document the index rejects is acknowledged like any other](rejected-document-acknowledged.md) | open |
+|  | [A write's reply lacks what a new table's trigger wrote to the root's row](reply-misses-roll-up.md) | open |
 |  | [A write's reply was read before the deferred triggers had run](reply-came-before-deferred-triggers.md) | fixed |
 |  | [A writer's own setting hid a changed key from a move's old store](setting-hid-a-changed-key.md) | fixed |
 |  | [Adopting an index could erase an inner field](adoption-missed-an-inner-field.md) | fixed |
@@ -198,6 +201,7 @@ M is an untrue manual, and N has no known fix. A bug with no row was found later
 |  | [Hiding tombstones undid a team's change of its alias](alias-change-overwritten.md) | partly fixed |
 |  | [No command led on if the old server was lost while contract waited](old-server-lost-during-contract.md) | fixed |
 |  | [On a full cluster, an alias that could not leave a layout kept it from being dropped](stranded-alias-barred-a-drop.md) | fixed |
+|  | [One controller of a new cluster never became ready](founding-never-ready.md) | open |
 |  | [Some forms of an alias's filter hid the fields that it reads](alias-filter-forms-unread.md) | fixed |
 |  | [Some searches through a router met the witnesses](search-meets-witnesses.md) | partly fixed |
 |  | [Storing only a write's change broke four things](storing-only-the-change-broke-four-things.md) | fixed |

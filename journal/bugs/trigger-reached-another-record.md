@@ -43,3 +43,4 @@ A tester of `TriggerReach` got `coalesce(NEW.thread, NEW.id)` past it, and had a
 
 Judging every outcome refused a variable that starts as 0 (`links-reshard-refuses-initialised-variable`, by a tester of fixes, a model), and took a `NULL` argument for the placement value.
 A blank beside a real value now counts for nothing, so a trigger that does mean record 0 there is missed. Both lists of `TriggerReachTest` have these cases, and both failed before.
+The second was also `links-null-argument-hides-other-record`. That tester found `plan` to accept `id = ANY (ARRAY[own, other])`, `id = (SELECT coalesce(boss, id) ...)` and `id IN (SELECT own) OR id = NEW.other`, which stay open.

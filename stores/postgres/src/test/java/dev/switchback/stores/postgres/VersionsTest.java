@@ -113,7 +113,7 @@ class VersionsTest {
                     INSERT INTO switchback_things.unfenced (parts, epoch, counter) VALUES ('{1}', 1, 0), ('{2}', 1, 0);
                     UPDATE %s SET name = 'by SQL' WHERE id = 2""".formatted(table));
 
-            assertThat(rig.readmit().get("1").version()).isEqualTo(untouched);
+            assertThat(rig.reconnect().readmit().get("1").version()).isEqualTo(untouched);
             assertThat(rig.get("2").version().epoch()).isGreaterThan(overwritten.epoch());
         }
     }
