@@ -32,3 +32,5 @@ It rests on the server's attaching a partition whose key uses another index than
 The first try kept the backup role from `pg_dump`, since we gave it no right to a partitioned table of ours. `BackupTest` caught that.
 
 Letting writes through unmirrored would acknowledge them in one layout. An agent that removed the migration by itself would drop tables that applications may be using. Following the drop needs a new plan.
+
+A tester of this fix (a model) showed the restored dump on a fleet: `ddl-cascade-gets-through-after-restore`, which still fails.

@@ -40,3 +40,5 @@ What is left:
 - During a migration a renamed label, an amended field or a detached partition changes no version. In a move both stores would have to take the epoch together.
 - A table that is made or renamed in the transaction that attaches it is taken for a new, empty partition, unless another has left since the last look. The same tester found that exception missing
   (`version-stands-still-after-partition-exchange`).
+
+A tester of this fix (a model) showed the exchange in two steps on a fleet: `version-stands-still-after-slow-exchange`, which still fails.
