@@ -34,3 +34,5 @@ The first try kept the backup role from `pg_dump`, since we gave it no right to 
 Letting writes through unmirrored would acknowledge them in one layout. An agent that removed the migration by itself would drop tables that applications may be using. Following the drop needs a new plan.
 
 A tester of this fix (a model) showed the restored dump on a fleet: `ddl-cascade-gets-through-after-restore`, which still fails.
+
+The table whose name the error shows first had spaces and a semicolon in it. The simulator's twin stores could not copy that, and neither might a user's script, so its name now needs no quotes.

@@ -77,7 +77,7 @@ class AlteredTablesTest {
     void aCascadeDropsNoColumnUntilTheMigrationHasEnded() throws SQLException {
         try (Rig rig = migrated(SPLIT)) {
             assertThatThrownBy(() -> rig.database.alter("ALTER TABLE staff DROP name CASCADE"))
-                    .hasMessageContaining("contract or rollback --all");
+                    .hasMessageContaining("wait_until_the_migration_ends");
             rig.database.write("UPDATE staff SET pay = pay");
             rig.database.alter("ALTER TABLE staff ADD extra text; ALTER TABLE staff DROP extra CASCADE");
             rig.database.alter("BEGIN; DROP TABLE staff CASCADE; ROLLBACK");
