@@ -25,3 +25,6 @@ Nothing in the product. The first draft held the copy at its hold point, which a
 
 ## Cost
 In the last of three runs the cases took 145 to 267 s each, on 20 cores of a machine whose load average was about 170. It was not timed on an idle one. The class starts first, so that the other scenarios run beside it.
+
+The case of the copy at first counted every request since its load began. It failed twice on a very busy machine, on requests that had ended 10 and 30 s before the first node was stopped.
+Those show [the earlier release's stalls](bugs/stalls-on-a-busy-machine.md), and nothing about an upgrade. It now counts each request that ends after the upgrade has begun.

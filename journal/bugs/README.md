@@ -109,6 +109,7 @@ M is an untrue manual, and N has no known fix. A bug with no row was found later
 | H8 | [A NOT VALID check that old rows break stopped a plan](not-valid-check-stopped-a-plan.md) | fixed |
 | H8 | [Rows were stored in one fixed order, which valid records could break](rows-were-stored-in-one-fixed-order.md) | fixed |
 | H8 | [Two plain transactions deadlocked once their tables were adopted](adopted-tables-deadlock.md) | partly fixed |
+| H9 | [A call that met the replacing of our functions made a rollback report a halt](replaced-function-halts-a-step.md) | fixed |
 | H9 | [Requests stall for seconds on a busy machine](stalls-on-a-busy-machine.md) | open |
 | H9 | [`readdress` refused a server that `status` had just called unreachable](readdress-ahead-of-the-agents.md) | fixed |
 | H9 | [`readdress` was refused just after `status` had shown the server out of reach](readdress-refused-after-status.md) | fixed |

@@ -4,11 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.switchback.fleet.Fleet;
 import dev.switchback.fleet.FleetProcess;
+import dev.switchback.lab.history.Exchange;
 import dev.switchback.lab.job.Operator;
 import dev.switchback.protocol.operator.MigrationStatus.Phase;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /** The steps of docs/upgrading.md, on a scenario whose cluster runs {@link LastRelease} and is under load. */
@@ -44,8 +46,16 @@ final class RollingUpgrade {
                 n -> QuillmarkScenario.insert(-100 + n % 100, QuillmarkScenario.history(n))
                         + " ON CONFLICT (id) DO UPDATE SET pay_history = excluded.pay_history"));
         int controllers = Scenario.CONTROLLERS.length;
+        long began = System.nanoTime();
+        Map<String, Long> earlierFailures = scenario.load.failures();
         nodes.subList(0, controllers).forEach(this::upgrade);
-        scenario.expectNoRequestFailed();
+        // What ended before was served by the earlier release alone, which is not under test.
+        assertThat(scenario.load.exchanges())
+                .filteredOn(exchange -> exchange.done() - began >= 0)
+                .isNotEmpty()
+                .filteredOn(Exchange::failed)
+                .isEmpty();
+        assertThat(scenario.load.failures()).as("searches too").isEqualTo(earlierFailures);
         nodes.subList(controllers, nodes.size()).forEach(this::upgrade);
         payroll.stop();
         assertThat(scenario.status().phase()).isEqualTo(Phase.BACKFILL);

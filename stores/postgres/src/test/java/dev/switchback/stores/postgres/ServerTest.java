@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.switchback.stores.api.StoreException;
+import dev.switchback.stores.postgres.jdbc.Errors;
 import dev.switchback.stores.postgres.jdbc.Server;
 import dev.switchback.stores.postgres.jdbc.Session;
 import dev.switchback.stores.postgres.jdbc.SessionSettings;
@@ -189,7 +190,11 @@ class ServerTest {
                 }
                 database.alter("DROP FUNCTION answer();" + FUNCTION);
                 holder.commit();
-                assertThatThrownBy(prepared::get).hasMessageContaining("cache lookup failed");
+                assertThatThrownBy(prepared::get)
+                        .hasMessageContaining("cache lookup failed")
+                        .cause()
+                        .isInstanceOfSatisfying(
+                                StoreException.class, e -> assertThat(e.code()).isEqualTo(Errors.CODE_REPLACED));
             }
 
             try (Session session = server.background()) {

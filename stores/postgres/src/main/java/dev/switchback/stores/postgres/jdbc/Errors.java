@@ -102,6 +102,10 @@ public final class Errors {
         if (!SYSTEM_CLASSES.contains(state.substring(0, 2))) {
             return rejection(state, server);
         }
+        // The call was prepared while our functions were replaced. Its session is dropped, and the next one works.
+        if (state.equals("XX000") && message.startsWith("cache lookup failed")) {
+            return new StoreException(Kind.NOT_READY, CODE_REPLACED, message, error);
+        }
         return switch (state) {
             case "55P03", "40001", "40P01" -> new StoreException(Kind.CONTENDED, "contended", message, error);
             case SqlTicket.WRONG_SHARD ->
