@@ -23,7 +23,8 @@ The fix for rewrites had a fault of its own. A migration's first step called the
 ## Test
 `RecordFormsTest`. Its ten changes failed before, and five that show in no record must leave the versions. Four more go on serving with no controller, and beside an open writer. `Rig.follow` now readmits a shard whose new functions ask for it.
 
-`AmendIT.definitionsOutlastVerifyAFreshCopyAndContract` added columns just before its checked load, whose checker then rightly saw versions that no write had made. It now waits for the new versions first.
+`AmendIT.definitionsOutlastVerifyAFreshCopyAndContract` added columns just before its checked load, whose checker then rightly saw versions that no write had made. Waiting for the new versions was not enough:
+the shards got different epochs, and a move's start raises each to the highest, which changes the others' ETags once more. The test now adds its columns before the adoption.
 
 ## Cost
 After such a statement all of the shard's ETags change, and routed requests and wrapped SQL wait for one readmit. That includes `ADD COLUMN`, and dropping a further table's old partition.

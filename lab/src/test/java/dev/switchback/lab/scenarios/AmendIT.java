@@ -3,7 +3,6 @@ package dev.switchback.lab.scenarios;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.switchback.lab.history.Snapshot.Layouts;
-import dev.switchback.protocol.Version;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Nested;
@@ -80,18 +79,19 @@ class AmendIT {
         void definitionsOutlastVerifyAFreshCopyAndContract() {
             String stamping =
                     "CREATE OR REPLACE FUNCTION stamp() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN NEW.added_stamp := %d; RETURN NEW; END';";
-            List<Version> before = versionOnEachShard();
+            // A field that is added to an adopted table gives its records versions that no write has made.
+            operator.run("release", DATASET);
             cluster.shards()
                     .execute(
                             "CREATE TYPE mood AS ENUM ('calm'); ALTER TABLE employees ADD added_mood mood, ADD added_stamp integer;"
                                     + stamping.formatted(1)
                                     + "CREATE TRIGGER stamp BEFORE INSERT ON employees FOR EACH ROW EXECUTE FUNCTION stamp(); GRANT SELECT ON employees TO PUBLIC");
-            // The load's history may have no version that a write did not make.
-            await("the added fields have given every record a new version", () -> {
-                List<Version> now = versionOnEachShard();
-                return IntStream.range(0, Cluster.SHARDS)
-                        .noneMatch(shard -> now.get(shard).equals(before.get(shard)));
-            });
+            adopt();
+            await(
+                    "both routers serve it again",
+                    () -> IntStream.range(0, 2)
+                            .allMatch(router ->
+                                    cluster.router(router, DATASET).get(1).status() == 200));
             startLoad();
             start("--wait");
             // On one shard only.
@@ -115,12 +115,6 @@ class AmendIT {
                                             + ANN))
                     .containsExactly("sad 2 f");
             expectPromisesKept(Layouts.NEW);
-        }
-
-        private List<Version> versionOnEachShard() {
-            return IntStream.rangeClosed(1, Cluster.SHARDS)
-                    .mapToObj(id -> records.get(id).expect(200).version())
-                    .toList();
         }
 
         @Test

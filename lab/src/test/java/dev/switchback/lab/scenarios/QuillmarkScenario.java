@@ -44,9 +44,13 @@ abstract class QuillmarkScenario extends Scenario {
     final void adoptEmployees() {
         QuillmarkTables.load(cluster.shards(), EMPLOYEES);
         schemasAsFound = cluster.schemas();
-        operator.run("adopt", cluster.file("dataset.yaml", Resources.example("quillmark/dataset.yaml")));
+        adopt();
         records = cluster.router(0, DATASET);
         sql = session(0);
+    }
+
+    final void adopt() {
+        operator.run("adopt", cluster.file("dataset.yaml", Resources.example("quillmark/dataset.yaml")));
     }
 
     String plan() {
