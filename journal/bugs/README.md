@@ -176,6 +176,7 @@ M is an untrue manual, and N has no known fix. A bug with no row was found later
 |  | [A wrapped reader that had a transaction id did not wait for the standby](reader-with-an-id-not-confirmed.md) | fixed |
 |  | [A wrapped statement lacked the holdability that had just been set](wrapper-holdability.md) | fixed |
 |  | [A write could not be undone, because a later one had taken its unique value](undoing-met-a-later-write.md) | fixed |
+|  | [A write that got 503 was in the tables afterwards](refused-write-was-stored.md) | open |
 |  | [A write that was undone got 200](undone-write-acknowledged.md) | fixed |
 |  | [A write whose document the index rejects is acknowledged like any other](rejected-document-acknowledged.md) | open |
 |  | [A write's reply lacks what a new table's trigger wrote to the root's row](reply-misses-roll-up.md) | open |
