@@ -39,7 +39,5 @@ A shard cannot give itself the epoch: a second change within one epoch would lea
 What is left:
 - Until the agent asks, the earlier tags still match. That is about a second, or as long as the controllers are down or a writer stays open.
 - During a migration a renamed label, an amended field or a detached partition changes no version. In a move both stores would have to take the epoch together.
-- A table that is made or renamed in the transaction that attaches it is taken for a new, empty partition, unless another has left since the last look. The same tester found that exception missing
-  (`version-stands-still-after-partition-exchange`).
 
-A tester of this fix (a model) showed the exchange in two steps on a fleet: `version-stands-still-after-slow-exchange`, which still fails.
+A table that was made or renamed in the transaction that attached it was [taken for a new, empty partition](loaded-partition-taken-for-new.md).

@@ -78,19 +78,38 @@ class RecordFormsTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "DROP TABLE every_day; ALTER TABLE loaded RENAME TO every_day",
+                "DROP TABLE every_day | ALTER TABLE loaded RENAME TO every_day",
+                "DROP TABLE every_day | CREATE TABLE every_day (LIKE days); INSERT INTO every_day TABLE loaded"
+            })
+    void aRootsPartitionThatIsExchangedGivesNewVersions(String transactions) throws SQLException {
+        try (Rig rig = days()) {
+            Version before = rig.get("1").version();
+
+            for (String transaction :
+                    (transactions + "; ALTER TABLE days ATTACH PARTITION every_day DEFAULT").split("[|]", -1)) {
+                rig.database.alter(transaction);
+                follow(rig, Rig.PATIENT);
+            }
+
+            assertThat(rig.lookUnder(rig.orders()).admitted()).isFalse();
+            assertThat(rig.readmit().get("1").version()).isGreaterThan(before);
+        }
+    }
+
     @Test
-    void aRootsPartitionThatIsExchangedGivesNewVersions() throws SQLException {
-        try (Rig rig = new Rig("""
-                CREATE TABLE days (id integer PRIMARY KEY, n integer) PARTITION BY RANGE (id);
-                CREATE TABLE every_day PARTITION OF days DEFAULT; INSERT INTO days VALUES (1, 1);
-                CREATE TABLE loaded (LIKE days); INSERT INTO loaded VALUES (1, 2)""", Json.MAPPER.readTree("{\"days\": [\"id\"]}")).adopt()) {
+    void aPartitionThatIsMadeAsOneLeavesThemThoughItHasRows() throws SQLException {
+        try (Rig rig = days()) {
             Version before = rig.get("1").version();
 
             rig.database.alter(
-                    "DROP TABLE every_day; ALTER TABLE loaded RENAME TO every_day; ALTER TABLE days ATTACH PARTITION every_day DEFAULT");
+                    "CREATE TABLE late_days PARTITION OF days FOR VALUES FROM (10) TO (20); INSERT INTO days DEFAULT VALUES");
             follow(rig, Rig.PATIENT);
 
-            assertThat(rig.readmit().get("1").version()).isGreaterThan(before);
+            assertThat(rig.get("1").version()).isEqualTo(before);
         }
     }
 
@@ -109,6 +128,13 @@ class RecordFormsTest {
                 assertThat(rig.get("1").version()).as(statement).isEqualTo(before);
             }
         }
+    }
+
+    private static Rig days() throws SQLException {
+        return new Rig("""
+                CREATE TABLE days (id integer PRIMARY KEY DEFAULT 10, n integer DEFAULT 0) PARTITION BY RANGE (id);
+                CREATE TABLE every_day PARTITION OF days DEFAULT; INSERT INTO days VALUES (1, 1);
+                CREATE TABLE loaded (LIKE days); INSERT INTO loaded VALUES (1, 2)""", Json.MAPPER.readTree("{\"days\": [\"id\"]}")).adopt();
     }
 
     private static Rig typedOrders() throws SQLException {

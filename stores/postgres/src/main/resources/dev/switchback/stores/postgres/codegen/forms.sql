@@ -38,10 +38,10 @@ CREATE VIEW ${code}.altered_forms AS
     -- The root's records have gone with it, and need no version.
     WHEN now.form IS NULL THEN was.form[1]::oid IS DISTINCT FROM to_regclass(${rootName})::oid
     WHEN was.form IS NOT NULL THEN true
-    -- A partition that was made as one has had our row trigger from its first moment. One that is renamed into another's place looks the same.
-    WHEN (SELECT t.xmin::text FROM pg_class c JOIN pg_type t ON t.oid = c.reltype WHERE c.oid = id) = now.form[2]
-      AND NOT EXISTS (SELECT FROM ${state}.forms f WHERE f.kind = 'partition' AND f.form[1] = now.form[1] AND f.id NOT IN (SELECT tree.id FROM tree WHERE tree.id IS NOT NULL))
-      THEN false
+    -- A partition that was made as one has had our row trigger from its first moment. Its columns were written just before it joined,
+    -- whereas ATTACH writes them all again in the very command that joins it.
+    WHEN EXISTS (SELECT FROM pg_inherits i JOIN pg_attribute a ON attrelid = inhrelid AND attnum > 0 AND NOT attisdropped
+                 WHERE inhrelid = id AND a.xmin = i.xmin AND a.cmin::text::bigint < i.cmin::text::bigint) THEN false
     WHEN EXISTS (SELECT FROM ${state}.forms f WHERE (f.kind, f.id, f.home) = ('table', now.form[1]::oid, ${formsHome}))
       THEN pg_relation_filenode(id) IS NULL OR pg_relation_size(id) > 0 END) IS TRUE AS changes_records
   FROM (SELECT * FROM now WHERE form <> '{}') now FULL JOIN (SELECT * FROM ${state}.forms WHERE id <> 0) was USING (kind, id)
