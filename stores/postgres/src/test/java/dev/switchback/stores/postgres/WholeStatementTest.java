@@ -6,8 +6,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.switchback.protocol.Json;
 import dev.switchback.protocol.data.Operation;
 import dev.switchback.protocol.data.Operation.Kind;
+import dev.switchback.protocol.data.RecordResult;
 import dev.switchback.stores.api.StoreException;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.List;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterEach;
@@ -53,7 +55,7 @@ class WholeStatementTest {
     @Test
     void andSoIsARoutedWrite() throws SQLException {
         cutOver("json-to-table").alter(OPEN_A_MONTH);
-        Operation raise = rig.operation(Kind.PATCH, List.of("1"), "{\"pay\": " + RAISE + "}");
+        Operation raise = raise("1");
         Operation rename = rig.operation(Kind.PATCH, List.of("2"), "{\"name\": \"other\"}");
         for (ThrowingCallable write :
                 List.<ThrowingCallable>of(() -> rig.group(raise), () -> rig.batch(rename, raise))) {
@@ -76,6 +78,39 @@ class WholeStatementTest {
         cutOver("json-to-table").alter(OPEN_A_MONTH);
         rig.database.write("INSERT INTO slips VALUES (1, '03', 3)");
         assertMonths(1, "01 02 03 12");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", "INITIALLY DEFERRED"})
+    void aReplyShowsWhatANewTablesTriggerWrote(String mode) throws SQLException {
+        cutOver("json-to-table").alter("""
+                CREATE FUNCTION total() RETURNS trigger LANGUAGE plpgsql AS $$
+                BEGIN
+                  UPDATE staff SET name = 'paid ' || (SELECT sum(gross) FROM slips WHERE staff_id = id) WHERE id = NEW.staff_id;
+                  RETURN NULL;
+                END $$;
+                CREATE CONSTRAINT TRIGGER total AFTER INSERT OR UPDATE ON slips %s FOR EACH ROW EXECUTE FUNCTION total()""".formatted(mode));
+        List<RecordResult> replies = new ArrayList<>(List.of(rig.patch("1", "{\"pay\": " + RAISE + "}")));
+        rig.group(raise("2"), raise("3")).forEach(reply -> replies.addAll(Rig.served(reply)));
+        replies.addAll(Rig.served(rig.batch(raise("4"), raise("5"))));
+        for (int id = 1; id <= 5; id++) {
+            RecordResult stored = rig.get(String.valueOf(id));
+            assertThat(replies.get(id - 1).record()).contains("paid 77").isEqualTo(stored.record());
+            assertThat(replies.get(id - 1).version()).isEqualTo(stored.version());
+        }
+    }
+
+    @Test
+    void aRoutedWriteWhoseRecordANewTablesTriggerDeletesIsRefused() throws SQLException {
+        cutOver("json-to-table").alter("""
+                CREATE FUNCTION dismiss() RETURNS trigger LANGUAGE plpgsql AS $$
+                BEGIN
+                  DELETE FROM staff WHERE id = OLD.staff_id;
+                  RETURN NULL;
+                END $$;
+                CREATE TRIGGER dismiss AFTER DELETE ON slips FOR EACH ROW EXECUTE FUNCTION dismiss()""");
+        assertThatThrownBy(() -> rig.patch("1", "{\"pay\": []}")).hasMessageContaining("cancelled the write");
+        assertMonths(1, "01 02");
     }
 
     @Test
@@ -171,6 +206,10 @@ class WholeStatementTest {
         retypeLists().cutOver().database.alter("GRANT USAGE ON SCHEMA switchbacknew_things TO application");
         assertRefused(
                 "UPDATE lists SET n = -1 WHERE id = 1; UPDATE switchbacknew_things.lists SET place = 0 WHERE id = 1");
+    }
+
+    private Operation raise(String id) {
+        return rig.operation(Kind.PATCH, List.of(id), "{\"pay\": " + RAISE + "}");
     }
 
     private Rig retypeLists() throws SQLException {

@@ -34,6 +34,7 @@ record OneRecordCode(Blueprint blueprint, RecordForm form) {
                                 blueprint.old().adopted()
                                         ? "${code}.store_old_one(k, _given)"
                                         : "${code}.store_requests(ARRAY[k], ARRAY[_given])"))
+                .with("fireDeferred", shared.render(TEMPLATES + "fire_deferred"))
                 .with("marker", ReplyLimit.MARKER)
                 .with("decide", shared.render(TEMPLATES + "decide"));
         return pins.functions() + "\n" + scope.with("shown", form.shown(false)).render("index/feed_writes#hand_over")
@@ -57,6 +58,7 @@ record OneRecordCode(Blueprint blueprint, RecordForm form) {
                                         ? scope.with("rowsAreRecords", MoveCode.rowsAreRecords(blueprint))
                                                 .render("move/move_own#after_write")
                                         : splitting ? scope.render(TEMPLATES + "after_write_in_split") : "")
+                        .with("afterMirror", new PendingCode(blueprint).afterMirror(scope, TEMPLATES + "after_mirror"))
                         .with("isUnsettled", moving ? scope.render(TEMPLATES + "is_unsettled_in_move") : "false")
                         .with(
                                 "loadAuthority",

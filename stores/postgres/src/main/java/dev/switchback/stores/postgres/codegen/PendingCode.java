@@ -29,6 +29,13 @@ record PendingCode(Blueprint blueprint) {
                 .with("mirrorNoted", mirrorNoted(false));
     }
 
+    /** The statements of {@code template}, by which a routed write reads its records again once they are mirrored. */
+    String afterMirror(Scope scope, String template) {
+        return blueprint.migration() == null
+                ? ""
+                : scope.with("isPlain", new Effects(blueprint).isPlain()).render(template);
+    }
+
     /** A statement that mirrors what has been noted, unless more is under way. */
     String mirrorNoted(boolean mayPostpone) {
         return render(blueprint.scope().with("mayPostpone", mayPostpone), "mirror_noted");

@@ -43,6 +43,9 @@ record RoutedCode(Blueprint blueprint, LayoutCode layouts) {
                                         : migration == null
                                                 ? ""
                                                 : scope.fill("_ignored := ${code}.mirror_forward(_keys, _records);"))
+                        .with(
+                                "afterMirror",
+                                new PendingCode(blueprint).afterMirror(scope, "codegen/routed#after_mirror"))
                         .with("beforeWrite", moving ? scope.render("move/move_outbox#before_write") : "")
                         .with("isOfLink", moving ? scope.fill("${linkOfK} = _link") : "true")
                         .with("afterRead", moving ? scope.render("move/move_outbox#after_read") : "")

@@ -105,7 +105,7 @@ ${insertOrDeleteRow}
       _ignored := ${storeRequest};
     END IF;
     IF _stored IS NOT TRUE THEN
-      PERFORM ${code}.fire_deferred(names) FROM (SELECT ${deferredTriggers} AS names OFFSET 0) found WHERE names IS NOT NULL;
+      ${fireDeferred}
     END IF;
 ${endRequest}
     IF _stored IS NOT TRUE THEN
@@ -120,6 +120,7 @@ ${endRequest}
   END IF;
 ${afterWrite}
 ${mirrorNoted}
+${afterMirror}
 ${requireNoLoadSince}
 
   _answer.record := to_json(_after);
@@ -173,6 +174,18 @@ EXISTS (SELECT FROM ${move}.outbox t WHERE t.link = ${linkOfK} AND ${versionMatc
 
 -- name: after_write_in_split
   _ignored := ${code}.mirror_one(k, _after);
+
+-- name: fire_deferred
+PERFORM ${code}.fire_deferred(names) FROM (SELECT ${deferredTriggers} AS names OFFSET 0) found WHERE names IS NOT NULL;
+
+-- name: after_mirror
+  -- As in routed.sql.
+  IF NOT (${isPlain}) THEN
+    ${fireDeferred}
+    ${pinAgain}
+    _after := (${code}.load_mirrored(ARRAY[k], ARRAY[_after]))[1];
+    SELECT epoch, counter INTO _answer.epoch, _answer.counter FROM ${state}.versions t WHERE ${versionMatches};
+  END IF;
 
 -- name: decide
     _answer := ${code}.decide(_answer, k, _kind, _if_match, _if_none_match);

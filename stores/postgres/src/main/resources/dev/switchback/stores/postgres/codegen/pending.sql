@@ -181,6 +181,19 @@ EXCEPTION WHEN ${dataErrors} THEN
   RETURN NULL;
 END $switchback$;
 
+-- A routed write's records as the new tables' triggers have left them. No reply could tell of one that they have deleted or brought back.
+CREATE FUNCTION ${code}.load_mirrored(_keys ${code}.key[], _written ${code}.record[]) RETURNS ${code}.record[] LANGUAGE plpgsql AS $switchback$
+DECLARE
+  _records ${code}.record[] := ${code}.load_old(_keys);
+BEGIN
+  FOR _i IN 1 .. cardinality(_keys) LOOP
+    IF ((_written[_i]).${firstKeyField} IS NULL) <> ((_records[_i]).${firstKeyField} IS NULL) THEN
+      PERFORM ${code}.refuse_cancelled();
+    END IF;
+  END LOOP;
+  RETURN _records;
+END $switchback$;
+
 CREATE FUNCTION ${code}.deferrable_rules(_tables regclass[]) RETURNS text LANGUAGE plpgsql AS $switchback$
 BEGIN
   RETURN (SELECT string_agg(DISTINCT format('%s.%I', connamespace::regnamespace, conname), ', ')

@@ -125,6 +125,7 @@ ${endRequest}
     _ignored := ${code}.require_kept(_keys, _given, _records);
     ${mirrorForward}
 ${mirrorNoted}
+${afterMirror}
 
     -- The version is read again because a user's trigger that writes the record raises it too.
     _applied := ARRAY(
@@ -238,6 +239,15 @@ ${beforeList}
     _ignored := ${code}.tell_listed((${code}.keys_of(_after))[1], CASE WHEN _listed > 0 THEN _key END);
   END IF;
 END $switchback$;
+
+-- name: after_mirror
+    -- Mirroring may have set off triggers on the new tables, and the reply must show what they write.
+    IF NOT (${isPlain}) THEN
+      IF _deferred IS NOT NULL AND NOT _atomic THEN
+        _ignored := ${code}.fire_deferred(_deferred);
+      END IF;
+      _records := ${code}.load_mirrored(_keys, _records);
+    END IF;
 
 -- name: write_is_stale
 ${writersEpoch} IS DISTINCT FROM ${fence}
