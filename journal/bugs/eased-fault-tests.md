@@ -52,7 +52,7 @@ Each entry of the tester's list has a line here. "Sound" is a judgement from tha
 |---|---|---|
 | 1dd820bb, fb66d296, cf93a6a5, ca439352, aafacdeb | Outages judged late, `StoreOutageIT` off the default, suspensions that excused too much, random faults crowded out. | **Put back** before the list was made. |
 | 1ebe3104, 1dd820bb | Four search scenarios forbid a suspension. | **Sound** for `SearchOutageIT` and one case each of `SearchSwitchIT` and `SearchLifecycleIT`: they assert what `wait` does. `SearchSuspensionIT` has the default under the same outage of a copy, and a rollback onto a blocked layout. **Not done** for the default: an outage during the window, wrapped SQL during one, and `SearchRaceIT`'s races. Only torture meets those. |
-| None | Seed 9761 stalled in one of two runs. | [Its cause](silent-agent-keeps-locks.md) is fixed. Run again once, it did not stall, but [showed another fault](refused-write-was-stored.md). |
+| None | Seed 9761 stalled in one of two runs. | [Its cause](silent-agent-keeps-locks.md) is fixed. Run again once, it did not stall, but [showed a fault of the checker](refused-write-was-stored.md). |
 | 4cd99315 | Two search scenarios passed in the next run. | **Not done.** |
 | b44d7cbc | The fleet's independent check tries `schema_changed` only while agents run, and the check of the promises prints known limits as `EXCUSED`. | **Not done.** |
 

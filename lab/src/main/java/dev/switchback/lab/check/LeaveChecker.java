@@ -107,7 +107,11 @@ public final class LeaveChecker {
         long[] contents = new long[byTicket.keySet().stream().reduce(0, Math::max) + 1];
         byTicket(reading.rows(), "the tables at '" + reading.step() + "'")
                 .forEach((ticket, row) -> contents[ticket] = row.content());
-        return new Snapshot(reading.step(), 0, 1, reading.settled(), reading.from(), reading.to(), contents, List.of());
+        var snapshot = new Snapshot(
+                reading.step(), 0, 1, reading.settled(), reading.from(), reading.to(), contents, List.of());
+        return reading.owedUntil().isPresent()
+                ? snapshot.ofNewStore(reading.owedUntil().getAsLong())
+                : snapshot;
     }
 
     /** Each row must be a request that was made, be there once, and have an id that no other request ever had. */

@@ -58,7 +58,8 @@ final class Register {
                 if (snapshot.settled()) {
                     glimpses.add(stored);
                 } else {
-                    Unsettled.check(key, stored, states, doubts).ifPresent(violations::add);
+                    Unsettled.check(key, stored, states, doubts, awaitingUndo(snapshot))
+                            .ifPresent(violations::add);
                 }
             }
             exchanges.stream()
@@ -69,6 +70,14 @@ final class Register {
         }
         violations.addAll(doubts.unmet());
         return violations;
+    }
+
+    /** A write that meets a lock in the old store is in the new one until it is undone, and only then gets its 503. */
+    private List<Exchange> awaitingUndo(Snapshot snapshot) {
+        return exchanges.stream()
+                .filter(write -> snapshot.undoable() && write.isWrite() && write.status() == 503)
+                .filter(write -> write.sent() <= snapshot.to() && write.done() >= snapshot.from())
+                .toList();
     }
 
     private List<State> statesSeen(long firstContent) {

@@ -100,7 +100,7 @@ public final class LeaveLoad extends Traffic {
     public void checkpoint(Layouts store, LongSupplier owedUntil) {
         List<LeaveReading> read = LeaveTables.read(fleet, store, timeline.current(), false);
         long moment = owedUntil.getAsLong();
-        read.forEach(reading -> readings.add(reading.owedUntil(moment)));
+        read.forEach(reading -> readings.add(reading.ofNewStore(moment)));
     }
 
     @Override

@@ -156,7 +156,7 @@ public final class Load extends Traffic {
     public void checkpoint(Layouts store, LongSupplier owedUntil) {
         List<Snapshot> read = stores.read(store, timeline.current());
         long moment = owedUntil.getAsLong();
-        read.forEach(snapshot -> snapshots.add(snapshot.owedUntil(moment)));
+        read.forEach(snapshot -> snapshots.add(snapshot.ofNewStore(moment)));
     }
 
     @Override

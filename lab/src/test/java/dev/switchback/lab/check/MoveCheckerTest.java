@@ -86,10 +86,31 @@ class MoveCheckerTest {
     }
 
     @Test
-    void aWriteThatWasNotAppliedShowsInNoStore() {
+    void aWriteThatWasNotAppliedNeverShowsInTheOldStore() {
         story.put(2, 10, 50).answered(503);
         story.storedUnderLoad(20, content(2));
         assertThat(story.broken()).containsExactly(P1);
+    }
+
+    @Test
+    void theNewStoreMayHoldAWriteUntilItIsUndoneAndRefused() {
+        story.put(2, 10, 50).answered(503);
+        story.storedInNewStore(20, content(2));
+        assertThat(story.broken()).isEmpty();
+
+        story.storedInNewStore(5, content(2));
+        story.storedInNewStore(51, content(2));
+        story.storedInNewStore(20, content(3));
+        story.storedInNewStore(20, Content.ABSENT);
+        assertThat(story.broken()).containsExactly(P1, P1, P1, P1);
+    }
+
+    @Test
+    void aWriteThatWasNotAppliedIsNeverRead() {
+        story.put(2, 10, 50).answered(503);
+        story.storedInNewStore(20, content(2));
+        story.read(2, 1, 20, 30);
+        assertThat(story.broken()).containsOnly(P1);
     }
 
     @Test
