@@ -177,7 +177,12 @@ final class LogicalConnection extends Facade {
                     firstSchema = null;
                 }
                 settings.expect(effects);
+                TransactionNotes notes =
+                        effects.has(Effects.Kind.RESETS_ALL) ? TransactionNotes.on(current.connection()) : null;
                 result = execution.run(current);
+                if (notes != null) {
+                    notes.putBack(current.connection());
+                }
             } catch (SQLException failed) {
                 if (!alone) {
                     throw running.explain(failed);

@@ -91,6 +91,22 @@ class PooledSessionsTest extends SqlFixture {
     }
 
     @Test
+    void resetAllSparesWhatTheStoreHasNotedOfTheTransaction() throws SQLException {
+        try (Connection connection = wrapped.getConnection()) {
+            connection.setAutoCommit(false);
+            update(connection, "SET app.tenant = 'acme'; SET LOCAL switchback.reached = 'other'");
+            update(connection, "SET LOCAL switchback.kept = 'switchback.link'; SET LOCAL switchback.link = 3");
+
+            update(connection, "RESET ALL; SET LOCAL app.user_name = 'ann'");
+            update(connection, "RESET ALL");
+
+            assertThat(FakeShard.texts(connection, """
+                            SELECT current_setting(name)
+                            FROM unnest('{app.tenant, app.user_name, switchback.reached, switchback.link}'::text[]) name""")).containsExactly("", "", "other", "3");
+        }
+    }
+
+    @Test
     void aSessionThatIsLeftAtAHandoffIsNotLentAgain() throws SQLException {
         try (Connection connection = wrapped.getConnection()) {
             update(connection, "SET ROLE pg_monitor; SET app.tenant = 'acme'");

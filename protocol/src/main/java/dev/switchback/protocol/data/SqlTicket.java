@@ -30,6 +30,9 @@ public record SqlTicket(LayoutId layout, long mark, List<Part> parts, boolean un
     /** A setting that lasts until the commit: the other datasets in a move that the transaction has written, as by a cascade. */
     public static final String REACHED = "switchback.reached";
 
+    /** A setting that {@link #beginStatement} may make: the names, with commas between them, of others that must last until the commit. */
+    public static final String KEPT = "switchback.kept";
+
     /**
      * One link.
      *

@@ -246,11 +246,48 @@ class WholeTransactionTest {
 
     @Test
     void aTransactionOfWhichAPartStaysIsNotCalledUndone() throws SQLException {
-        cutOver("").next.getFirst().alter("CREATE TABLE letters (body text); GRANT ALL ON letters TO application");
+        cutOver("").next.getFirst().alter("""
+                CREATE TABLE letters (body text);
+                GRANT ALL ON letters TO application;
+                CREATE FUNCTION drop_letters() RETURNS void LANGUAGE sql SECURITY DEFINER AS 'DROP TABLE letters'
+                """);
 
-        assertThat(rig.wrapped("UPDATE accounts SET branch = 99 WHERE id = 1; INSERT INTO letters VALUES ('moved')")
-                        .toString())
-                .contains("504", "other tables");
+        assertThat(List.of(
+                        "INSERT INTO letters VALUES ('moved')",
+                        "TRUNCATE letters",
+                        "SELECT drop_letters()",
+                        "CREATE TEMPORARY TABLE drafts AS SELECT 1 AS id",
+                        "SELECT lo_from_bytea(0, 'moved')"))
+                .allSatisfy(part -> assertThat(rig.wrapped("UPDATE accounts SET branch = 99 WHERE id = 1; " + part)
+                                .toString())
+                        .contains("504", "other tables"));
+    }
+
+    @Test
+    void aTransactionThatHasForgottenItsWritesIsRefusedBeforeItCommits() throws SQLException {
+        List<String> before = cutOver("").old.rowsOf(TABLES);
+
+        assertThatThrownBy(() -> rig.wrapped("UPDATE accounts SET balance = 1 WHERE id = 1; DO 'BEGIN RESET ALL; END'"))
+                .hasFieldOrPropertyWithValue("SQLState", "0A000");
+
+        assertBothStoresHold(before);
+    }
+
+    @Test
+    void aWriterOfARecordThatWasUndoneMeanwhileIsToldToRunAgain() throws SQLException {
+        List<String> before = cutOver("").old.rowsOf(TABLES);
+        Database next = rig.next.getFirst();
+        next.write("BEGIN; " + SqlTicket.beginStatement(Fixtures.DATASET).replace("?", "'1'"));
+        assertThat(rig.wrapped("UPDATE accounts SET branch = 99 WHERE id = 2").toString())
+                .contains("422");
+        next.write("UPDATE accounts SET balance = 10 WHERE id = 2");
+
+        assertThatThrownBy(() -> next.write(
+                        SqlTicket.readsStandStatement(Fixtures.DATASET).replace("?, ?", "'1', 0")))
+                .hasFieldOrPropertyWithValue("SQLState", "40001");
+
+        next.write("ROLLBACK");
+        assertBothStoresHold(before);
     }
 
     @Test

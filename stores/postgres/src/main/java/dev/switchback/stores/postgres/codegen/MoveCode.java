@@ -55,6 +55,7 @@ public record MoveCode(Blueprint blueprint, Move move, LayoutCode layouts) {
                 .with("tiesBefore", keys.names().setting("ties_before"))
                 .with("markBefore", keys.names().setting("mark_before"))
                 .with("progress", keys.names().setting("progress"))
+                .with("kept", Sql.literal(SqlTicket.KEPT))
                 .with("told", keys.names().setting("told"))
                 .with("acting", keys.names().setting("acting"))
                 .with("storingEntry", new Trust(keys.names()).storingEntry())

@@ -229,7 +229,9 @@ BEGIN
   IF (SELECT generation FROM ${state}.state) <> ${generation} THEN
     RAISE SQLSTATE 'SB421' USING MESSAGE = 'switchback: the layouts have just changed', HINT = 'Retry the transaction.';
   END IF;
-  PERFORM set_config(${wrapped}, CASE WHEN _placement IS NULL THEN 'all' ELSE (_open[1]).link::text END, true);
+  PERFORM set_config(${wrapped}, CASE WHEN _placement IS NULL THEN 'all' ELSE (_open[1]).link::text END, true),
+          set_config(${kept}, concat_ws(',', ${wrapped}, ${told}, ${writer}, ${writtenLink}, ${tiesBefore}, ${markBefore}, ${rekeyed}, ${queued},
+                                        'switchback.captured', 'switchback.posts'), true);
   IF NOT ${isOld} THEN
     PERFORM ${code}.begin_undoable('sql');
   END IF;
@@ -261,7 +263,8 @@ BEGIN
   IF NOT ${code}.await_entries(_awaited, '2 s') THEN
     RAISE serialization_failure USING MESSAGE = 'switchback: a write that it may have read has not reached the old store', HINT = 'Retry the transaction.';
   END IF;
-  IF EXISTS (SELECT FROM ${move}.undone WHERE id > _mark AND (${placementPart} = _value OR _value IS NULL OR id > _mark + ${undoneKept})) THEN
+  IF EXISTS (SELECT FROM ${move}.undone WHERE id > _mark AND (${placementPart} = _value OR _value IS NULL
+             OR (${keyNames}) IN (SELECT * FROM unnest(${code}.own_keys())) OR id > _mark + ${undoneKept})) THEN
     RAISE serialization_failure USING MESSAGE = 'switchback: a write that it may have read has been undone', HINT = 'Retry the transaction.';
   END IF;
   RETURN true;

@@ -129,19 +129,33 @@ BEGIN
   END IF;
 END $switchback$;
 
+-- Whether this transaction's locks tell of a change that no undoing takes back. What it has dropped is no longer in the catalog.
+CREATE FUNCTION ${code}.has_changed_more() RETURNS boolean LANGUAGE plpgsql AS $switchback$
+BEGIN
+  RETURN EXISTS (
+    SELECT FROM pg_locks l LEFT JOIN LATERAL (SELECT * FROM pg_class WHERE oid = l.relation OFFSET 0) c ON true
+    WHERE l.pid = pg_backend_pid() AND l.locktype IN ('relation', 'object')
+      AND (l.mode = 'AccessExclusiveLock' OR l.mode IN ('RowExclusiveLock', 'ExclusiveLock') AND c.relkind IN ('r', 'f', 'm'))
+      AND (c.oid IS NULL OR c.oid = 'pg_largeobject'::regclass
+           OR c.relnamespace::regnamespace::text !~ '^(pg_catalog$|"?switchback(fn|old|new|ix|mv)?_)'
+              AND coalesce(pg_partition_root(c.oid), c.oid) <> ALL (${tables})));
+END $switchback$;
+
 -- Before a wrapped transaction commits. If it has written other tables too, a copy of one of its entries says so, with a wide xid.
 CREATE FUNCTION ${code}.end_undoable() RETURNS void LANGUAGE plpgsql AS $switchback$
 DECLARE
   _own bigint := pg_current_xact_id()::text;
 BEGIN
   IF coalesce(current_setting(${writtenLink}, true), '') = '' THEN
+    IF EXISTS (SELECT FROM ${move}.outbox WHERE link = ANY (ARRAY(SELECT link FROM ${move}.links)) AND xid = _own)
+       OR EXISTS (TABLE ${code}.late_posts) THEN
+      RAISE feature_not_supported USING MESSAGE = 'switchback: RESET ALL has removed what this transaction had noted of its writes',
+        HINT = 'Until contract, run RESET ALL as a statement of its own.';
+    END IF;
     RETURN;
   END IF;
   PERFORM ${code}.require_undoable();
-  IF EXISTS (SELECT FROM pg_locks l, LATERAL (SELECT * FROM pg_class WHERE oid = l.relation OFFSET 0) c
-             WHERE l.pid = pg_backend_pid() AND l.mode = 'RowExclusiveLock' AND c.relkind IN ('r', 'f') AND c.relpersistence <> 't'
-               AND c.relnamespace::regnamespace::text !~ '^(pg_catalog$|"?switchback(fn|old|new|ix|mv)?_)'
-               AND coalesce(pg_partition_root(c.oid), c.oid) <> ALL (${tables})) THEN
+  IF ${code}.has_changed_more() THEN
     INSERT INTO ${move}.outbox
     SELECT link, ${keyNames}, epoch, counter, xid + ${wide} FROM (
       SELECT * FROM ${move}.outbox WHERE link = current_setting(${writtenLink})::integer AND xid = _own UNION ALL TABLE ${code}.late_posts) own LIMIT 1;
