@@ -38,6 +38,4 @@ take a detach back, on links of which some have since served alone, and still lo
 
 A restore after `start` has attached the move again was later run on a fleet, to a disk from during the detach and to one from before it. Once the new copy was whole, every insert, update
 and delete came back. With the copy paused at its start, an acknowledged 100 read 0, and `status` said nothing of it. `start` had emptied the only other copy, so that is the same
-as a restore during a move's first copy.
-
-Its check is `restore-before-reattached-copy`, which still fails.
+as a restore during a move's first copy. That disk is now [held too](restore-before-reattached-copy.md).

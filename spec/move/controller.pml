@@ -36,6 +36,7 @@ inline seeRuns() { named[OLD] = boot[OLD]; named[NEW] = boot[NEW] }
 inline reattach() {
   layout = epoch + 1; assign(st[NEW], blank);
   if :: !BROKEN(REATTACH_KEEPS_RUN) -> boot[NEW]++ :: else fi;
+  lastDetachedAt = (RESTARTS -> detachedAt : 0);
   detached = 0; detachedAt = 0; detachReported = 0; left[NEW] = 0; behind[NEW] = 0; served = 0; apart = 0;
   seeRuns(); commitReadmit(OLD)
 }
@@ -60,6 +61,8 @@ inline report() {
 #define RESTARTED(s) (boot[s] != named[s])
 #define MAY_LOSE_NEW (SUSPENDS && PAIRED && (!served || BROKEN(SUSPENDS_SERVED)))
 #define LOST_DETACH (detachReported && EPOCH(OLD) < detachedAt && !BROKEN(ALONE_ON_ANY_DISK))
+#define PREDATES_EMPTIED(fence) (!detached && (fence) < MIRROR(lastDetachedAt) && !st[NEW].copied)
+#define HELD_FOR_COPY (PREDATES_EMPTIED(st[OLD].fence) && !BROKEN(READMITS_BEFORE_COPY))
 #define WAITING (RESTARTED(OLD) || (RESTARTED(NEW) && !detached))
 
 proctype Controller() {
@@ -70,7 +73,7 @@ proctype Controller() {
   :: d_step { MORE && PAIRED && (reported || BROKEN(HANDOFF_OVERTAKES)) -> commit(HANDOFF, OTHER(authority)) }
   :: d_step { MORE && PAIRED && !reported && authority == NEW -> commitReadmit(OLD) }
 
-  :: d_step { MORE && WAITING && (!detached || BROKEN(READMITS_DETACHED)) -> seeRuns(); commitReadmit(authority) }
+  :: d_step { MORE && WAITING && (!detached || BROKEN(READMITS_DETACHED)) && !HELD_FOR_COPY -> seeRuns(); commitReadmit(authority) }
   :: d_step { MORE && WAITING && detached && (detachReported || BROKEN(ALONE_BEFORE_REPORT)) && !LOST_DETACH ->
               commitAlone(boot[OLD]) }
 

@@ -14,6 +14,9 @@
 /* The old store is on such a disk, so its data is not the only copy, and a later disk brings its own. */
 #define BRINGS_DETACH(disk) (detached && behind[OLD] && EPOCH(OLD) < detachedAt && disk.fence >= MIRROR(detachedAt))
 
+/* Once that store has been emptied, such a disk does lose writes, and all that is asked is that no client is shown it. */
+#define LOSES_ONLY_COPY(disk) PREDATES_EMPTIED(disk.fence)
+
 #define SAME_DATA(a, b) \
   (a.version == b.version && a.outbox == b.outbox && a.refused == b.refused && a.copied == b.copied)
 
@@ -30,7 +33,11 @@ proctype Restart() {
   }
   d_step {
     if :: s == NEW && of_layout != layout -> assign(snapshot, blank) :: else fi;
-    if :: !GUARDS(OTHER(s)) && !(s == OLD && (GUARDS_DETACHED(snapshot) || BRINGS_DETACH(snapshot))) -> assignData(snapshot, st[s]) :: else fi;
+    if
+    :: s == OLD && LOSES_ONLY_COPY(snapshot) -> forfeit = 1
+    :: else ->
+       if :: !GUARDS(OTHER(s)) && !(s == OLD && (GUARDS_DETACHED(snapshot) || BRINGS_DETACH(snapshot))) -> assignData(snapshot, st[s]) :: else fi
+    fi;
     behind[s] = behind[s] || !SAME_DATA(snapshot, st[s]);
     assign(st[s], snapshot); st[s].valid = 0; boot[s]++;
     assign(snapshot, blank); s = 0; of_layout = 0
@@ -38,7 +45,7 @@ proctype Restart() {
 }
 
 #define KEEPS(s) (!WHOLE(s) || HAS(history[st[s].rec], acked))
-#define SURVIVES (HAS(history[st[OLD].rec], acked) || HAS(history[st[NEW].rec], acked))
+#define SURVIVES (forfeit || HAS(history[st[OLD].rec], acked) || HAS(history[st[NEW].rec], acked))
 
 proctype Invariant() {
   d_step { !(KEEPS(OLD) && KEEPS(NEW) && SURVIVES) -> assert(lost_write) }

@@ -147,10 +147,28 @@ public final class Detaches {
     }
 
     /**
-     * Whether the link's old server has restarted, and its new store has lost all that could show whether that disk is old.
-     * A readmit would take the disk as it is.
+     * Whether the link's old server has restarted, and its new store has lost what could show whether that disk is old, or
+     * bring it up to date. A readmit would take the disk as it is.
      */
     static boolean isUnvouched(Dataset dataset, Shard link) {
+        return hasBlankNewStore(dataset, link) || predatesEmptiedStore(dataset, link);
+    }
+
+    /** Whether the old server is on a disk from before the last detach, and the copy that replaces the detached store's is not whole. */
+    private static boolean predatesEmptiedStore(Dataset dataset, Shard link) {
+        ShardFacts facts = link.seen().facts();
+        Epoch onDisk =
+                facts == null || facts.move() == null ? null : facts.move().oldDiskAt();
+        if (onDisk == null || !dataset.isIn(MigrationOrders.Stage.MIRRORING)) {
+            return false;
+        }
+        Epoch detach = dataset.running().lastDetachedAt();
+        return detach != null
+                && detach.isAfter(onDisk)
+                && !link.mirror(dataset.running().layoutId()).copied();
+    }
+
+    private static boolean hasBlankNewStore(Dataset dataset, Shard link) {
         ShardFacts facts = link.seen().facts();
         return dataset.isIn(MigrationOrders.Stage.MIRRORING)
                 && facts != null
@@ -190,7 +208,7 @@ public final class Detaches {
                 link -> isHeld(dataset, link),
                 link -> List.of(Blocker.of(
                         "old_store_restarted",
-                        hasLostDetach(dataset, link)
+                        hasLostDetach(dataset, link) || predatesEmptiedStore(dataset, link)
                                 ? "the old server is back on a disk from before the detach, and lacks what was written since that was saved"
                                 : "the old server has restarted since it was last compared with the new one, so its disk may be old",
                         wayPastTheGate(dataset))));
@@ -210,7 +228,13 @@ public final class Detaches {
         if (dataset.shards().stream().anyMatch(dataset::lostSchema)) {
             return "restore a backup of the old server and wait for the readmit; or, " + state;
         }
-        if (dataset.shards().stream().anyMatch(link -> isUnvouched(dataset, link))) {
+        if (dataset.shards().stream().anyMatch(link -> predatesEmptiedStore(dataset, link))) {
+            return "restore a backup from after the detach, since store "
+                    + dataset.running().plan().store()
+                    + " has been emptied and its new copy is not whole; or, to go on without what this disk lacks, run: "
+                    + Next.detachWithStatement(dataset.running().name());
+        }
+        if (dataset.shards().stream().anyMatch(link -> hasBlankNewStore(dataset, link))) {
             return "the new store is empty, so give it back its disk and wait for the readmit; or, " + state;
         }
         boolean newIsLost = dataset.shards().stream()

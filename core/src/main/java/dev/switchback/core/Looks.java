@@ -71,7 +71,8 @@ final class Looks {
                 && (readmit.epoch().isAfter(link.servers().trustedAt()) || Suspensions.isSuspended(link));
         boolean filled = facts.mirror().copied() || (isOpenAt(link.intent(), facts) && !now.suspended());
         return ordered && !filled
-                ? facts.with(new MoveFacts(now.alone(), now.leftovers(), now.writers(), now.suspended(), true))
+                ? facts.with(new MoveFacts(
+                        now.alone(), now.leftovers(), now.writers(), now.suspended(), true, now.oldDiskAt()))
                 : facts;
     }
 

@@ -97,7 +97,9 @@ final class Migrations {
                 false,
                 move,
                 detached == null ? null : detached.orders().amendment());
-        draft.emit(new Event.MigrationSet(new Migration(orders, null, null, null)));
+        Migration.Detach detach = detached == null ? null : detached.detach();
+        draft.emit(new Event.MigrationSet(
+                new Migration(orders, null, null, null, detach == null ? null : detach.epoch())));
         return epoch;
     }
 

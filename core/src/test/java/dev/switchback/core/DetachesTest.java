@@ -409,6 +409,59 @@ class DetachesTest {
     }
 
     @Test
+    void aDiskFromBeforeTheDetachIsHeldWhileTheNewCopyIsNotWhole() {
+        MoveScenario move = MoveScenario.cutOver();
+        ModelLink link = move.links().getFirst();
+        Epoch early = link.epoch;
+        Epoch late = move.run(DETACH).settle().links().getFirst().epoch;
+        move.run(START).run(new Command.Pause(MOVE)).settle();
+
+        link.epoch = early;
+        MigrationStatus status = move.restart(link.old).settle().status();
+
+        assertThat(link.epoch).isEqualTo(early);
+        assertThat(status.busy()).isFalse();
+        assertThat(status.next()).isNull();
+        assertThat(status.blockers().getFirst().message()).contains("from before the detach");
+        assertThat(move.rules.refusal(REMOVE)).containsExactly("old_store_restarted");
+
+        link.epoch = late;
+
+        assertThat(move.restart(link.old)
+                        .settle()
+                        .run(new Command.Resume(MOVE))
+                        .settle()
+                        .status()
+                        .phase())
+                .isEqualTo(Phase.VERIFIED);
+    }
+
+    @Test
+    void theStatementEndsThatHoldToo() {
+        MoveScenario move = MoveScenario.cutOver();
+        ModelLink link = move.links().getFirst();
+        Epoch early = link.epoch;
+        move.run(DETACH).settle().run(START).run(new Command.Pause(MOVE)).settle();
+        link.epoch = early;
+        move.restart(link.old).settle();
+
+        assertThat(move.run(VOUCH).settle().run(START).settle().status().phase())
+                .isEqualTo(Phase.VERIFIED);
+    }
+
+    @Test
+    void aWholeNewCopyBringsADiskFromBeforeTheDetachUpToDate() {
+        MoveScenario move = MoveScenario.cutOver();
+        ModelLink link = move.links().getFirst();
+        Epoch early = link.epoch;
+        move.run(DETACH).settle().run(START).settle();
+
+        link.epoch = early;
+
+        assertThat(move.restart(link.old).settle().status().phase()).isEqualTo(Phase.VERIFIED);
+    }
+
+    @Test
     void aDetachedStoreIsNotEmptiedWhileTheOldServerIsAway() {
         MoveScenario move = MoveScenario.cutOver().run(DETACH).settle();
 

@@ -99,6 +99,7 @@ final class ModelLink {
         MigrationOrders migration = dataset.migration();
         Epoch ordersEpoch = dataset.shards().get(number).epoch();
         boolean needsMirror = migration.stage() == MigrationOrders.Stage.MIRRORING;
+        boolean oldRestarted = !old.boot().equals(ShardFacts.oldBootOf(admittedBoot));
         ShardFacts facts = null;
         if (reaches(migration) && (!needsMirror || migration.layout().id().equals(mirror))) {
             facts = new ShardFacts(
@@ -112,7 +113,7 @@ final class ModelLink {
                     mirror == null || migration.stage() == MigrationOrders.Stage.DETACHED
                             ? null
                             : new MirrorFacts(mirror, verified, verified, false, verifiedRound, faults, List.of()),
-                    new MoveFacts(alone, false, writers, suspended, blank));
+                    new MoveFacts(alone, false, writers, suspended, blank, oldRestarted ? epoch : null));
         }
         Blocker waiting = reaches(migration)
                 ? null

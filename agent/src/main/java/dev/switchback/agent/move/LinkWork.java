@@ -188,7 +188,8 @@ public final class LinkWork implements Workplace {
                         false,
                         old.writers(),
                         ofOld.suspended(),
-                        ofNew.readmit().equals(Epoch.NONE)));
+                        ofNew.readmit().equals(Epoch.NONE),
+                        ofOld.valid() ? null : ofOld.highestEpoch()));
         return Optional.of(new Look(
                 old.number(),
                 facts,

@@ -23,12 +23,15 @@ import org.jspecify.annotations.Nullable;
  * @param handoff the latest cutover or rollback
  * @param approval the latest approval, which may no longer stand
  * @param detach present exactly in the stage {@code DETACHED}
+ * @param lastDetachedAt the epoch of the detach after which a move's new store was emptied and attached again
  */
 public record Migration(
         MigrationOrders orders,
         @Nullable Handoff handoff,
         @Nullable Approval approval,
-        @Nullable Detach detach) implements Reversible {
+        @Nullable Detach detach,
+        @Nullable Epoch lastDetachedAt)
+        implements Reversible {
     /**
      * A cutover or a rollback.
      *
@@ -132,11 +135,11 @@ public record Migration(
     }
 
     public Migration withHandoff(Handoff next) {
-        return new Migration(orders, next, approval, detach);
+        return new Migration(orders, next, approval, detach, lastDetachedAt);
     }
 
     public Migration withApproval() {
-        return new Migration(orders, handoff, approvalNeeded(), detach);
+        return new Migration(orders, handoff, approvalNeeded(), detach, lastDetachedAt);
     }
 
     public Migration withStage(MigrationOrders.Stage stage) {
@@ -145,7 +148,7 @@ public record Migration(
 
     /** No handoff or approval outlasts a detach. */
     public Migration detached(Detach next) {
-        return new Migration(withStage(MigrationOrders.Stage.DETACHED).orders, null, null, next);
+        return new Migration(withStage(MigrationOrders.Stage.DETACHED).orders, null, null, next, null);
     }
 
     public Migration withPace(boolean paused, Throttle throttle) {
@@ -200,7 +203,7 @@ public record Migration(
     private Migration with(Consumer<OpenOrders> change) {
         OpenOrders next = new OpenOrders();
         change.accept(next);
-        return new Migration(next.close(), handoff, approval, detach);
+        return new Migration(next.close(), handoff, approval, detach, lastDetachedAt);
     }
 
     /** The orders' fields, open for one change. */

@@ -1,6 +1,8 @@
 package dev.switchback.protocol.orders;
 
+import dev.switchback.protocol.Epoch;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a shard's facts add while it is a link of a move, or has leftovers to clear.
@@ -13,10 +15,17 @@ import java.util.List;
  * @param suspended its new store may lack writes, and the old one serves meanwhile. Such a link does not count as alone.
  * @param newIsBlank its new store has been through no readmit since it was built, so it has been sent nothing. The
  *     controllers keep this set until the first has ended.
+ * @param oldDiskAt the highest epoch on the old server's disk, while that server has restarted and no readmit has begun there
  */
-public record MoveFacts(boolean alone, boolean leftovers, List<String> writers, boolean suspended, boolean newIsBlank) {
+public record MoveFacts(
+        boolean alone,
+        boolean leftovers,
+        List<String> writers,
+        boolean suspended,
+        boolean newIsBlank,
+        @Nullable Epoch oldDiskAt) {
     public MoveFacts(boolean alone, boolean leftovers, List<String> writers, boolean suspended) {
-        this(alone, leftovers, writers, suspended, false);
+        this(alone, leftovers, writers, suspended, false, null);
     }
 
     public MoveFacts(boolean alone, boolean leftovers, List<String> writers) {
