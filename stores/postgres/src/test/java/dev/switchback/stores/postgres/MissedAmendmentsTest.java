@@ -117,6 +117,32 @@ class MissedAmendmentsTest {
         }
     }
 
+    @Test
+    void rulesThatWereChangedUnderTheirNamesAreBuiltAgainInTheOldStore() throws SQLException {
+        String rules = """
+                SELECT pg_get_constraintdef(oid) FROM pg_constraint WHERE conrelid = 'badges'::regclass AND contype IN ('c', 'u')
+                UNION ALL SELECT pg_get_indexdef('by_desk'::regclass) ORDER BY 1""";
+        try (MoveRig rig = badges()) {
+            rig.old.alter("""
+                    ALTER TABLE badges ADD CONSTRAINT small CHECK (code < 5), ADD CONSTRAINT seated CHECK (desk > 0);
+                    CREATE INDEX by_desk ON badges (desk)""");
+            Database.Backup backup = rig.amend().backUp(rig.old);
+            rig.old.alter("ALTER TABLE badges DROP CONSTRAINT small, ADD CONSTRAINT small CHECK (code < 50)");
+            rig.amend();
+            Rig.served(rig.send(Operation.Kind.PATCH, "1", "{\"code\": 40, \"desk\": 2}"));
+            Rig.served(rig.send(Operation.Kind.PATCH, "2", "{\"desk\": 3}"));
+            rig.old.alter("""
+                    ALTER TABLE badges DROP CONSTRAINT seated, ADD CONSTRAINT seated CHECK (desk > 1),
+                      DROP CONSTRAINT first, ADD CONSTRAINT first UNIQUE (code, desk);
+                    DROP INDEX by_desk; CREATE UNIQUE INDEX by_desk ON badges (desk)""");
+            List<String> amended = rig.amend().old.texts(rules);
+
+            assertThat(rig.restore(backup).verify().faults()).isEmpty();
+            assertThat(rig.old.texts(rules)).isEqualTo(amended);
+            assertThat(rig.old.texts("SELECT code FROM badges WHERE id = 1")).containsExactly("40");
+        }
+    }
+
     private static MoveRig badges() throws SQLException {
         return new MoveRig("""
                 CREATE TABLE badges (id integer PRIMARY KEY, code integer CONSTRAINT first UNIQUE, desk integer);

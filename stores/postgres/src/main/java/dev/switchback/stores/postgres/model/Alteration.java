@@ -85,6 +85,15 @@ public record Alteration(
                 each -> Objects.toString(each.make(), ""));
     }
 
+    /** What rids a move's new store of the rules that have changed under their names, and that it is then given again. */
+    public List<Redefinition> dropsOfRebuiltRules() {
+        return redefinitions.stream()
+                .filter(each -> !each.inOldStore()
+                        && each.dropsRule()
+                        && carried.stream().anyMatch(rule -> rule.rule().key().equals(each.key())))
+                .toList();
+    }
+
     boolean dropsFromNewStore(Transplant.Index index) {
         return redefinitions.stream()
                 .anyMatch(each -> !each.inOldStore()

@@ -68,17 +68,35 @@ public record Redefiner(Names names, List<Redefinition> wanted) {
         }
     }
 
-    void giveTheRest(Site site, Installed installed, LockAttempt attempt, boolean inAMove) {
+    /** {@code drops} make way for the rules that this shard will have built again, if it does not have them as amended. */
+    void giveTheRest(Site site, Installed installed, LockAttempt attempt, boolean inAMove, List<Redefinition> drops) {
         if (!wanted.stream().allMatch(Redefiner::comesFirst)) {
             site.stepFrom(installed, installed.tables(), LockMode.EVERYONE, session -> {
                 String lock = site.lock(installed.tables(), LockMode.EVERYONE, attempt);
                 if (inAMove && Facts.areKept(session, names)) {
                     new StalePartitions(session, names, wanted).setAside(lock);
                 }
-                give(session, each -> !comesFirst(each), lock);
+                droppingOutdated(session, drops).give(session, each -> !comesFirst(each), lock);
                 session.commit("");
             });
         }
+    }
+
+    private Redefiner droppingOutdated(Session session, List<Redefinition> drops) {
+        if (drops.isEmpty() || !Facts.areKept(session, names)) {
+            return this;
+        }
+        Map<FactKey, Held> held = held(session, names);
+        return new Redefiner(
+                names,
+                wanted.stream()
+                        .map(each -> drops.stream()
+                                .filter(drop -> drop.key().equals(each.key())
+                                        && drop.amendment() == each.amendment()
+                                        && !isAsWanted(each, held.get(each.key())))
+                                .findAny()
+                                .orElse(each))
+                        .toList());
     }
 
     /** In the session's transaction, as is the next. */
@@ -174,7 +192,7 @@ public record Redefiner(Names names, List<Redefinition> wanted) {
         if (each.make() == null || each.make().isEmpty()) {
             return false;
         }
-        if (Objects.equals(held == null ? null : held.definition(), each.definition())) {
+        if (isAsWanted(each, held)) {
             // The shard where a trigger was made has it without its guard.
             return each.key().kind().equals("trigger");
         }
@@ -262,8 +280,12 @@ public record Redefiner(Names names, List<Redefinition> wanted) {
         }
     }
 
+    private static boolean isAsWanted(Redefinition each, @Nullable Held held) {
+        return Objects.equals(held == null ? null : held.definition(), each.definition());
+    }
+
     private static void requireEqual(Redefinition each, @Nullable Held held) {
-        if (!Objects.equals(held == null ? null : held.definition(), each.definition())) {
+        if (!isAsWanted(each, held)) {
             throw cannotCarry(each, "amend does not make such a change by itself");
         }
     }

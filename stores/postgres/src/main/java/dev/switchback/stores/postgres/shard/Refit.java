@@ -22,6 +22,7 @@ import dev.switchback.stores.postgres.model.Installed;
 import dev.switchback.stores.postgres.model.KeptAmendment;
 import dev.switchback.stores.postgres.model.Move;
 import dev.switchback.stores.postgres.model.Moving;
+import dev.switchback.stores.postgres.model.Redefinition;
 import dev.switchback.stores.postgres.model.Stamp;
 import dev.switchback.stores.postgres.shard.Site.LockMode;
 import dev.switchback.stores.postgres.sql.Sql;
@@ -89,7 +90,10 @@ public record Refit(
             });
         }
         if (stamp.lacks(amendment)) {
-            redefiner.giveTheRest(site, installed, attempt, move != null);
+            // Each old shard had the amended rules when amend looked, so one that differs is on an earlier disk.
+            List<Redefinition> drops =
+                    move != null && move.isOld() ? Alteration.of(amendment).dropsOfRebuiltRules() : List.of();
+            redefiner.giveTheRest(site, installed, attempt, move != null, drops);
             Carry carry;
             try (Session session = site.server().background()) {
                 if (!site.beginFrom(installed, session)) {
