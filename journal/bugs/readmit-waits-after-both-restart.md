@@ -29,3 +29,8 @@ Nothing was built. Two designs were weighed:
   lag, the new one can have an acknowledged write and not its clearing, and the old one can reject it for a parent row that it has lost. The write would be undone,
   where today the link waits and keeps it.
 - Open the link and hold only that record. Routed reads could be made to wait for it, but SQL through the wrapper would read a write that may yet be undone.
+
+A second look (a model's) found no small fix, for this reason. Take two histories. In one the write breaks a key and is never acknowledged. In the other it is valid and acknowledged, and then the old
+store loses it together with its parent row, and the new store loses the clearing. Both end with the same rows, versions and outbox in both stores, and with two new runs, and the second is within P1,
+since one store still has the write. So whatever undoes the first loses the second. Only a third witness of acknowledgements could tell them apart, and controllers are never on the data path. What remains is
+to hold the one record, which needs a fence for single records in the reads of wrapped SQL and in lists.
